@@ -9,11 +9,15 @@ constexpr Duration kDueAuditInterval = 150ms;
 constexpr Duration kMinimumRoutineInterval = 500ms;
 constexpr Duration kMaximumRoutineInterval = 60s;
 constexpr Duration kUplinkIdleTime = 1s;
-constexpr int kIdleTimePerInterval = 4;  // The routine interval grows with the time since the last activity.
+constexpr int kIdleTimePerInterval = 4;
 // Each routine round covers the oldest entries, which block their streams, and a rotating selection.
 constexpr std::size_t kOldestEntryCount = 4;
 constexpr std::size_t kRotatingEntryCount = 64;
 constexpr std::size_t kRoundsPerRotation = 16;
+
+Duration compute_routine_interval(Duration idle_time) {
+  return std::clamp(idle_time / kIdleTimePerInterval, kMinimumRoutineInterval, kMaximumRoutineInterval);
+}
 
 }  // namespace
 
@@ -46,7 +50,7 @@ void ClaimAuditor::audit_due_entries() {
   if (!can_reach_custodians()) return;
   QueryPlan plan;
   for (const TransferId& id : std::exchange(due_ids_, {})) {
-    if (CustodyEntry* entry = ledger_.find_entry(id)) plan_queries(*entry, /*is_routine=*/false, plan);
+    if (const CustodyEntry* entry = ledger_.find_entry(id)) plan_queries(*entry, std::nullopt, plan);
   }
   if (!plan.empty()) next_due_audit_time_ = context_.loop.get_time() + kDueAuditInterval;
   send_queries(plan);
@@ -70,29 +74,43 @@ void ClaimAuditor::audit_idle_entries() {
     // Replies about queued pulls would take uplink time from the pull that is under way.
     if (is_uplink_busy && entry.direction == Direction::kPull && entry.find_content() && !entry.is_closed())
       continue;
-    const bool is_idle = now - entry.activity_time >= kMinimumRoutineInterval;
+    const Duration idle_time = now - entry.activity_time;
+    const bool is_idle = idle_time >= kMinimumRoutineInterval;
     // No custodian holds any of a push that still waits for its turn on the link.
     const bool is_waiting = !entry.never_sent.empty() && entry.never_sent == entry.get_payload_range();
     const bool is_rotated = is_idle && !is_waiting && id > cursor_ && rotating_count < rotating_limit;
-    if (is_rotated) {
+    // Each entry backs off by its own idle time, so one active transfer causes no audit of a whole backlog.
+    std::optional<MonotonicTime> stale_time;
+    if (is_rotated) stale_time = now + kMinimumRoutineInterval - compute_routine_interval(idle_time);
+    if (is_idle && idle_count++ < kOldestEntryCount) stale_time = MonotonicTime::max();
+    if (plan_queries(entry, stale_time, plan) && is_rotated) {
       cursor_ = id;
       ++rotating_count;
     }
-    plan_queries(entry, (is_idle && idle_count++ < kOldestEntryCount) || is_rotated, plan);
   }
   if (rotating_count < rotating_limit) cursor_ = {};
   send_queries(plan);
-  routine_timer_.arm_after(std::clamp((now - activity_time) / kIdleTimePerInterval, kMinimumRoutineInterval,
-                                      kMaximumRoutineInterval));
+  routine_timer_.arm_after(compute_routine_interval(now - activity_time));
 }
 
-void ClaimAuditor::plan_queries(CustodyEntry& entry, bool is_routine, QueryPlan& plan) const {
-  const NodeId gateway = is_routine ? context_.policy->get_gateway(entry.orbital_node) : kNoNode;
-  if (gateway != kNoNode && gateway != context_.self) plan[gateway].push_back(entry.id);
+bool ClaimAuditor::plan_queries(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time,
+                                QueryPlan& plan) const {
+  const NodeId gateway = stale_time ? context_.policy->get_gateway(entry.orbital_node) : kNoNode;
+  bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
-    if (peer != gateway && (progress.is_audit_due || (is_routine && progress.is_custodian())))
-      plan[peer].push_back(entry.id);
+    const bool is_due =
+        progress.is_audit_due || (progress.audit_reply_time < stale_time && progress.is_custodian());
+    if (peer == gateway || !is_due || !router_.has_path(peer)) continue;
+    plan[peer].push_back(entry.id);
+    has_query = true;
   }
+  if (gateway == kNoNode || gateway == context_.self) return has_query;
+  // An orbital node revokes the claims of a silent custodian only for the transfers in its gateway's reply.
+  const PeerProgress& progress = entry.get_progress(gateway);
+  const bool is_due = progress.is_audit_due || progress.audit_reply_time < stale_time ||
+                      (has_query && context_.is_orbital(context_.self));
+  if (is_due) plan[gateway].push_back(entry.id);
+  return has_query || is_due;
 }
 
 void ClaimAuditor::send_queries(const QueryPlan& plan) {

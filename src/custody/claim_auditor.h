@@ -20,7 +20,10 @@ class ClaimAuditor {
   void handle_change(const CustodyEntry& entry);
   void audit_due_entries();
   void audit_idle_entries();
-  void plan_queries(CustodyEntry& entry, bool is_routine, QueryPlan& plan) const;
+  // Adds the due audits and, given a stale_time, the custodians and the gateway that have not replied since.
+  // Returns whether it added any.
+  bool plan_queries(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time,
+                    QueryPlan& plan) const;
   void send_queries(const QueryPlan& plan);
 
   NodeContext& context_;

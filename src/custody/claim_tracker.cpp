@@ -64,6 +64,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
   }
   if (signal.query_nonce == 0 || signal.query_nonce < progress.audit_nonce) return;
 
+  progress.audit_reply_time = context_.loop.get_time();
   const bool lacks_manifest = progress.sent_manifest_revision > holding.manifest_revision;
   if (lacks_manifest) progress.sent_manifest_revision = 0;
   if (lacks_manifest || progress.is_audit_due || !progress.audited.empty())

@@ -34,6 +34,7 @@ struct PeerProgress {
   bool is_audit_due = false;
   IntervalSet audited;  // The part of `unconfirmed` that the reply to query audit_nonce resolves.
   std::uint64_t audit_nonce = 0;
+  std::optional<MonotonicTime> audit_reply_time;
 
   bool is_custodian() const { return !claim.is_empty() || !unconfirmed.empty(); }  // Or may be one.
 

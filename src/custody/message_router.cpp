@@ -36,6 +36,14 @@ void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView mess
   }
 }
 
+bool MessageRouter::has_path(NodeId destination) const {
+  return peers_.is_open(destination) || is_ground_path(destination) || find_relay(destination) != kNoNode;
+}
+
+bool MessageRouter::is_ground_path(NodeId destination) const {
+  return !context_.is_orbital(context_.self) && !context_.is_orbital(destination);
+}
+
 std::set<NodeId> MessageRouter::list_next_stations(NodeId orbital_node) const {
   std::set<NodeId> stations;
   const WallTime now = context_.loop.get_wall_time();
@@ -52,7 +60,7 @@ void MessageRouter::send_encoded(NodeId destination, Bytes message, Duration max
   }
   if (peers_.is_open(destination)) {
     link_.send_control_message(destination, std::move(message), maximum_delay);
-  } else if (!context_.is_orbital(context_.self) && !context_.is_orbital(destination)) {
+  } else if (is_ground_path(destination)) {
     enqueue_until_open(destination, std::move(message));
   } else {
     if (unsealed_messages_[destination].size() + message.size() > kEnvelopeBatchBytes) flush_envelopes();

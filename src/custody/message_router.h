@@ -36,6 +36,8 @@ class MessageRouter {
   void post_message(NodeId orbital_node, const Message& message) {
     post_encoded(orbital_node, encode_message(message));
   }
+  // False if send_message() would drop the message at once.
+  bool has_path(NodeId destination) const;
   std::set<NodeId> list_next_stations(NodeId orbital_node) const;
 
   // `messages` is a concatenation of encoded messages. Invalid input is counted and ignored.
@@ -52,6 +54,7 @@ class MessageRouter {
   };
   using MailboxKey = std::tuple<NodeId, NodeId, std::uint8_t>;  // Destination, origin and message type.
 
+  bool is_ground_path(NodeId destination) const;
   void send_encoded(NodeId destination, Bytes message, Duration maximum_delay);
   void post_encoded(NodeId orbital_node, Bytes message);
   void enqueue_until_open(NodeId destination, Bytes message);
