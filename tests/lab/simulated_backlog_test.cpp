@@ -1,4 +1,4 @@
-// The cost of many transfers that wait for the archive.
+// The cost and the statuses of transfers that wait.
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -13,6 +13,29 @@ TEST_P(SimulatedBacklogTest, AuditsOfIdlePushesTakeLittleUplink) {
   for (int index = 0; index < 300; ++index) add_push(1000);
   for (Duration time = 0s; time < 115s; time += 1s) add_push(1000, time);
   EXPECT_LT(expect_all_visible().feedback_fraction.value(), 0.012);
+}
+
+TEST_P(SimulatedBacklogTest, PullsBehindFullInboxNameStorageAsTheirReason) {
+  scenario.nodes.front().storage_bytes = 400'000;
+  add_pass(kStation, 1s, 10s);
+  scenario.transfers.assign(5, {0s, kSatellite, Direction::kPull, "shards", 200'000});
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows.front().state, RowState::kVisible);
+  for (const RowOutcome& row : std::span(report.rows).subspan(1))
+    EXPECT_THAT(row.reason, testing::StartsWith("waiting for storage"));
+}
+
+TEST_P(SimulatedBacklogTest, StationWithoutUpcomingContactPrefetchesLittle) {
+  add_pass(kStation, 1s, 3s);
+  add_pass(kOtherStation, 10s, 60s);
+  scenario.transfers.push_back({0s, kSatellite, Direction::kPull, "shards", 8'000'000});
+  std::uint64_t peak_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext&, const SimulatedNodes& nodes) {
+    peak_bytes =
+        std::max(peak_bytes, nodes.at(kStation).get_engine().get_snapshot().nodes.front().used_bytes);
+  };
+  expect_all_visible();
+  EXPECT_LT(peak_bytes, 2'000'000);
 }
 
 }  // namespace

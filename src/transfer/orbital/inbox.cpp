@@ -243,7 +243,16 @@ std::vector<CustodyEntry*> Inbox::select_pulls(std::uint64_t lookahead_bytes) {
     }
   }
   if (!unreserved_ids_.empty()) space_.recount_files();
+  update_unreserved_streams();
   return selected;
+}
+
+void Inbox::update_unreserved_streams() {
+  const std::set<std::string> previous_streams = std::exchange(unreserved_streams_, {});
+  for (const TransferId& id : unreserved_ids_)
+    unreserved_streams_.insert(agent_.ledger.find_entry(id)->manifest->stream);
+  if (unreserved_streams_ == previous_streams) return;
+  for (const auto& [stream, index, id] : open_pulls_) statuses_.schedule_update(id);
 }
 
 bool Inbox::reserve_storage(CustodyEntry& entry, std::set<std::string_view>& blocked_streams) {

@@ -27,6 +27,9 @@ class Inbox final : private PublisherClient {
   bool is_recovering(const std::string& stream) const { return recovery_.is_recovering(stream); }
   bool has_unreserved_pulls() const { return !unreserved_ids_.empty(); }
   bool is_waiting_for_storage(const TransferId& id) const { return unreserved_ids_.contains(id); }
+  bool is_waiting_for_storage(const std::string& stream) const {
+    return unreserved_streams_.contains(stream);
+  }
 
  private:
   using StreamPosition = std::tuple<std::string, std::uint64_t, TransferId>;  // Stream, submission index, id.
@@ -52,6 +55,7 @@ class Inbox final : private PublisherClient {
   void update_successor(const CustodyEntry& entry);
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   std::vector<CustodyEntry*> list_pulls_in_send_order() const;
+  void update_unreserved_streams();
   void cancel_reservation(CustodyEntry& entry);
   bool reclaim_storage(const CustodyEntry& entry, std::uint64_t size_bytes);
   bool reserve_storage(CustodyEntry& entry, std::set<std::string_view>& blocked_streams);
@@ -67,6 +71,7 @@ class Inbox final : private PublisherClient {
   std::unique_ptr<Publisher> publisher_;
   std::set<StreamPosition> open_pulls_;
   std::set<TransferId> unreserved_ids_;
+  std::set<std::string> unreserved_streams_;  // Those of unreserved_ids_, at the last selection.
   std::set<TransferId> copied_ids_;
   std::map<TransferId, std::string> failures_;
   std::map<std::string, TransferId> new_visible_ids_;  // By stream: a pull that is newer than every lost one.

@@ -63,6 +63,8 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   } else if (status.blocking_predecessor &&
              inbox_.find_failure(*agent_.ledger.find_entry(*status.blocking_predecessor))) {
     status.reason = explain_blocking(*status.blocking_predecessor);
+  } else if (!inbox_space_.is_reserved(entry.id) && inbox_.is_waiting_for_storage(status.stream)) {
+    status.reason = fmt::format("{}: an earlier pull of its stream does not fit", kStorageReason);
   }
 }
 

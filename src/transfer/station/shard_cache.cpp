@@ -138,7 +138,8 @@ std::uint64_t ShardCache::compute_prefetch_bytes(NodeId orbital_node) const {
     size_bytes += compute_capacity_bytes(contact.uplink, contact.end - std::max(contact.start, now));
     if (contact.station == agent_.context.self) own_end = contact.end;
   }
-  return std::max(size_bytes + size_bytes / 2, kMebibyte);
+  // Before a more distant contact, another station passes on a newer list.
+  return std::max(own_end ? size_bytes + size_bytes / 2 : 0, kMebibyte);
 }
 
 Demand ShardCache::compute_demand(NodeId orbital_node) {
