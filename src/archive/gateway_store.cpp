@@ -1,6 +1,7 @@
 #include "archive/gateway_store.h"
 
 #include "archive/spill_area.h"
+#include "store/byte_total.h"
 
 namespace obt {
 namespace {
@@ -13,7 +14,8 @@ class GatewayStore final : public CustodyStore {
         object_store_(std::move(object_store)),
         spill_(loop, *local_, *object_store_, gateway.name),
         storage_bytes_(gateway.storage_bytes.value_or(UINT64_MAX)) {
-    for (const PayloadDescriptor& descriptor : local_->list_payloads()) add_reservation(descriptor);
+    for (const PayloadDescriptor& descriptor : local_->list_payloads())
+      reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
   }
 
   void put_record(RecordTable table, Bytes key, Bytes value) override {
@@ -53,7 +55,7 @@ class GatewayStore final : public CustodyStore {
   }
   void remove_payload(const TransferId& id) override {
     if (spill_.has_payload(id)) return spill_.remove_payload(id);
-    if (const auto reservation = reservations_.extract(id)) reserved_bytes_ -= reservation.mapped();
+    reservations_.set_bytes(id, 0);
     local_->remove_payload(id);
   }
 
@@ -74,26 +76,21 @@ class GatewayStore final : public CustodyStore {
  private:
   // Returns whether the payload has, or now gets, a reservation.
   bool reserve_payload(const PayloadDescriptor& descriptor) {
-    if (reservations_.contains(descriptor.id)) return true;
+    if (reservations_.get_bytes(descriptor.id) > 0) return true;
     const std::uint64_t capacity_bytes =
         std::min(storage_bytes_, get_used_bytes() + get_available_disk_bytes());
-    if (spill_.has_payload(descriptor.id) || reserved_bytes_ + descriptor.size_bytes > capacity_bytes)
+    if (spill_.has_payload(descriptor.id) ||
+        reservations_.get_total() + descriptor.size_bytes > capacity_bytes)
       return false;
-    add_reservation(descriptor);
+    reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
     return true;
-  }
-
-  void add_reservation(const PayloadDescriptor& descriptor) {
-    reservations_[descriptor.id] = descriptor.size_bytes;
-    reserved_bytes_ += descriptor.size_bytes;
   }
 
   const std::unique_ptr<CustodyStore> local_;
   const std::shared_ptr<ObjectStore> object_store_;
   SpillArea spill_;
   const std::uint64_t storage_bytes_;
-  std::unordered_map<TransferId, std::uint64_t> reservations_;
-  std::uint64_t reserved_bytes_ = 0;
+  ByteTotal reservations_;
 };
 
 }  // namespace

@@ -11,17 +11,6 @@ constexpr std::uint64_t kEvictionBatchesPerStore = 32;
 
 }  // namespace
 
-void ByteTotal::set_bytes(const TransferId& id, std::uint64_t size_bytes) {
-  if (const auto part = parts_.extract(id)) total_ -= part.mapped();
-  if (size_bytes > 0) parts_[id] = size_bytes;
-  total_ += size_bytes;
-}
-
-std::uint64_t ByteTotal::get_bytes(const TransferId& id) const {
-  const auto part = parts_.find(id);
-  return part == parts_.end() ? 0 : part->second;
-}
-
 StorageBudget::StorageBudget(NodeContext& context, Ledger& ledger)
     : context_(context),
       ledger_(ledger),

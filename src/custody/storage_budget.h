@@ -3,21 +3,9 @@
 
 #include "core/rounding.h"
 #include "custody/ledger.h"
+#include "store/byte_total.h"
 
 namespace obt {
-
-// The sum of one byte count for each transfer.
-class ByteTotal {
- public:
-  void set_bytes(const TransferId& id, std::uint64_t size_bytes);
-  std::uint64_t get_bytes(const TransferId& id) const;
-  std::uint64_t get_total() const { return total_; }
-  const std::map<TransferId, std::uint64_t>& get_parts() const { return parts_; }  // The non-zero ones.
-
- private:
-  std::map<TransferId, std::uint64_t> parts_;
-  std::uint64_t total_ = 0;
-};
 
 class StorageBudget {
  public:
