@@ -26,6 +26,7 @@ class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
       : store_(open_store(environment)),
+        catalog_(*store_, environment.cluster),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.socket},
                 *store_,
@@ -106,7 +107,6 @@ class NodeEngine final : public Engine {
 
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
-    catalog_.relocate_files(environment.cluster);
     const RoleServices services{agent_, catalog_, plans_, passes_, environment.file_system};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
@@ -145,7 +145,7 @@ class NodeEngine final : public Engine {
   }
 
   std::unique_ptr<CustodyStore> store_;
-  Catalog catalog_{*store_};
+  Catalog catalog_;
   CustodyAgent agent_;
   PlanDistributor plans_{agent_};
   HeapPrefaulter prefaulter_{agent_, plans_};

@@ -1,5 +1,6 @@
 #include "transfer/catalog.h"
 
+#include "archive/object_store.h"
 #include "transfer/status_text.h"
 
 namespace obt {
@@ -12,32 +13,37 @@ std::size_t hash_stream(const std::string& stream) { return std::hash<std::strin
 
 }  // namespace
 
-TransferStatus Catalog::Entry::get_status() const {
-  return pending_status ? *pending_status : decode_value<CatalogEvent>(encoded_event).status;
-}
-
-Catalog::Catalog(CustodyStore& store, std::size_t history_limit)
+Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, std::size_t history_limit)
     : store_(store), history_limit_(history_limit) {
-  std::map<std::uint64_t, EntryMap::iterator> entries_by_cursor;
+  std::vector<std::pair<std::uint64_t, EntryMap::iterator>> entries_by_cursor;
   store_.visit_records(RecordTable::kCatalog, [&](ByteView, ByteView value) {
     const auto event = decode_value<CatalogEvent>(value);
     const auto entry = index_status(event.status);
     entry->second.encoded_event.assign(value.begin(), value.end());
-    entries_by_cursor.emplace(event.cursor, entry);
+    entries_by_cursor.emplace_back(event.cursor, entry);
+    const std::pair key(event.status.orbital_node, event.status.direction);
+    if (!path_prefixes_.contains(key) && cluster.find_node(key.first) != nullptr)
+      path_prefixes_[key] = format_visible_prefix(cluster, key.first, key.second);
   });
+  std::ranges::sort(entries_by_cursor, {}, [](const auto& item) { return item.first; });
   for (const auto& [cursor, entry] : entries_by_cursor) {
     history_.push_back(entry);
     last_cursor_ = durable_cursor_ = cursor;
   }
 }
 
-void Catalog::relocate_files(const ClusterConfig& cluster) {
-  for (auto& [id, entry] : entries_) {
-    if (entry.state != TransferState::kVisible || cluster.find_node(entry.orbital_node) == nullptr) continue;
-    auto event = decode_value<CatalogEvent>(entry.encoded_event);
-    const std::string path = format_visible_path(cluster, event.status);
-    if (std::exchange(event.status.path, path) != path) entry.encoded_event = encode_value(event);
-  }
+// The store or the data directory may have moved since the event was stored.
+CatalogEvent Catalog::decode_event(const Entry& entry) const {
+  auto event = decode_value<CatalogEvent>(entry.encoded_event);
+  const auto prefix = path_prefixes_.find({entry.orbital_node, entry.direction});
+  if (entry.state == TransferState::kVisible && prefix != path_prefixes_.end())
+    event.status.path =
+        format_object_key(prefix->second, event.status.stream, entry.sequence, event.status.name);
+  return event;
+}
+
+TransferStatus Catalog::get_status(const Entry& entry) const {
+  return entry.pending_status ? *entry.pending_status : decode_event(entry).status;
 }
 
 std::unique_lock<std::mutex> Catalog::acquire_lock() const {
@@ -81,7 +87,7 @@ void Catalog::release_idempotency_key(const TransferStatus& status) {
 }
 
 void Catalog::erase_entry(EntryMap::iterator entry) {
-  release_idempotency_key(entry->second.get_status());
+  release_idempotency_key(get_status(entry->second));
   --state_counts_[entry->second.state];
   entries_.erase(entry);
 }
@@ -121,14 +127,14 @@ std::optional<TransferStatus> Catalog::find_status(const TransferId& id) const {
   const auto lock = acquire_lock();
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return std::nullopt;
-  return entry->second.get_status();
+  return get_status(entry->second);
 }
 
 std::optional<TransferStatus> Catalog::find_by_idempotency_key(const std::string& key) const {
   const auto lock = acquire_lock();
   const auto found = ids_by_idempotency_key_.find(key);
   if (found == ids_by_idempotency_key_.end()) return std::nullopt;
-  return entries_.at(found->second).get_status();
+  return get_status(entries_.at(found->second));
 }
 
 bool Catalog::has_final_status(const TransferId& id) const {
@@ -174,7 +180,7 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
     for (std::size_t count = 0; count < kScanBatchSize && entry != entries_.begin(); ++count) {
       before = (--entry)->first;
       if (!is_candidate(entry->second)) continue;
-      TransferStatus status = entry->second.get_status();
+      TransferStatus status = get_status(entry->second);
       if (!query.stream.empty() && status.stream != query.stream) continue;
       page.is_truncated = page.statuses.size() == query.limit;
       if (page.is_truncated) break;
@@ -212,7 +218,7 @@ std::vector<CatalogEvent> Catalog::wait_for_events(std::uint64_t after_cursor, s
   std::vector<CatalogEvent> events;
   for (std::uint64_t cursor = std::max(after_cursor, expired_count);
        cursor < durable_cursor_ && events.size() < limit; ++cursor) {
-    events.push_back(decode_value<CatalogEvent>(history_[cursor - expired_count]->second.encoded_event));
+    events.push_back(decode_event(history_[cursor - expired_count]->second));
   }
   return events;
 }

@@ -7,6 +7,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "config/cluster_config.h"
 #include "store/custody_store.h"
 #include "transfer/transfer_status.h"
 
@@ -48,12 +49,11 @@ class Catalog {
   using Visitor = std::function<void(const TransferStatus&)>;
   static constexpr std::size_t kDefaultHistoryLimit = 200'000;
 
-  explicit Catalog(CustodyStore& store, std::size_t history_limit = kDefaultHistoryLimit);
+  Catalog(CustodyStore& store, const ClusterConfig& cluster,
+          std::size_t history_limit = kDefaultHistoryLimit);
 
   // Ignored if the transfer is already final. A final status appends one event.
   void set_status(TransferStatus status);
-  // For start-up: updates the paths of visible files if their store or data directory has moved.
-  void relocate_files(const ClusterConfig& cluster);
   void erase_status(const TransferId& id);  // Ignored if the transfer is final.
 
   std::optional<TransferStatus> find_status(const TransferId& id) const;
@@ -84,11 +84,11 @@ class Catalog {
     std::uint64_t sequence = 0;
     std::unique_ptr<TransferStatus> pending_status;
     Bytes encoded_event;
-
-    TransferStatus get_status() const;
   };
   using EntryMap = std::map<TransferId, Entry>;
 
+  CatalogEvent decode_event(const Entry& entry) const;
+  TransferStatus get_status(const Entry& entry) const;
   std::unique_lock<std::mutex> acquire_lock() const;
   EntryMap::iterator index_status(const TransferStatus& status);
   void erase_entry(EntryMap::iterator entry);
@@ -97,6 +97,7 @@ class Catalog {
   void commit_events();
 
   CustodyStore& store_;
+  std::map<std::pair<NodeId, Direction>, std::string> path_prefixes_;  // Constant after construction.
   std::size_t history_limit_;
   bool is_committing_ = false;
 

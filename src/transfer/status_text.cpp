@@ -20,12 +20,15 @@ void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& range
   if (!ranges.empty()) status.custodians.push_back({node, ranges});
 }
 
+std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction) {
+  const NodeConfig& node = cluster.get_node(orbital_node);
+  return direction == Direction::kPush ? Path(cluster.archive.store) / "objects" / node.name
+                                       : node.data_directory / "inbox";
+}
+
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status) {
-  const NodeConfig& node = cluster.get_node(status.orbital_node);
-  const Path prefix = status.direction == Direction::kPush
-                          ? Path(cluster.archive.store) / "objects" / node.name
-                          : node.data_directory / "inbox";
-  return format_object_key(prefix.native(), status.stream, status.sequence, status.name);
+  return format_object_key(format_visible_prefix(cluster, status.orbital_node, status.direction),
+                           status.stream, status.sequence, status.name);
 }
 
 std::string explain_overtaking(const TransferId& visible_id) {

@@ -15,7 +15,11 @@ TransferStatus describe_manifest(const Manifest& manifest);
 // Adds or replaces the custodian. Empty ranges remove it.
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges);
 // Where a visible transfer is, on its orbital node or in the archive.
+// That path without STREAM/SEQUENCE/NAME.
+std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status);
+// That path without STREAM/SEQUENCE/NAME.
+std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
 std::string explain_blocking(const TransferId& predecessor);
 std::string explain_overtaking(const TransferId& visible_id);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.

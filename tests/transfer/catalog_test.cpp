@@ -30,9 +30,10 @@ class CatalogTest : public testing::Test {
 
   void restart_node(std::size_t history_limit = Catalog::kDefaultHistoryLimit) {
     process.emplace(disk);
-    catalog.emplace(*process->store, history_limit);
+    catalog.emplace(*process->store, cluster, history_limit);
   }
 
+  const ClusterConfig cluster{.archive = {.store = "/new"}, .nodes = {{.name = "sat", .id = 1}}};
   SimulatedFileSystem disk{1};
   std::optional<StoreProcess> process;
   std::optional<Catalog> catalog;
@@ -72,7 +73,9 @@ TEST_F(CatalogTest, RelocatesAFileThatFollowsOneWithACurrentPath) {
     status.path = path;
     catalog->set_status(status);
   }
-  catalog->relocate_files({.archive = {.store = "/new"}, .nodes = {{.name = "sat", .id = 1}}});
+  process->wait_for_commit();
+  restart_node();
+  EXPECT_EQ(catalog->wait_for_events(0, 1, 0s).at(0).status.path, "/new/objects/sat/2/00000001/f");
   EXPECT_EQ(catalog->find_status({1, 0})->path, "/new/objects/sat/1/00000001/f");
   EXPECT_EQ(catalog->find_status({2, 0})->path, "/new/objects/sat/2/00000001/f");
 }
