@@ -20,9 +20,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
   agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState) {
     if (!agent_.context.is_gateway(peer)) return;
+    const std::uint64_t key_generation = agent_.context.keys.get_generation();
+    const bool have_keys_changed = std::exchange(signed_key_generation_, key_generation) != key_generation;
     for (auto& [id, entry] : agent_.ledger.get_entries()) {
       // The peer may still lack an order, and would reject it if its key has been retired since.
-      if (entry.manifest && entry.manifest->signer == agent_.context.self)
+      if (have_keys_changed && entry.manifest && entry.manifest->signer == agent_.context.self)
         sign_manifest(*entry.manifest, agent_.context.self, agent_.context.keys);
       agent_.ledger.schedule_notification(entry);
     }

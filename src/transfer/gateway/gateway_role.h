@@ -60,6 +60,7 @@ class GatewayRole final : public TransferEndpoint {
   PublicationDriver publication_;
   CommandDispatcher commands_;
   FleetMirror mirror_;
+  std::optional<std::uint64_t> signed_key_generation_;  // When this process last signed all of its orders.
 };
 
 }  // namespace obt
