@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Starts a fleet without passes or transfers, and prints the CPU and memory use of each role's nodes."""
+"""Prints the CPU and memory use of each role's nodes in a fleet that has no pass and no pending transfer."""
 
 import argparse
+import json
 import re
 import statistics
 import subprocess
@@ -12,6 +13,9 @@ from pathlib import Path
 from generate_scale_scenarios import OBT, TRANSFER_HEADER, format_node, write_contacts, write_lines
 
 SETTLING_SECONDS = 10
+TRAFFIC_SECONDS = 30
+SMALL_FILE_BYTES = 4096
+LARGE_FILE_BYTES = 20_000_000
 MEASUREMENT_SECONDS = 16  # Two keep-alive periods of a dormant contact.
 
 
@@ -21,21 +25,50 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--station-count", type=int, default=128)
     parser.add_argument("--archive-count", type=int, default=8)
     parser.add_argument("--binary", type=Path, default=OBT)
+    parser.add_argument("--s3", nargs=2, metavar=("STORE", "ENDPOINT"), help="default: a directory store")
+    parser.add_argument(
+        "--push-count", type=int, default=0, help="files that each orbital node pushes before it is idle"
+    )
     return parser.parse_args()
 
 
-def write_scenario(directory: Path, names_by_role: dict[str, list[str]]) -> None:
-    """Plans eight passes for each orbital node, all after the measurement."""
+def write_scenario(
+    directory: Path, names_by_role: dict[str, list[str]], arguments: argparse.Namespace
+) -> None:
+    """Plans eight passes for each orbital node after the measurement, and one before it for any pushes."""
     nodes = [format_node(name, role) for role, names in names_by_role.items() for name in names]
-    write_lines(directory / "scenario.toml", ['name = "idle"', "duration_s = 2000", *nodes])
+    archive = '[archive]\nstore = "{}"\nendpoint = "{}"'.format(*arguments.s3) if arguments.s3 else ""
+    write_lines(directory / "scenario.toml", ['name = "idle"', "duration_s = 2000", archive, *nodes])
     stations = names_by_role["station"]
     windows = [
         f"{name},{stations[(index + start) % len(stations)]},{start},{start + 50},600,20"
         for index, name in enumerate(names_by_role["orbital"])
         for start in range(1000, 1800, 100)
     ]
+    if arguments.push_count:
+        windows += [
+            f"{name},{stations[index % len(stations)]},0,{TRAFFIC_SECONDS},40,2"
+            for index, name in enumerate(names_by_role["orbital"])
+        ]
     write_contacts(directory, windows)
-    write_lines(directory / "transfers.csv", [TRANSFER_HEADER])
+    pushes = [
+        f"0,{name},push,results,{SMALL_FILE_BYTES if index else LARGE_FILE_BYTES}"
+        for name in names_by_role["orbital"]
+        for index in range(arguments.push_count)
+    ]
+    write_lines(directory / "transfers.csv", [TRANSFER_HEADER, *pushes])
+
+
+def wait_for_pushes(output_directory: Path, arguments: argparse.Namespace) -> None:
+    time.sleep(TRAFFIC_SECONDS)
+    options = ["--cluster", str(output_directory / "cluster.toml"), "--node", "archive-1", "--json"]
+    listing = json.loads(subprocess.check_output([arguments.binary, "ls", "--limit", "0", *options]))
+    visible_count = len(listing["files"])
+    expected_count = arguments.push_count * arguments.orbital_count
+    if visible_count != expected_count:
+        raise RuntimeError(
+            f"{visible_count} of {expected_count} pushes are visible after {TRAFFIC_SECONDS} s"
+        )
 
 
 def find_process(output_directory: Path, node_name: str) -> Path:
@@ -46,8 +79,8 @@ def read_cpu_seconds(process: Path) -> float:
     return sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
 
 
-def read_resident_mebibytes(process: Path) -> float:
-    return int(re.findall(r"VmRSS:\s*(\d+)", (process / "status").read_text())[0]) / 1024
+def read_mebibytes(process: Path, field_name: str) -> float:
+    return int(re.findall(rf"{field_name}:\s*(\d+)", (process / "status").read_text())[0]) / 1024
 
 
 def measure_processes(processes_by_role: dict[str, list[Path]]) -> None:
@@ -55,10 +88,12 @@ def measure_processes(processes_by_role: dict[str, list[Path]]) -> None:
     time.sleep(MEASUREMENT_SECONDS)
     for role, paths in processes_by_role.items():
         cpu = [100 * (read_cpu_seconds(path) - initial[path]) / MEASUREMENT_SECONDS for path in paths]
-        memory = [read_resident_mebibytes(path) for path in paths]
+        memory = [read_mebibytes(path, "VmRSS") for path in paths]
+        anonymous_memory = [read_mebibytes(path, "RssAnon") for path in paths]
         print(
             f"idle {role}: CPU median {statistics.median(cpu):.3f}% maximum {max(cpu):.3f}%, "
-            f"MiB median {statistics.median(memory):.1f} maximum {max(memory):.1f}"
+            f"MiB median {statistics.median(memory):.1f} maximum {max(memory):.1f}, "
+            f"anonymous MiB median {statistics.median(anonymous_memory):.1f}"
         )
 
 
@@ -69,13 +104,15 @@ def main() -> None:
         for role in ("orbital", "station", "archive")
     }
     with tempfile.TemporaryDirectory(prefix="benchmark-", dir=OBT.parent) as directory:
-        write_scenario(Path(directory), names_by_role)
+        write_scenario(Path(directory), names_by_role, arguments)
         output_directory = Path(directory) / "output"
         command = [arguments.binary, "lab", "up", directory, "--json", "--output", output_directory]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as lab:
             try:
                 if lab.stdout is None or not lab.stdout.readline():
                     raise RuntimeError(f"obt lab up exited with status {lab.wait()}")
+                if arguments.push_count:
+                    wait_for_pushes(output_directory, arguments)
                 time.sleep(SETTLING_SECONDS)
                 measure_processes(
                     {

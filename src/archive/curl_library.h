@@ -4,6 +4,7 @@
 
 #include <curl/curl.h>
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -15,14 +16,18 @@ void* find_curl_symbol(const char* name);  // Throws kUnavailable if libcurl is 
 template <typename Function>
 struct CurlFunction {
   const char* name;
+  std::atomic<void*> address = nullptr;
 
-  operator Function*() const { return reinterpret_cast<Function*>(find_curl_symbol(name)); }
+  operator Function*() {
+    if (address == nullptr) address = find_curl_symbol(name);
+    return reinterpret_cast<Function*>(address.load());
+  }
 };
 
 // Inside this namespace, these hide the declarations of <curl/curl.h>.
 // NOLINTBEGIN(bugprone-macro-parentheses)
 #define OBT_CURL_FUNCTION(name) \
-  inline constexpr CurlFunction<decltype(::name)> name { #name }
+  inline constinit CurlFunction<decltype(::name)> name { #name }
 // NOLINTEND(bugprone-macro-parentheses)
 OBT_CURL_FUNCTION(curl_easy_cleanup);
 OBT_CURL_FUNCTION(curl_easy_escape);

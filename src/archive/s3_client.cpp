@@ -127,14 +127,6 @@ std::string S3Client::format_location(const std::string& key) const {
   return fmt::format("{}{}/{}{}", kScheme, bucket_, prefix_, key);
 }
 
-S3Client::Connection S3Client::acquire_connection() {
-  const std::scoped_lock lock(mutex_);
-  if (idle_connections_.empty()) return {curl_easy_init(), curl_easy_cleanup};
-  Connection connection = std::move(idle_connections_.back());
-  idle_connections_.pop_back();
-  return connection;
-}
-
 // libcurl 7 signs the URL as it is, so it must be canonical: encoded, sorted, and with '=' in each parameter.
 std::string S3Client::format_url(const S3Request& request) const {
   std::string url = endpoint_ + "/" + encode_url_component(bucket_);
@@ -156,7 +148,7 @@ S3Response S3Client::send_once(const S3Request& request) {
   const CurlHeaderList header_list = make_header_list(headers);
   S3Response response{.request_line = request.method + " " + format_location(request.key)};
 
-  Connection connection = acquire_connection();
+  CurlHandle connection = handles_.acquire_handle();
   CURL* handle = connection.get();
   curl_easy_setopt(handle, CURLOPT_URL, format_url(request).c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
@@ -180,8 +172,7 @@ S3Response S3Client::send_once(const S3Request& request) {
     response.error_message = fmt::format("{} (endpoint {})", curl_easy_strerror(result), endpoint_);
   }
   curl_easy_reset(handle);
-  const std::scoped_lock lock(mutex_);
-  idle_connections_.push_back(std::move(connection));
+  handles_.release_handle(std::move(connection));
   return response;
 }
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "archive/curl_handle_pool.h"
 #include "config/cluster_config.h"
 #include "core/error.h"
 
@@ -44,9 +44,6 @@ class S3Client {
   std::string format_location(const std::string& key) const;
 
  private:
-  using Connection = std::unique_ptr<void, void (*)(void*)>;  // A libcurl easy handle.
-
-  Connection acquire_connection();
   std::string format_url(const S3Request& request) const;
   S3Response send_once(const S3Request& request);
 
@@ -57,8 +54,7 @@ class S3Client {
   std::string access_key_id_;
   std::string secret_access_key_;
   std::string session_token_;
-  std::mutex mutex_;
-  std::vector<Connection> idle_connections_;
+  CurlHandlePool handles_{/*idle_timeout=*/15s};
 };
 
 std::string format_s3_checksum(ByteView bytes);  // The value of x-amz-checksum-crc32c.
