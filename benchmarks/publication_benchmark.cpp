@@ -1,7 +1,10 @@
-// Usage: publication_benchmark DIRECTORY FILE_COUNT FILE_BYTES [file|directory|streams [STORE ENDPOINT]]
-// Stores FILE_COUNT complete payloads of one stream below DIRECTORY, then measures the time from adding their
-// manifests to the last outcome, with real threads. With "directory", each payload is a tar archive. With
-// "streams", the files alternate among eight streams.
+// Usage: publication_benchmark DIRECTORY FILE_COUNT FILE_BYTES [MODE [STORE ENDPOINT]]
+// Stores FILE_COUNT complete payloads below DIRECTORY, then measures the time from adding their manifests to
+// the last outcome, with real threads. MODE is one of:
+//   file       One stream (the default).
+//   directory  One stream of tar archives.
+//   streams=N  The files alternate among N streams.
+//   mixed      One stream. Halfway, a 32 MiB file is added to another stream, and its latency is printed too.
 #include <ctime>
 
 #include "archive/archive.h"
@@ -18,7 +21,7 @@ namespace {
 
 constexpr NodeId kOrbitalNode = 1;
 constexpr NodeId kGateway = 2;
-constexpr std::uint64_t kStreamCount = 8;
+constexpr std::uint64_t kLargeFileBytes = 32 * kMebibyte;
 
 class PublicationBenchmark final : public PublisherClient {
  public:
@@ -28,33 +31,37 @@ class PublicationBenchmark final : public PublisherClient {
                  .nodes = {{"sat", kOrbitalNode}, {"gateway", kGateway, Role::kArchive}}} {}
 
   void store_payloads(std::uint64_t file_count, std::uint64_t file_bytes, const std::string& mode) {
-    const bool is_directory = mode == "directory";
-    const std::uint64_t stream_count = mode == "streams" ? kStreamCount : 1;
-    const Path source = directory_ / "source";
-    file_system_.create_directory(source);
-    file_system_.open_file(source / "file", OpenMode::kCreateExclusive, CacheMode::kBuffered)
-        ->set_size(file_bytes);
+    const std::uint64_t stream_count =
+        mode.starts_with("streams=") ? std::stoull(mode.substr(mode.find('=') + 1)) : 1;
     for (std::uint64_t number = 1; number <= file_count; ++number) {
-      Manifest manifest{.id = {number, 0},
-                        .orbital_node = kOrbitalNode,
-                        .stream = std::to_string(number % stream_count),
-                        .name = "file"};
-      if (number > stream_count) manifest.predecessor = TransferId{number - stream_count, 0};
-      const auto writer =
-          store_->begin_ingest({manifest.id, kOrbitalNode, Direction::kPush, 0, kMaximumSegmentBytes});
-      const ByteSink sink = [&](ByteView bytes) { writer->append_bytes(bytes); };
-      if (is_directory) {
-        TarPacker(file_system_, source, CacheMode::kDirect).write_archive(sink);
-      } else {
-        BulkReader(file_system_, source / "file", CacheMode::kDirect).read_to_end(sink);
-      }
-      writer->finish_writing();
-      const std::uint64_t size = writer->get_descriptor().size_bytes;
-      manifest.content = {size, writer->get_sha256(), is_directory, Compression::kNone,
-                          size, writer->get_sha256()};
-      manifests_.push_back(manifest);
-      store_->adopt_payload(writer);
+      manifests_.push_back(
+          store_payload(number, std::to_string(number % stream_count), file_bytes, mode == "directory"));
+      if (number > stream_count) manifests_.back().predecessor = TransferId{number - stream_count, 0};
     }
+    if (mode == "mixed") large_manifest_ = store_payload(file_count + 1, "large", kLargeFileBytes, false);
+  }
+
+  Manifest store_payload(std::uint64_t number, const std::string& stream, std::uint64_t file_bytes,
+                         bool is_directory) {
+    const TemporaryDirectory source(directory_);
+    const Path path = source.get_path() / "file";
+    file_system_.open_file(path, OpenMode::kCreateExclusive, CacheMode::kBuffered)->set_size(file_bytes);
+    Manifest manifest{.id = {number, 0}, .orbital_node = kOrbitalNode, .stream = stream, .name = "file"};
+    const auto writer =
+        store_->begin_ingest({manifest.id, kOrbitalNode, Direction::kPush, 0, kMaximumSegmentBytes});
+    const ByteSink sink = [&](ByteView bytes) { writer->append_bytes(bytes); };
+    if (is_directory) {
+      TarPacker(file_system_, source.get_path(), CacheMode::kDirect).write_archive(sink);
+    } else {
+      BulkReader(file_system_, path, CacheMode::kDirect).read_to_end(sink);
+    }
+    writer->finish_writing();
+    const std::uint64_t size = writer->get_descriptor().size_bytes;
+    manifest.content = {size, writer->get_sha256(), is_directory, Compression::kNone,
+                        size, writer->get_sha256()};
+    store_->adopt_payload(writer);
+    ++pending_count_;
+    return manifest;
   }
 
   void measure_publication() {
@@ -75,7 +82,13 @@ class PublicationBenchmark final : public PublisherClient {
 
   void handle_outcome(const PublicationOutcome& outcome) override {
     store_->remove_payload(outcome.manifest.id);
-    if (++outcome_count_ < manifests_.size()) return;
+    if (large_manifest_ && outcome.manifest.id == manifests_[manifests_.size() / 2].id) {
+      large_start_time_ = loop_.get_time();
+      publisher_->add_manifest(*large_manifest_);
+    }
+    if (large_manifest_ && outcome.manifest.id == large_manifest_->id)
+      fmt::print("large file {:.3f} s, all ", to_seconds(loop_.get_time() - large_start_time_));
+    if (--pending_count_ > 0) return;
     end_time_ = loop_.get_time();
     loop_.request_stop();
   }
@@ -97,7 +110,9 @@ class PublicationBenchmark final : public PublisherClient {
   std::unique_ptr<Publisher> publisher_ =
       create_archive_publisher({cluster_, kGateway, loop_, random_, file_system_, *store_}, *archive_, *this);
   std::vector<Manifest> manifests_;
-  std::size_t outcome_count_ = 0;
+  std::optional<Manifest> large_manifest_;
+  std::size_t pending_count_ = 0;
+  MonotonicTime large_start_time_;
   MonotonicTime end_time_;
 };
 
@@ -108,8 +123,7 @@ int main(int argument_count, char** argument_values) {
   const std::vector<std::string> arguments(argument_values + 1, argument_values + argument_count);
   if (arguments.size() != 3 && arguments.size() != 4 && arguments.size() != 6) {
     fmt::print(stderr,
-               "usage: publication_benchmark DIRECTORY FILE_COUNT FILE_BYTES [file|directory|streams [STORE "
-               "ENDPOINT]]\n");
+               "usage: publication_benchmark DIRECTORY FILE_COUNT FILE_BYTES [MODE [STORE ENDPOINT]]\n");
     return 2;
   }
   obt::apply_process_settings();
