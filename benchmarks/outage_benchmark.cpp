@@ -2,6 +2,7 @@
 // each role's memory and disk use twice a day.
 //
 // Usage: outage_benchmark [TIME_SCALE]. With the default of 1, a day has 86,400 virtual seconds.
+// File sizes stay the same, so at 20 and above the uplinks cannot clear the pulls within the last day.
 #include <malloc.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include "custody/storage_budget.h"
 #include "lab/generator/scenario_generator.h"
 #include "lab/simulator/simulation.h"
+#include "transfer/pass_log.h"
 
 namespace obt {
 namespace {
@@ -55,12 +57,16 @@ std::uint64_t count_record_bytes(CustodyStore& store) {
   return size_bytes;
 }
 
-// Stops the nodes of `role`: their memory is what that frees. The catalog's history of final transfers, which
-// is bounded by count, is left out of the heap and of the live journal records, but not of the disk.
-void print_mean_usage_destructively(double day, Role role, SimulatedNodes& all_nodes) {
+// Stops the nodes of `role`: their memory is what that frees. The histories of final transfers and of passes,
+// which are bounded by count, are left out of the heap and of the live journal records, but not of the disk.
+void print_mean_usage_destructively(double day, Role role, const ClusterConfig& cluster,
+                                    SimulatedNodes& all_nodes) {
   std::vector<SimulatedNode*> nodes;
+  std::vector<std::vector<PassRecord>> pass_lists;
   for (auto& [id, node] : all_nodes) {
-    if (node.get_config().role == role) nodes.push_back(&node);
+    if (node.get_config().role != role) continue;
+    nodes.push_back(&node);
+    if (node.is_running()) pass_lists.push_back(node.get_engine().get_snapshot().passes);
   }
   const std::size_t running_heap_bytes = get_heap_bytes();
   for (SimulatedNode* node : nodes) node->stop_process();
@@ -81,14 +87,25 @@ void print_mean_usage_destructively(double day, Role role, SimulatedNodes& all_n
 
   const std::size_t store_heap_bytes = get_heap_bytes();
   std::list<Catalog> catalogs;
-  std::uint64_t history_count = 0;
-  for (const auto& store : stores) history_count += catalogs.emplace_back(*store).get_counts().last_cursor;
+  std::uint64_t transfer_count = 0;
+  for (const auto& store : stores)
+    transfer_count += catalogs.emplace_back(*store, cluster).get_counts().last_cursor;
+  std::list<PassLog::History> pass_histories;
+  std::uint64_t pass_count = 0;
+  for (const std::vector<PassRecord>& passes : pass_lists) {
+    PassLog::History& history = pass_histories.emplace_back();
+    for (const PassRecord& pass : passes) history[{pass.start, pass.node, pass.station}] = pass;
+    pass_count += passes.size();
+  }
   const std::uint64_t history_bytes = get_heap_bytes() - store_heap_bytes;
 
   const std::uint64_t divisor = nodes.size() * kKibibyte;
-  fmt::print("day {:.1f} {}: heap {:6} KiB, disk {:6} KiB, records {:5} KiB; history {:5} in {:4} KiB\n", day,
-             to_string(role), subtract_saturating(heap_bytes, history_bytes) / divisor, disk_bytes / divisor,
-             record_bytes / divisor, history_count / nodes.size(), history_bytes / divisor);
+  fmt::print(
+      "day {:.1f} {}: heap {:6} KiB, disk {:6} KiB, records {:5} KiB; history of {:4} transfers and {:4} "
+      "passes {:4} KiB\n",
+      day, to_string(role), subtract_saturating(heap_bytes, history_bytes) / divisor, disk_bytes / divisor,
+      record_bytes / divisor, transfer_count / nodes.size(), pass_count / nodes.size(),
+      history_bytes / divisor);
   std::fflush(stdout);
 }
 
@@ -99,7 +116,8 @@ void print_usage(const SimulationContext& context, SimulatedNodes& nodes) {
   OBT_CHECK(process_id >= 0);
   if (process_id == 0) {
     for (const Role role : {Role::kOrbital, Role::kStation, Role::kArchive})
-      print_mean_usage_destructively(to_seconds(context.get_time()) / to_seconds(day), role, nodes);
+      print_mean_usage_destructively(to_seconds(context.get_time()) / to_seconds(day), role, context.cluster,
+                                     nodes);
     _exit(0);
   }
   waitpid(process_id, nullptr, 0);
@@ -114,7 +132,7 @@ int main(int argument_count, char** arguments) {
                                             .deletes_pulled_files = true};
   const obt::Report report = obt::run_simulation(simulation_case, {.inspect_nodes = obt::print_usage});
   fmt::print("{}", obt::format_report_summary(simulation_case.scenario, report));
-  const bool has_refusal =
-      std::ranges::count(report.rows, obt::RowState::kRefused, &obt::RowOutcome::state) > 0;
-  return report.violations.empty() && !has_refusal ? 0 : 1;
+  const auto visible_count =
+      std::ranges::count(report.rows, obt::RowState::kVisible, &obt::RowOutcome::state);
+  return report.violations.empty() && visible_count == std::ssize(report.rows) ? 0 : 1;
 }

@@ -8,6 +8,8 @@ namespace obt {
 
 class PassLog {
  public:
+  using History = std::map<std::tuple<WallTime, NodeId, NodeId>, PassRecord>;  // By start, node and station.
+
   explicit PassLog(CustodyAgent& agent);
 
   void merge_pass(const PassRecord& pass);
@@ -23,7 +25,7 @@ class PassLog {
 
   CustodyAgent& agent_;
   std::map<NodeId, PassRecord> open_passes_;
-  std::map<std::tuple<WallTime, NodeId, NodeId>, PassRecord> history_;
+  History history_;
   WallTime history_start_;  // The latest end of a pass that was dropped from history_.
   std::vector<PassRecord> unreported_passes_;
 };

@@ -38,5 +38,13 @@ TEST_P(SimulatedBacklogTest, StationWithoutUpcomingContactPrefetchesLittle) {
   EXPECT_LT(peak_bytes, 2'000'000);
 }
 
+TEST_P(SimulatedBacklogTest, RefusalWithEtaBeforeDeadlineNamesTheMargin) {
+  add_pass(kStation, 1s, 9s);
+  add_push(7 * kBytesPerSecond);
+  scenario.transfers.back().deadline = 10s;
+  scenario.transfers.back().if_infeasible = InfeasiblePolicy::kRefuse;
+  EXPECT_THAT(run_fleet().rows.front().reason, testing::HasSubstr("admission needs a margin"));
+}
+
 }  // namespace
 }  // namespace obt

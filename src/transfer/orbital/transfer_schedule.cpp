@@ -33,6 +33,12 @@ std::uint64_t count_in_flight_bytes(const CustodyEntry& entry, const PeerTable& 
   return size_bytes;
 }
 
+std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
+  if (!eta) return "the plan ends first";
+  return fmt::format("the ETA would be {}{}", format_time(std::chrono::ceil<std::chrono::milliseconds>(*eta)),
+                     *eta <= deadline ? ", but admission needs a margin for loss and repair" : "");
+}
+
 }  // namespace
 
 TransferSchedule::TransferSchedule(const RoleServices& services, StatusPublisher& statuses)
@@ -85,9 +91,7 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
   return fmt::format("the planned contacts lack the capacity for {} bytes before the deadline {}; {}",
                      payload_bytes, format_time(*manifest.deadline),
-                     booking.eta ? "the ETA would be " +
-                                       format_time(std::chrono::ceil<std::chrono::milliseconds>(*booking.eta))
-                                 : "the plan ends first");
+                     explain_eta(booking.eta, *manifest.deadline));
 }
 
 Booking TransferSchedule::get_booking(const TransferId& id) const {
