@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaximumConnectionCount = 4096;
 constexpr int kKeepAliveIdleSeconds = 60;
+constexpr Duration kAcceptRetryInterval = 100ms;
 
 // Accepted sockets inherit the listener's options.
 FileDescriptor open_listener(const std::string& text) {
@@ -29,10 +30,13 @@ FileDescriptor open_listener(const std::string& text) {
 
 }  // namespace
 
-HttpServer::HttpServer(const std::string& address, Handler handler)
-    : handler_(std::move(handler)),
+HttpServer::HttpServer(SystemEventLoop& loop, const std::string& address, Handler handler)
+    : loop_(loop),
+      handler_(std::move(handler)),
       listener_(open_listener(address)),
-      pool_("obt-api", kMaximumConnectionCount) {}
+      pool_("obt-api", kMaximumConnectionCount) {
+  loop_.watch_descriptor(listener_.get(), [this] { accept_connection(); });
+}
 
 HttpServer::~HttpServer() {
   {
@@ -44,7 +48,14 @@ HttpServer::~HttpServer() {
 
 void HttpServer::accept_connection() {
   const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
-  if (descriptor < 0) return;
+  if (descriptor < 0) {
+    if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
+    if (!std::exchange(has_logged_exhaustion_, true))
+      spdlog::warn("cannot accept an API connection: {}", std::strerror(errno));
+    // The connection stays in the backlog, so the listener stays readable.
+    return loop_.suspend_descriptor(listener_.get(), kAcceptRetryInterval);
+  }
+  has_logged_exhaustion_ = false;
   const auto connection = std::make_shared<FileDescriptor>(descriptor, "accept a connection");
   const std::lock_guard lock(mutex_);
   // Clients must not use up the descriptors that the store needs.

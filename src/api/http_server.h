@@ -6,6 +6,7 @@
 
 #include "api/http_message.h"
 #include "node/file_descriptor.h"
+#include "node/system_event_loop.h"
 #include "node/worker_pool.h"
 
 namespace obt {
@@ -32,17 +33,18 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-  HttpServer(const std::string& address, Handler handler);
+  // `loop` accepts the connections. It must not run before or after the server's lifetime.
+  HttpServer(SystemEventLoop& loop, const std::string& address, Handler handler);
   ~HttpServer();  // Closes the connections and waits for their handlers.
 
-  int get_descriptor() const { return listener_.get(); }
-  void accept_connection();  // Call it when the descriptor is readable. Does not block.
-
  private:
+  void accept_connection();
   void serve_connection(int descriptor);
 
+  SystemEventLoop& loop_;
   Handler handler_;
   FileDescriptor listener_;
+  bool has_logged_exhaustion_ = false;
   std::mutex mutex_;
   std::set<int> open_descriptors_;
   WorkerPool pool_;

@@ -52,8 +52,8 @@ ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& op
   NodeRuntime node(std::move(cluster), id,
                    {global_options.cluster_path, options.trace_path, options.clock_offset_path});
   const NodeConfig& self = node.get_self();
-  HttpServer server(self.api, [&](const HttpRequest& request) { return route_request(node, request); });
-  node.get_loop().watch_descriptor(server.get_descriptor(), [&] { server.accept_connection(); });
+  HttpServer server(node.get_loop(), self.api,
+                    [&](const HttpRequest& request) { return route_request(node, request); });
   spdlog::info("event=started role={} listen={} api={}", to_string(self.role), self.listen, self.api);
   node.get_loop().run_until_stopped();
   spdlog::info("event=stopped");

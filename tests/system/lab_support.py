@@ -116,9 +116,6 @@ class Cluster:
     def start_command(self, node, *arguments, **options):
         return start_obt(*arguments, "--cluster", self.cluster_file, "--node", node, **options)
 
-    def get_api_url(self, node):
-        return "http://" + self.nodes[node]["api"]
-
     def get_process_id(self, node):
         if node in self.restarted_processes:
             return self.restarted_processes[node].pid

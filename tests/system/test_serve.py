@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
@@ -119,6 +120,25 @@ def test_waiters_do_not_block_other_requests(start_cluster, tmp_path):
         connection.request("GET", f"/v1/transfers/{transfer_id}?wait=1h", headers=headers)
     cluster.run_command("sat-01", "abandon", transfer_id)
     assert {json.load(connection.getresponse())["state"] for connection in connections} == {"abandoned"}
+
+
+def test_node_without_free_descriptors_sleeps_and_then_serves_the_waiting_client(start_cluster):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    process_id = cluster.get_process_id("sat-01")
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    descriptors = {int(path.name) for path in Path(f"/proc/{process_id}/fd").iterdir()}
+    first_free_descriptor = min(set(range(len(descriptors) + 1)) - descriptors)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (first_free_descriptor, limits[1]))
+    connection = open_connection(cluster, "sat-01")
+    connection.request("GET", "/health")
+    log = cluster.directory / "logs" / "sat-01.log"
+    wait_until(lambda: "cannot accept an API connection" in log.read_text())
+    # The main thread runs the event loop, and is always runnable if that spins.
+    for _ in range(20):
+        wait_until(lambda: "State:\tS" in Path(f"/proc/{process_id}/status").read_text())
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    assert connection.getresponse().status == 200
+    assert log.read_text().count("cannot accept an API connection") == 1
 
 
 def test_sigterm_stops_a_node_with_requests_under_way(start_cluster, tmp_path):
