@@ -66,6 +66,7 @@ set_source_files_properties(src/config/text_values.cpp PROPERTIES
 add_layer(security LAYERS config PACKAGES libsodium)
 
 add_layer(manifest LAYERS security PACKAGES libcrypto)
+# Sha256Hasher reads and restores intermediate states, which only the deprecated SHA256_* functions allow.
 set_source_files_properties(src/manifest/hash_chain.cpp PROPERTIES COMPILE_DEFINITIONS OPENSSL_API_COMPAT=10101)
 
 add_layer(bundle LAYERS manifest PACKAGES libcbor)
@@ -87,7 +88,7 @@ add_layer(transfer LAYERS archive custody routing)
 
 add_layer(node LAYERS transfer)
 
-add_layer(api LAYERS node LIBRARIES prometheus-cpp-core)
+add_layer(api LAYERS node PACKAGES liburiparser LIBRARIES prometheus-cpp-core)
 # Turns each file that the API serves into embedded/NAME.inc, a C++ string literal.
 file(GLOB embedded_files CONFIGURE_DEPENDS src/api/web/* docs/openapi.yaml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${embedded_files})

@@ -1,7 +1,7 @@
 #include "api/http_message.h"
 
-#include <algorithm>
-#include <charconv>
+#include <uriparser/Uri.h>
+
 #include <sstream>
 
 #include "archive/curl_library.h"
@@ -14,13 +14,8 @@ constexpr std::pair<ErrorCode, unsigned> kErrorStatuses[] = {
     {ErrorCode::kAlreadyExists, 409},   {ErrorCode::kUnavailable, 503},  {ErrorCode::kStorageExhausted, 507}};
 
 std::string decode_component(std::string text) {
-  std::ranges::replace(text, '+', ' ');
-  for (std::size_t index = 0; index + 2 < text.size(); ++index) {
-    const char* digits = &text[index + 1];
-    std::uint8_t byte = 0;
-    if (text[index] == '%' && std::from_chars(digits, digits + 2, byte, 16).ptr == digits + 2)
-      text.replace(index, 3, 1, static_cast<char>(byte));
-  }
+  const char* end = uriUnescapeInPlaceExA(text.data(), /*plusToSpace=*/URI_TRUE, URI_BR_DONT_TOUCH);
+  text.resize(end - text.data());
   return text;
 }
 
