@@ -45,7 +45,8 @@ void download_verified(ApiClient& client, const Json& transfer, const ByteSink& 
   const std::string sha256 = format_hex(hasher.get_digest());
   if (transfer["sha256"] == sha256) return;
   throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
-              transfer["path"].get<std::string>(), sha256, transfer["sha256"].get<std::string>());
+              transfer.value("path", transfer["name"].get<std::string>()), sha256,
+              transfer["sha256"].get<std::string>());
 }
 
 }  // namespace
