@@ -8,6 +8,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kResponseTimeout = 30s;  // Of a query, beyond its `wait` parameter.
+constexpr Duration kUploadTimeout = 90s;
 
 std::string get_transfer_path(const std::string& id) {
   return "/v1/transfers/" + to_string(parse_transfer_id(id));
@@ -26,7 +27,8 @@ std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig&
 }
 
 ApiClient::ApiClient(const ClusterConfig& cluster, const NodeConfig& node)
-    : cluster_(cluster), http_("node " + node.name, node.api, load_client_token(cluster, node)) {}
+    : cluster_(cluster),
+      http_("node " + node.name, node.api, load_client_token(cluster, node), kUploadTimeout) {}
 
 void ApiClient::set_cancellation_check(std::function<bool()> is_cancelled) {
   http_.set_cancellation_check(std::move(is_cancelled));

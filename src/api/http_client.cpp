@@ -11,7 +11,6 @@ namespace {
 constexpr long kTransferBufferBytes = 256 * kKibibyte;
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kKeepAliveSeconds = 5;
-constexpr unsigned kUnacknowledgedTimeoutMs = 90'000;
 // A larger body is sent only after the server's "100 Continue", so that a refusal costs no upload.
 constexpr std::uint64_t kMaximumEagerBodyBytes = kMebibyte;
 constexpr long kContinueTimeoutMs = 60'000;
@@ -72,18 +71,18 @@ void set_callbacks(CallState& state) {
 }
 
 // Keep-alive probes are sent only while no data awaits acknowledgment.
-int limit_retransmission_time(void* /*user_data*/, curl_socket_t socket, curlsocktype /*type*/) {
-  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedTimeoutMs,
-             sizeof kUnacknowledgedTimeoutMs);
+int limit_retransmission_time(const int* timeout_ms, curl_socket_t socket, curlsocktype /*type*/) {
+  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms, sizeof *timeout_ms);
   return CURL_SOCKOPT_OK;
 }
 
 // A submission has no timeout, and a node that loses power does not close its connections.
-void enable_keep_alive(CURL* handle) {
+void detect_dead_server(CURL* handle, const int* upload_timeout_ms) {
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, limit_retransmission_time);
+  curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, upload_timeout_ms);
 }
 
 void configure_upload(CURL* handle, std::optional<std::uint64_t> body_bytes, curl_slist* headers) {
@@ -97,10 +96,12 @@ void configure_upload(CURL* handle, std::optional<std::uint64_t> body_bytes, cur
 
 }  // namespace
 
-HttpClient::HttpClient(std::string server_name, std::string address, std::string token)
+HttpClient::HttpClient(std::string server_name, std::string address, std::string token,
+                       Duration upload_timeout)
     : server_name_(std::move(server_name)),
       address_(std::move(address)),
       token_(std::move(token)),
+      upload_timeout_ms_(static_cast<int>(upload_timeout / 1ms)),
       handle_(curl_easy_init(), curl_easy_cleanup) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
@@ -110,7 +111,7 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
                                curl_slist_free_all);
   curl_easy_reset(handle);  // Keeps the connection.
   set_callbacks(state);
-  enable_keep_alive(handle);
+  detect_dead_server(handle, &upload_timeout_ms_);
   curl_easy_setopt(handle, CURLOPT_URL, ("http://" + address_ + format_target(call.target)).c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, call.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());

@@ -23,8 +23,9 @@ struct HttpResult {
 
 class HttpClient {
  public:
-  // server_name appears in error messages.
-  HttpClient(std::string server_name, std::string address, std::string token);
+  // server_name appears in error messages. A call fails once the server has taken no byte of its request for
+  // upload_timeout.
+  HttpClient(std::string server_name, std::string address, std::string token, Duration upload_timeout);
 
   void set_cancellation_check(std::function<bool()> is_cancelled) { is_cancelled_ = std::move(is_cancelled); }
   HttpResult perform_call(const HttpCall& call);  // Throws kUnavailable without a complete response.
@@ -33,6 +34,7 @@ class HttpClient {
   std::string server_name_;
   std::string address_;
   std::string token_;
+  int upload_timeout_ms_;
   std::function<bool()> is_cancelled_ = [] { return false; };
   std::unique_ptr<void, void (*)(void*)> handle_;
 };

@@ -99,6 +99,7 @@ class HostileFleet : private LinkClient {
   }
 
   std::vector<Buffer> received_bundles;
+  std::vector<Bytes> received_messages;
 
  private:
   struct Node final : DatagramSocket {
@@ -152,7 +153,9 @@ class HostileFleet : private LinkClient {
   void handle_blind_loss(NodeId, std::uint64_t) override {}
   void handle_partial_delivery(NodeId, std::uint64_t, const IntervalSet&) override {}
   void handle_partial_bundle(NodeId, const PartialBundle&) override {}
-  void handle_control_message(NodeId, ByteView) override {}
+  void handle_control_message(NodeId, ByteView message) override {
+    received_messages.emplace_back(message.begin(), message.end());
+  }
   void handle_beacon_payload(NodeId, ByteView) override {}
 
   NodeId hostile_node_;

@@ -1,0 +1,44 @@
+#include "api/http_client.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include "node/file_descriptor.h"
+
+namespace obt {
+namespace {
+
+// Listens on a free loopback port, and returns the address.
+std::string start_listening(int socket) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  check_system_call(bind(socket, reinterpret_cast<sockaddr*>(&address), size), "bind a socket");
+  check_system_call(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size), "read its address");
+  check_system_call(listen(socket, 1), "listen");
+  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
+
+TEST(HttpClientTest, UploadTimesOutWhenTheServerStopsReading) {
+  constexpr Duration kUploadTimeout = 1s;
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
+  HttpClient client("node sat-01", start_listening(listener.get()), "token", kUploadTimeout);
+  const auto get_elapsed_time = [start = std::chrono::steady_clock::now()] {
+    return std::chrono::steady_clock::now() - start;
+  };
+  bool is_cancelled = false;
+  client.set_cancellation_check([&] { return is_cancelled = get_elapsed_time() > 60s; });
+  const ByteSource zeros = [](MutableByteView buffer) {
+    std::ranges::fill(buffer, 0);
+    return buffer.size();
+  };
+  // More than the server's socket buffers, and too little to wait for "100 Continue".
+  const HttpCall upload{"POST", {"/"}, zeros, kMebibyte};
+
+  EXPECT_THAT([&] { client.perform_call(upload); },
+              testing::Throws<Error>(testing::Property(&Error::get_code, ErrorCode::kUnavailable)));
+  EXPECT_GE(get_elapsed_time(), kUploadTimeout);
+  EXPECT_FALSE(is_cancelled);
+}
+
+}  // namespace
+}  // namespace obt
