@@ -8,7 +8,7 @@ void register_commands(Command root) {
   register_status_commands(root);
   register_control_commands(root);
   register_file_commands(root);
-  register_watch_commands(root);
+  register_watch_command(root);
   register_init_command(root);
   register_node_commands(root);
 
@@ -19,9 +19,9 @@ void register_commands(Command root) {
 
   const Command lab = root.add_subcommand("lab", "Run scenarios on emulated links or in virtual time");
   register_lab_commands(lab);
-  register_lab_link_commands(lab);
-  register_simulator_commands(lab);
-  register_generate_command(lab);
+  register_lab_link_command(lab);
+  register_lab_simulate_command(lab);
+  register_lab_generate_command(lab);
 }
 
 }  // namespace

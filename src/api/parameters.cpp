@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sstream>
+
 namespace obt {
 namespace {
 
@@ -33,6 +35,14 @@ bool get_boolean_parameter(const QueryParameters& query, const std::string& name
   return query.contains(name) && parse_parameter(query, name, parse_enum<bool, kBooleanNames>);
 }
 
+std::set<TransferState> parse_states(const std::string& text) {
+  std::set<TransferState> states;
+  std::istringstream stream(text);
+  for (std::string name; std::getline(stream, name, ',');)
+    states.insert(parse_enum<TransferState, kTransferStateNames>(name));
+  return states;
+}
+
 std::vector<std::string_view> list_submission_parameters(std::vector<std::string_view> additional_names) {
   additional_names.insert(additional_names.begin(),
                           {"stream", "name", "deadline", "if_infeasible", "priority", "idempotency_key"});
@@ -44,7 +54,8 @@ QueryParameters format_submission(const Submission& submission) {
           {"name", submission.name},
           {"directory", submission.is_directory ? "true" : ""},
           {"deadline", submission.deadline ? format_time(*submission.deadline) : ""},
-          {"if_infeasible", submission.if_infeasible == InfeasiblePolicy::kRefuse ? "refuse" : "queue"},
+          {"if_infeasible",
+           std::string(kInfeasiblePolicyNames.at(static_cast<std::size_t>(submission.if_infeasible)))},
           {"priority", std::to_string(submission.priority)},
           {"idempotency_key", submission.idempotency_key}};
 }

@@ -1,6 +1,8 @@
 // Query parameters of the API. Parsers throw kInvalidArgument with the parameter's name and value.
 #pragma once
 
+#include <set>
+
 #include "api/http_message.h"
 #include "config/text_values.h"
 #include "transfer/submission.h"
@@ -29,6 +31,8 @@ template <typename Integer>
 Integer get_integer_parameter(const QueryParameters& query, const std::string& name, Integer default_value) {
   return query.contains(name) ? parse_parameter(query, name, parse_integer<Integer>) : default_value;
 }
+
+std::set<TransferState> parse_states(const std::string& text);  // Names separated by commas.
 
 std::vector<std::string_view> list_submission_parameters(std::vector<std::string_view> additional_names);
 // size_bytes is not a parameter: it is the request's Content-Length.

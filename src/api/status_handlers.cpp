@@ -1,19 +1,10 @@
 // Requests that read the catalog.
-#include <sstream>
 
 #include "api/handlers.h"
 #include "transfer/status_text.h"
 
 namespace obt {
 namespace {
-
-std::set<TransferState> parse_states(const std::string& text) {
-  std::set<TransferState> states;
-  std::istringstream stream(text);
-  for (std::string name; std::getline(stream, name, ',');)
-    states.insert(parse_enum<TransferState, kTransferStateNames>(name));
-  return states;
-}
 
 CatalogQuery parse_transfer_query(const ApiCall& call) {
   CatalogQuery query = call.get_page_query();

@@ -7,9 +7,9 @@ namespace {
 // A retry succeeds only with the original content, because its caller may delete the source afterwards.
 void check_retried_push(const ApiCall& call, const TransferStatus& existing, const Submission& submission) {
   check_push_reply(existing, submission, /*sha256=*/std::nullopt);
-  Sha256Hasher hasher;
-  read_body_to_end(call.request, [&](ByteView bytes) { hasher.append_bytes(bytes); });
-  check_push_reply(existing, submission, hasher.get_digest());
+  check_push_reply(existing, submission, compute_streamed_sha256([&](const ByteSink& sink) {
+                     read_body_to_end(call.request, sink);
+                   }));
 }
 
 // Returns the refusal of a body of unknown size that outgrew the storage.

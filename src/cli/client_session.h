@@ -3,6 +3,7 @@
 
 #include "api/client.h"
 #include "cli/command.h"
+#include "cli/standard_output.h"
 
 namespace obt {
 
@@ -13,10 +14,8 @@ struct ClientSession {
         client(cluster, node),
         use_json(options.use_json) {}
 
-  // Prints `document` on one line with --json, and `text` otherwise.
   void print_result(const Json& document, std::string_view text) const {
-    fmt::print("{}", use_json ? format_json(document) + '\n' : text);
-    std::fflush(stdout);
+    obt::print_result(use_json, document, text);
   }
 
   ClusterConfig cluster;

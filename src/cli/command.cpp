@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <cstring>
+
+#include "config/text_values.h"
 
 namespace obt {
 namespace {
@@ -47,12 +48,32 @@ std::string check_option_value(const std::string& value) {
   return value.starts_with("--") ? "expected a value before " + value : "";
 }
 
-}  // namespace
-
-void write_standard_output(ByteView bytes) {
-  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0) return;
-  throw Error(ErrorCode::kIo, "cannot write to standard output: {}", std::strerror(errno));
+// `validate` may rewrite the value, and rejects it with an Error.
+CLI::Validator create_validator(const std::function<void(std::string&)>& validate) {
+  const auto get_error_message = [validate](std::string& value) -> std::string {
+    try {
+      validate(value);
+      return "";
+    } catch (const Error& error) {
+      return error.what();
+    }
+  };
+  return {get_error_message, ""};
 }
+
+// By itself, CLI11 reads "010" as octal, wraps a negative value into an unsigned one, and accepts "nan".
+template <typename Value>
+void normalize_value(const Value* /*target*/, std::string& text) {
+  if constexpr (std::is_integral_v<Value>) text = std::to_string(parse_integer<Value>(text));
+  if constexpr (std::is_floating_point_v<Value>) parse_number(text);
+}
+
+template <typename Value>
+void normalize_value(const std::optional<Value>* /*target*/, std::string& text) {
+  normalize_value(static_cast<const Value*>(nullptr), text);
+}
+
+}  // namespace
 
 ClusterConfig GlobalOptions::load_cluster() const {
   if (cluster_path.empty()) throw UsageError("--cluster FILE or OBT_CLUSTER is required");
@@ -72,6 +93,15 @@ Option Option::set_choices(const std::vector<std::string>& choices) {
 
 Option Option::set_value_name(const std::string& name) { return Option(*option_->type_name(name)); }
 
+Option Option::set_range(double minimum, double maximum) {
+  return set_validator(
+      [=](const std::string& text) { check_range("the value", parse_number(text), minimum, maximum); });
+}
+
+Option Option::set_validator(const std::function<void(const std::string&)>& validate) {
+  return Option(*option_->check(create_validator(validate)));
+}
+
 Option Option::show_default() { return Option(*option_->capture_default_str()); }
 
 Command Command::add_subcommand(const std::string& name, const std::string& description) {
@@ -82,6 +112,9 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
 Option Command::add_option(const std::string& name, OptionTarget target, const std::string& description) {
   CLI::Option* option =
       std::visit([&](auto* value) { return app_->add_option(name, *value, description); }, target);
+  option->transform(create_validator([target](std::string& text) {
+    std::visit([&](const auto* value) { normalize_value(value, text); }, target);
+  }));
   if (name.starts_with('-')) option->check(check_option_value);
   return Option(*option);
 }

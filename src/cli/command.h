@@ -5,7 +5,6 @@
 #include <variant>
 
 #include "config/cluster_config.h"
-#include "core/bytes.h"
 #include "core/error.h"
 
 namespace CLI {
@@ -32,8 +31,6 @@ auto parse_option(std::string_view option_name, std::string_view text, const aut
   }
 }
 
-void write_standard_output(ByteView bytes);  // Throws kIo.
-
 // The options that every command accepts, before or after its name.
 struct GlobalOptions {
   Path cluster_path;
@@ -50,6 +47,9 @@ class Option {
   Option set_required();
   Option set_choices(const std::vector<std::string>& choices);  // Letter case is ignored.
   Option set_value_name(const std::string& name);               // Such as FILE, in --help.
+  Option set_range(double minimum, double maximum);             // Inclusive.
+  Option set_validator(
+      const std::function<void(const std::string&)>& validate);  // Its Error is a usage error.
   Option show_default();
 
  private:

@@ -9,7 +9,7 @@ void register_submit_commands(Command root);
 void register_status_commands(Command root);
 void register_control_commands(Command root);
 void register_file_commands(Command root);
-void register_watch_commands(Command root);
+void register_watch_command(Command root);
 void register_init_command(Command root);
 void register_node_commands(Command root);
 
@@ -18,8 +18,8 @@ void register_plan_file_commands(Command plan);
 void register_plan_forecast_command(Command plan);
 
 void register_lab_commands(Command lab);
-void register_lab_link_commands(Command lab);
-void register_simulator_commands(Command lab);
-void register_generate_command(Command lab);
+void register_lab_link_command(Command lab);
+void register_lab_simulate_command(Command lab);
+void register_lab_generate_command(Command lab);
 
 }  // namespace obt

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "archive/tar_unpacker.h"
-#include "cli/command.h"
+#include "cli/standard_output.h"
 #include "core/parallel_jobs.h"
 #include "core/posix_file_system.h"
 #include "manifest/hash_chain.h"

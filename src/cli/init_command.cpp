@@ -1,8 +1,9 @@
 // `obt init`.
 #include "cli/commands.h"
-#include "cli/plan_output.h"
+#include "cli/standard_output.h"
 #include "config/text_values.h"
 #include "lab/output_file.h"
+#include "plan/plan_file.h"
 
 namespace obt {
 namespace {
@@ -64,11 +65,6 @@ std::vector<PlanRow> add_fleet(ClusterConfig& cluster, const InitArguments& argu
 }
 
 ExitStatus run_init(InitArguments arguments, const GlobalOptions& global) {
-  for (const std::uint32_t count :
-       {arguments.orbital_count, arguments.station_count, arguments.archive_count}) {
-    if (count < 1 || count > kApiPortOffset)
-      throw UsageError(fmt::format("a node count is {}, expected 1 to {}", count, kApiPortOffset));
-  }
   const Path cluster_path = arguments.directory.empty() && !global.cluster_path.empty()
                                 ? global.cluster_path
                                 : arguments.directory / "cluster.toml";
@@ -113,10 +109,14 @@ void register_init_command(Command root) {
           "Take the nodes and stations from this plan; by default from DIRECTORY/plan.csv if it exists")
       .set_value_name("FILE");
   command.add_option("--orbital-count", &arguments->orbital_count, "Orbital nodes, if there is no plan")
+      .set_range(1, kApiPortOffset)
       .show_default();
   command.add_option("--station-count", &arguments->station_count, "Stations, if there is no plan")
+      .set_range(1, kApiPortOffset)
       .show_default();
-  command.add_option("--archive-count", &arguments->archive_count, "Archive nodes").show_default();
+  command.add_option("--archive-count", &arguments->archive_count, "Archive nodes")
+      .set_range(1, kApiPortOffset)
+      .show_default();
   command
       .add_option("--base-port", &arguments->base_port,
                   "Node N listens on this port + N; its API port is 4000 higher")

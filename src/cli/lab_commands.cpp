@@ -1,6 +1,7 @@
 // `obt lab run`, `up` and `demo`: scenarios on real processes.
 #include "api/client.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "cli/text_format.h"
 #include "lab/analysis/html_report.h"
 #include "lab/generator/scenario_generator.h"
@@ -88,8 +89,7 @@ ExitStatus run_scenario(const Scenario& scenario, const LabOptions& options, con
   if (!options.output_directory.empty())
     print_event(run.get_time(),
                 "wrote " + (options.output_directory / "report.json").string() + " and report.html");
-  fmt::print("{}",
-             global.use_json ? format_json(document) + "\n" : format_report_summary(scenario, result.report));
+  print_result(global.use_json, document, format_report_summary(scenario, result.report));
   return result.report.violations.empty() ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
@@ -103,21 +103,17 @@ void print_usage(const Scenario& scenario, const ClusterConfig& config, const Pa
   const std::string cluster_path = directory / "cluster.toml";
   const NodeConfig& archive = config.get_node(get_first_name(config, Role::kArchive));
   const std::string dashboard_url = format_dashboard_url(config, archive);
-  if (global.use_json) {
-    fmt::print("{}\n", Json{{"cluster", cluster_path}, {"dashboard", dashboard_url}}.dump());
-  } else {
-    fmt::print(
-        "The cluster is running. Its contacts end within {4:g} s. In another terminal:\n\n"
-        "  export OBT_CLUSTER={0}\n"
-        "  obt push FILE --node {1} --stream checkpoints --wait\n"
-        "  obt status --node {2}\n\n"
-        "Dashboard: {3}\n"
-        "Logs are in {5}/logs, process ids in {5}/run.\n"
-        "Press Ctrl-C to stop it. Visible files are kept only with --output.\n",
-        cluster_path, get_first_name(config, Role::kOrbital), archive.name, dashboard_url,
-        to_seconds(scenario.duration), directory.string());
-  }
-  std::fflush(stdout);
+  const std::string text = fmt::format(
+      "The cluster is running. Its contacts end within {4:g} s. In another terminal:\n\n"
+      "  export OBT_CLUSTER={0}\n"
+      "  obt push FILE --node {1} --stream checkpoints --wait\n"
+      "  obt status --node {2}\n\n"
+      "Dashboard: {3}\n"
+      "Logs are in {5}/logs, process ids in {5}/run.\n"
+      "Press Ctrl-C to stop it. Visible files are kept only with --output.\n",
+      cluster_path, get_first_name(config, Role::kOrbital), archive.name, dashboard_url,
+      to_seconds(scenario.duration), directory.string());
+  print_result(global.use_json, {{"cluster", cluster_path}, {"dashboard", dashboard_url}}, text);
 }
 
 ExitStatus run_interactive_lab(const LabOptions& options, const GlobalOptions& global) {

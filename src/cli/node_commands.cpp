@@ -1,9 +1,9 @@
 // obt keygen and serve.
 #include <spdlog/spdlog.h>
 
-#include "api/json.h"
 #include "api/router.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "node/logging.h"
 #include "node/process_settings.h"
 #include "security/key_generation.h"
@@ -69,7 +69,7 @@ void register_keygen(Command command) {
   command.set_action([options](const GlobalOptions& global_options) {
     if (options->should_rotate && options->should_retire) throw UsageError("--rotate excludes --retire");
     const Json result = update_keys(global_options.load_cluster(), *options);
-    fmt::print("{}\n", global_options.use_json ? format_json(result) : result["message"].get<std::string>());
+    print_result(global_options.use_json, result, result["message"].get<std::string>() + '\n');
     return ExitStatus::kSuccess;
   });
 }

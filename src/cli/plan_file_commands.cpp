@@ -67,7 +67,7 @@ ExitStatus run_show(const ShowArguments& arguments, const GlobalOptions& global)
   }
   std::ranges::stable_sort(rows, {}, &PlanRow::start);
   if (global.use_json) {
-    print_json({{"version", version}, {"contacts", convert_plan_rows(rows)}});
+    print_json({{"version", version}, {"contacts", describe_plan_rows(rows)}});
   } else if (arguments.use_csv) {
     fmt::print("{}", format_plan_rows(rows));
   } else {

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/plan_output.h"
+#include "cli/standard_output.h"
 #include "cli/text_format.h"
 #include "config/csv_table.h"
 #include "config/text_values.h"
@@ -59,25 +60,23 @@ std::string format_shortfall(const Forecast& forecast, DirectionForecast NodeFor
       format_bytes(overloaded.get_shortfall_bytes() / overloaded_count));
 }
 
-Json convert_direction(const DirectionForecast& direction) {
+Json describe_direction(const DirectionForecast& direction) {
   return {{"demand_bytes_per_day", std::llround(direction.demand_bytes)},
           {"capacity_bytes_per_day", std::llround(direction.capacity_bytes)},
           {"shortfall_bytes_per_day", std::llround(direction.get_shortfall_bytes())},
           {"fits", direction.get_shortfall_bytes() == 0}};
 }
 
-Json convert_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
-  const auto convert_days = [](std::optional<double> days) { return days ? Json(*days) : Json(); };
+Json describe_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
   Json nodes = Json::array();
   for (const NodeForecast& node : forecast.nodes) {
-    nodes.push_back(
-        {{"node", cluster.get_node(node.node).name},
-         {"passes_per_day", node.passes_per_day},
-         {"push", convert_direction(node.push)},
-         {"pull", convert_direction(node.pull)},
-         {"days_until_full", convert_days(node.days_until_full)},
-         {"days_until_full_keeping_pulls", convert_days(node.days_until_full_keeping_pulls)},
-         {"days_until_full_without_releases", convert_days(node.days_until_full_without_releases)}});
+    nodes.push_back({{"node", cluster.get_node(node.node).name},
+                     {"passes_per_day", node.passes_per_day},
+                     {"push", describe_direction(node.push)},
+                     {"pull", describe_direction(node.pull)},
+                     {"days_until_full", node.days_until_full},
+                     {"days_until_full_keeping_pulls", node.days_until_full_keeping_pulls},
+                     {"days_until_full_without_releases", node.days_until_full_without_releases}});
   }
   return {{"period_s", to_seconds(forecast.period)}, {"nodes", nodes}};
 }
@@ -106,15 +105,12 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
 }
 
 ExitStatus run_forecast(const ForecastArguments& arguments, const GlobalOptions& global) {
-  if (!(arguments.loss_percent >= 0 && arguments.loss_percent <= 100)) {
-    throw UsageError(fmt::format("--loss-percent is {}, expected 0 to 100", arguments.loss_percent));
-  }
   const ClusterConfig cluster = global.load_cluster();
   const ContactPlan plan =
       read_plan_file(arguments.plan_path.empty() ? cluster.plan : arguments.plan_path, cluster);
   const Forecast forecast =
       compute_forecast(cluster, plan, read_demands(arguments, cluster), arguments.loss_percent / 100);
-  global.use_json ? print_json(convert_forecast(forecast, cluster)) : print_forecast(forecast, cluster);
+  global.use_json ? print_json(describe_forecast(forecast, cluster)) : print_forecast(forecast, cluster);
   return ExitStatus::kSuccess;
 }
 
@@ -135,7 +131,9 @@ void register_plan_forecast_command(Command plan) {
       .add_option("--demand", &arguments->demand_path,
                   "Nodes that differ: a CSV table with node,push_per_day,pull_per_day")
       .set_value_name("FILE");
-  command.add_option("--loss-percent", &arguments->loss_percent, "Packet loss on space links").show_default();
+  command.add_option("--loss-percent", &arguments->loss_percent, "Packet loss on space links")
+      .set_range(0, 100)
+      .show_default();
   command.set_action([arguments](const GlobalOptions& global) { return run_forecast(*arguments, global); });
 }
 

@@ -1,6 +1,7 @@
 // `obt plan import`.
 #include "cli/commands.h"
 #include "cli/plan_output.h"
+#include "cli/standard_output.h"
 #include "config/text_values.h"
 #include "plan/import/plan_import.h"
 
@@ -50,10 +51,10 @@ ImportOptions create_import_options(const ImportArguments& arguments, const Glob
 
 ExitStatus run_import(const ImportArguments& arguments, const GlobalOptions& global) {
   const ImportResult result =
-      import_plan(arguments.path, to_lower_case(arguments.format), create_import_options(arguments, global));
+      import_plan(arguments.path, arguments.format, create_import_options(arguments, global));
   print_plan_warnings(stderr, result.warnings);
   if (global.use_json) {
-    print_json({{"contacts", convert_plan_rows(result.rows)}, {"warnings", result.warnings}});
+    print_json({{"contacts", describe_plan_rows(result.rows)}, {"warnings", result.warnings}});
   } else {
     fmt::print("{}", format_plan_rows(result.rows));
   }

@@ -4,7 +4,7 @@
 
 namespace obt {
 
-Json convert_plan_rows(std::span<const PlanRow> rows) {
+Json describe_plan_rows(std::span<const PlanRow> rows) {
   Json contacts = Json::array();
   for (const PlanRow& row : rows) {
     contacts.push_back({{"node", row.node},
@@ -16,8 +16,6 @@ Json convert_plan_rows(std::span<const PlanRow> rows) {
   }
   return contacts;
 }
-
-void print_json(const Json& document) { fmt::print("{}\n", format_json(document)); }
 
 void print_plan_warnings(std::FILE* stream, std::span<const std::string> warnings) {
   constexpr std::size_t kMaximumCount = 20;

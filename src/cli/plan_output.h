@@ -6,8 +6,7 @@
 
 namespace obt {
 
-Json convert_plan_rows(std::span<const PlanRow> rows);
-void print_json(const Json& document);
+Json describe_plan_rows(std::span<const PlanRow> rows);
 void print_plan_warnings(std::FILE* stream, std::span<const std::string> warnings);
 
 }  // namespace obt

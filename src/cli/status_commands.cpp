@@ -1,6 +1,7 @@
-// obt status, wait and events.
+// obt status, wait, events and dashboard.
 #include <thread>
 
+#include "api/parameters.h"
 #include "cli/commands.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
@@ -143,8 +144,10 @@ void register_status(Command command) {
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
   command.add_option("--direction", &options.filters["direction"], "Only this direction")
       .set_choices({"push", "pull"});
-  command.add_option("--state", &options.filters["state"],
-                     "Only these states: queued,active,failed,visible,refused,abandoned");
+  command
+      .add_option("--state", &options.filters["state"],
+                  "Only these states: queued,active,failed,visible,refused,abandoned")
+      .set_validator(parse_states);
   command.add_option("--limit", &options.limit,
                      "The newest N transfers; 0 for all (default: 100, or 10000 with --json)");
   command.add_option("--before", &options.filters["before"], "Continue a truncated listing")

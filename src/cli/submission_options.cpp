@@ -36,7 +36,7 @@ void SubmissionOptions::add_options(Command command) {
 
 Submission SubmissionOptions::create_submission() const {
   Submission submission{.stream = stream, .priority = priority};
-  if (if_infeasible == "refuse") submission.if_infeasible = InfeasiblePolicy::kRefuse;
+  submission.if_infeasible = parse_enum<InfeasiblePolicy, kInfeasiblePolicyNames>(if_infeasible);
   if (!deadline.empty()) submission.deadline = parse_option("--deadline", deadline, parse_deadline);
   return submission;
 }

@@ -115,9 +115,8 @@ ExitStatus order_shards(ClientSession& session, const SubmitOptions& options) {
 // The node can refuse a pull only once the archive has told it the size. In a contact that is one round trip.
 Json wait_for_admission(ApiClient& client, Json transfer) {
   for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
-    const bool has_outcome = get_exit_status(transfer, ExitStatus::kTimeout) != ExitStatus::kTimeout;
     const bool is_out_of_contact = transfer["reason"].get<std::string>().starts_with("waiting for a contact");
-    if (has_outcome || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
+    if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
     transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
   }
   return transfer;

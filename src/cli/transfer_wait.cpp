@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/transfer_text.h"
+#include "transfer/catalog.h"
 
 namespace obt {
 namespace {
@@ -41,6 +42,11 @@ MonotonicTime parse_wait_deadline(const std::string& timeout) {
                          : get_time() + parse_option("--timeout", timeout, parse_duration);
 }
 
+bool is_final_or_failed(const Json& transfer) {
+  return !transfer.is_null() &&
+         has_outcome(parse_enum<TransferState, kTransferStateNames>(transfer["state"].get<std::string>()));
+}
+
 ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status) {
   const Json state = transfer.is_null() ? Json() : transfer["state"];
   if (state == "visible") return ExitStatus::kSuccess;
@@ -68,7 +74,7 @@ Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicT
       std::this_thread::sleep_for(kRetryInterval);
     }
     has_node_answered = true;
-  } while (get_exit_status(transfer, ExitStatus::kTimeout) == ExitStatus::kTimeout && get_time() < deadline);
+  } while (!is_final_or_failed(transfer) && get_time() < deadline);
   return transfer;
 }
 

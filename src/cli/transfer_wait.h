@@ -12,6 +12,8 @@ MonotonicTime parse_wait_deadline(const std::string& timeout);
 // An archive node may not have heard of the transfer yet; then the result at the deadline is null.
 Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline);
 
+bool is_final_or_failed(const Json& transfer);  // `transfer` may be null.
+
 // pending_status is the result for a transfer that is queued, active or null.
 ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status);
 

@@ -88,8 +88,15 @@ std::uint64_t parse_spreadsheet_count(std::string_view text, char field_separato
     if (field_separator != ',' && has_digit_grouping(text, separator)) std::erase(digits, separator);
   }
   const double count = parse_spreadsheet_number(digits, field_separator);
-  if (count >= 0 && count <= kMaximumCount) return static_cast<std::uint64_t>(count);
-  throw Error(ErrorCode::kInvalidArgument, "'{}' is outside 0 to {}", text, kMaximumCount);
+  return static_cast<std::uint64_t>(check_range("the value", count, 0, kMaximumCount));
+}
+
+// A row that starts with a failed formula must not be skipped as a comment.
+void reject_formula_error(std::string_view first_field) {
+  constexpr auto kFormulaErrors = std::to_array<std::string_view>(
+      {"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#SPILL!", "#VALUE!", "#ERROR!"});
+  if (std::ranges::find(kFormulaErrors, trim_whitespace(first_field)) == kFormulaErrors.end()) return;
+  throw Error(ErrorCode::kInvalidArgument, "the first field is the spreadsheet error {}", first_field);
 }
 
 class TableReader {
@@ -101,7 +108,7 @@ class TableReader {
   void handle_line(std::string_view line, std::size_t line_number) {
     if (!parser_) return detect_header(line);
     if (parser_->is_complete()) {
-      if (line.starts_with('#')) return;
+      if (line.starts_with('#')) return reject_formula_error(line.substr(0, line.find(header_.separator)));
       record_line_number_ = line_number;
     }
     parser_->parse_line(line);

@@ -2,7 +2,7 @@
 //
 // The header is the first row that has all required columns, in any order; it also selects the separator
 // (comma, semicolon, tab or '|'). Column names are compared by their letters and digits, ignoring case. Rows
-// above the header, empty rows, repeated headers and rows that start with '#' are skipped.
+// above the header, empty rows, repeated headers and comments that start with '#' are skipped.
 #pragma once
 
 #include <functional>

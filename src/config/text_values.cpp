@@ -145,12 +145,15 @@ double parse_number(std::string_view text) {
   return *number;
 }
 
+double check_range(std::string_view label, double value, double minimum, double maximum) {
+  if (value >= minimum && value <= maximum) return value;
+  throw Error(ErrorCode::kInvalidArgument, "{} {} is outside {} to {}", label, value, minimum, maximum);
+}
+
 BitRate parse_mbps(std::string_view text) { return convert_mbps(parse_number(text)); }
 
 BitRate convert_mbps(double mbps) {
-  if (mbps < 0 || mbps > kMaximumMbps) {
-    throw Error(ErrorCode::kInvalidArgument, "the rate {} is outside 0 to {} Mbit/s", mbps, kMaximumMbps);
-  }
+  check_range("the rate", mbps, 0, kMaximumMbps);
   return {static_cast<std::uint64_t>(std::llround(mbps * 1e6))};
 }
 

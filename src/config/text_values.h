@@ -16,6 +16,8 @@ std::string_view trim_whitespace(std::string_view text);
 std::string to_lower_case(std::string_view text);  // ASCII letters only.
 
 double parse_number(std::string_view text);  // Finite.
+// Returns `value`, or throws "LABEL VALUE is outside MINIMUM to MAXIMUM".
+double check_range(std::string_view label, double value, double minimum, double maximum);
 BitRate parse_mbps(std::string_view text);
 BitRate convert_mbps(double mbps);  // Rejects a rate outside 0 to 1 Tbit/s.
 // ISO 8601, and the other unambiguous spellings of a date and a time. UTC unless it has an offset.
@@ -30,7 +32,8 @@ std::uint64_t parse_byte_size(std::string_view text);
 template <typename Integer>
 Integer parse_integer(std::string_view text) {
   Integer value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  const bool has_plus_sign = text.starts_with('+') && !text.starts_with("+-");
+  const auto [end, error] = std::from_chars(text.begin() + (has_plus_sign ? 1 : 0), text.end(), value);
   if (error == std::errc() && end == text.end()) return value;
   throw Error(ErrorCode::kInvalidArgument, "'{}' is not an integer from {} to {}", text,
               std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());

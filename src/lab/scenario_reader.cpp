@@ -24,10 +24,7 @@ Enum read_keyword(const CsvRow& row, std::string_view column) {
 }
 
 double read_number(const CsvRow& row, std::string_view column, double minimum, double maximum) {
-  const double value = row.get_number(column);
-  if (value >= minimum && value <= maximum) return value;
-  throw Error(ErrorCode::kInvalidArgument, "column {}: {} is outside {} to {}", column, value, minimum,
-              maximum);
+  return check_range(fmt::format("column {}:", column), row.get_number(column), minimum, maximum);
 }
 
 Duration read_seconds(const CsvRow& row, std::string_view column, double minimum = 0) {

@@ -21,10 +21,17 @@ class Sha256Hasher {
   Sha256Digest get_digest() const;
 
  private:
-  SHA256_CTX context_{};  // The EVP interface does not expose the state.
+  SHA256_CTX context_{};  // Deprecated in OpenSSL 3, but its successor EVP does not expose the state.
 };
 
 Sha256Digest compute_sha256(ByteView bytes);
+
+// Hashes the bytes that write_content(sink) passes to `sink`.
+Sha256Digest compute_streamed_sha256(const auto& write_content) {
+  Sha256Hasher hasher;
+  write_content([&](ByteView bytes) { hasher.append_bytes(bytes); });
+  return hasher.get_digest();
+}
 
 // Hashes a payload in order, and records the state at the beginning of each of its segments.
 class HashChainBuilder {

@@ -56,9 +56,30 @@ def test_check_reports_file_line_and_cause(run_command, tmp_path):
 
 
 def test_generate_writes_a_scenario_once(run_command, tmp_path):
-    run_command("lab", "generate", "fleet", "--orbital-count", "4", "--duration", "1m")
+    output = run_command("lab", "generate", "fleet", "--orbital-count", "4", "--duration", "1m", "--json")
+    assert json.loads(output)["node_count"] == 4 + 12 + 3
     assert (tmp_path / "fleet/scenario.toml").read_text().count("[[nodes]]") == 4 + 12 + 3
     assert "not empty" in run_command("lab", "generate", "fleet", expected_status=1)
+
+
+@pytest.mark.parametrize("count", ["010", "+10"])
+def test_integer_options_are_decimal(run_command, count):
+    assert json.loads(run_command("init", "--orbital-count", count, "--json"))["node_count"] == 10 + 1 + 1
+
+
+@pytest.mark.parametrize(
+    ("command", "message"),
+    [
+        ("status --limit -1", "--limit: '-1' is not an integer from 0"),
+        ("status --state done", "--state: 'done' is not one of"),
+        ("init --station-count 0", "--station-count: the value 0 is outside 1 to 4000"),
+        ("plan forecast --loss-percent nan", "--loss-percent: 'nan' is not a number"),
+        ("lab link --uplink-mbps -1", "--uplink-mbps: the rate -1 is outside"),
+        ("lab generate fleet --duration soon", "--duration: 'soon' is not a duration"),
+    ],
+)
+def test_invalid_option_values_are_usage_errors(run_command, command, message):
+    assert message in run_command(*command.split(), expected_status=2)
 
 
 def test_show_lists_the_live_plan_of_a_node(cluster):

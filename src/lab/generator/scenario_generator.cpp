@@ -28,12 +28,6 @@ constexpr double kStationStorageBytes = 50e12;
 constexpr std::uint32_t kBusyNodeInterval = 8;  // Every eighth node has kBusyNodeWeight times the traffic.
 constexpr double kBusyNodeWeight = 4;
 
-void check_range(std::string_view name, double value, double minimum, double maximum) {
-  if (!(value >= minimum && value <= maximum)) {
-    throw Error(ErrorCode::kInvalidArgument, "{} is {}, expected {} to {}", name, value, minimum, maximum);
-  }
-}
-
 void validate_options(const GeneratorOptions& options) {
   check_range("orbital_count", options.orbital_count, 1, 1024);
   check_range("station_count", options.station_count, 1, 128);

@@ -44,9 +44,8 @@ void BucketWatcher::collect_files(Observation& observation) {
   scan_key(kObjectsKey, 0);
   run_parallel_jobs(files_.size(), [this](std::size_t index) {
     ObservedFile& file = files_[index];
-    Sha256Hasher hasher;
-    store_->read_object({.key = file.path}, [&](ByteView bytes) { hasher.append_bytes(bytes); });
-    file.sha256 = hasher.get_digest();
+    file.sha256 =
+        compute_streamed_sha256([&](const ByteSink& sink) { store_->read_object({.key = file.path}, sink); });
     file.path = store_->format_location(file.path);
   });
   std::ranges::move(files_, std::back_inserter(observation.files));

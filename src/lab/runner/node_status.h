@@ -8,7 +8,7 @@ namespace obt {
 
 TransferStatus parse_transfer_status(const Json& transfer);  // The fields that the analysis uses.
 
-// Fills final_statuses and reported_feedback_shares from every responsive node.
+// Fills final_statuses and reported_traffic from every responsive node.
 void collect_node_statuses(LabCluster& cluster, Observation& observation);
 
 }  // namespace obt

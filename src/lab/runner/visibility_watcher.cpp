@@ -20,11 +20,8 @@ constexpr int kStopPollMilliseconds = 50;
 
 Sha256Digest hash_file(const Path& path) {
   PosixFileSystem file_system;
-  Sha256Hasher hasher;
-  BulkReader(file_system, path, CacheMode::kDirect).read_to_end([&](ByteView bytes) {
-    hasher.append_bytes(bytes);
-  });
-  return hasher.get_digest();
+  return compute_streamed_sha256(
+      [&](const ByteSink& sink) { BulkReader(file_system, path, CacheMode::kDirect).read_to_end(sink); });
 }
 
 }  // namespace

@@ -165,7 +165,7 @@ ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
 
 }  // namespace
 
-void register_watch_commands(Command root) {
+void register_watch_command(Command root) {
   Command command = root.add_subcommand("watch", "Push each finished checkpoint in a directory once");
   WatchOptions& options = set_client_action(command, run_watch);
   command.add_option("directory", &options.directory, "Holds one subdirectory for each checkpoint")

@@ -1,6 +1,6 @@
 // `obt lab link`: the emulator alone, between any two UDP programs.
-#include "api/json.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "cli/text_format.h"
 #include "config/text_values.h"
 #include "lab/emulator/emulator.h"
@@ -29,11 +29,6 @@ struct LinkOptions {
   Path capture_path;
 };
 
-void check_range(std::string_view option, double value, double minimum, double maximum) {
-  if (value >= minimum && value <= maximum) return;
-  throw UsageError(fmt::format("{} {} is outside {} to {}", option, value, minimum, maximum));
-}
-
 std::vector<ChannelWindow> create_windows(const LinkOptions& options, double mbps) {
   ChannelWindow window{.rate = convert_mbps(mbps),
                        .loss_fraction = options.loss_percent / 100,
@@ -58,9 +53,6 @@ EmulatorConfig create_config(const LinkOptions& options) {
     throw UsageError("--downlink-target or --uplink-target is required");
   }
 
-  check_range("--loss-percent", options.loss_percent, 0, 100);
-  check_range("--delay-ms", options.delay_ms, 0, 1e7);
-  check_range("--burst-packets", options.burst_packets, 1, 1e9);
   EmulatorConfig config{.endpoints = {{kOrbitalId, options.uplink_listen, options.uplink_target},
                                       {kStationId, options.downlink_listen, options.downlink_target}},
                         .capture_path = options.capture_path};
@@ -73,7 +65,7 @@ EmulatorConfig create_config(const LinkOptions& options) {
   return config;
 }
 
-void print_statistics(const Json& statistics) {
+std::string format_statistics(const Json& statistics) {
   std::vector<TableRow> rows = {{"", "DOWNLINK", "UPLINK"}};
   for (const auto& [name, value] : statistics.at("downlink").items()) {
     rows.push_back({name, value.dump(), statistics.at("uplink").at(name).dump()});
@@ -81,7 +73,7 @@ void print_statistics(const Json& statistics) {
   for (const auto& [name, value] : statistics.items()) {
     if (value.is_number()) rows.push_back({name, value.dump(), ""});
   }
-  fmt::print("{}", format_table(rows));
+  return format_table(rows);
 }
 
 ExitStatus run_link(const LinkOptions& options, const GlobalOptions& global) {
@@ -95,17 +87,13 @@ ExitStatus run_link(const LinkOptions& options, const GlobalOptions& global) {
   interrupts.wait_for_interrupt(duration);
   const Json statistics =
       describe_statistics(emulator.stop_forwarding(), [](NodeId id) { return id == kOrbitalId; });
-  if (global.use_json) {
-    fmt::print("{}\n", format_json(statistics));
-  } else {
-    print_statistics(statistics);
-  }
+  print_result(global.use_json, statistics, format_statistics(statistics));
   return ExitStatus::kSuccess;
 }
 
 }  // namespace
 
-void register_lab_link_commands(Command lab) {
+void register_lab_link_command(Command lab) {
   const auto options = std::make_shared<LinkOptions>();
   Command link = lab.add_subcommand("link", "Emulate one space link between two UDP programs");
   const auto add_address = [&](const std::string& name, std::string* target, const std::string& description) {
@@ -119,14 +107,19 @@ void register_lab_link_commands(Command lab) {
               "Where the station program sends; default: a free port");
   add_address("--uplink-target", &options->uplink_target,
               "Where the orbital program receives; default: where it last sent from");
-  link.add_option("--downlink-mbps", &options->downlink_mbps, "The rate of whole IP packets").show_default();
+  link.add_option("--downlink-mbps", &options->downlink_mbps, "The rate of whole IP packets")
+      .set_validator(parse_mbps)
+      .show_default();
   link.add_option("--uplink-mbps", &options->uplink_mbps,
                   "The rate of whole IP packets; 0 is a dead direction")
+      .set_validator(parse_mbps)
       .show_default();
   link.add_option("--loss-percent", &options->loss_percent, "The packet loss in each direction")
+      .set_range(0, 100)
       .show_default();
-  link.add_option("--delay-ms", &options->delay_ms, "The one-way delay").show_default();
+  link.add_option("--delay-ms", &options->delay_ms, "The one-way delay").set_range(0, 1e7).show_default();
   link.add_option("--burst-packets", &options->burst_packets, "The mean length of a loss burst")
+      .set_range(1, 1e9)
       .show_default();
   link.add_option("--mtu", &options->mtu, "The size of the largest IP packet").show_default();
   link.add_option("--seed", &options->seed, "The seed of the loss draws").show_default();

@@ -1,5 +1,6 @@
 // `obt lab generate`.
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "config/text_values.h"
 #include "lab/generator/scenario_generator.h"
 #include "lab/scenario_file.h"
@@ -13,23 +14,29 @@ struct GenerateArguments {
   GeneratorOptions options;
 };
 
-ExitStatus run_generate(GenerateArguments arguments) {
+ExitStatus run_generate(GenerateArguments arguments, const GlobalOptions& global) {
   if (std::filesystem::exists(arguments.output_directory) &&
       !std::filesystem::is_empty(arguments.output_directory)) {
     throw Error(ErrorCode::kAlreadyExists, "{} exists and is not empty", arguments.output_directory.string());
   }
-  arguments.options.duration = parse_duration(arguments.duration);
+  arguments.options.duration = parse_option("--duration", arguments.duration, parse_duration);
   const Scenario scenario = generate_scenario(arguments.options);
   write_scenario(scenario, arguments.output_directory);
-  fmt::print("Wrote {}: {} nodes, {} contact rows, {} transfers, {} faults\n",
-             arguments.output_directory.string(), scenario.nodes.size(), scenario.contacts.size(),
-             scenario.transfers.size(), scenario.events.size());
+  const Json summary{{"directory", arguments.output_directory.string()},
+                     {"node_count", scenario.nodes.size()},
+                     {"contact_count", scenario.contacts.size()},
+                     {"transfer_count", scenario.transfers.size()},
+                     {"fault_count", scenario.events.size()}};
+  print_result(global.use_json, summary,
+               fmt::format("Wrote {}: {} nodes, {} contact rows, {} transfers, {} faults\n",
+                           arguments.output_directory.string(), scenario.nodes.size(),
+                           scenario.contacts.size(), scenario.transfers.size(), scenario.events.size()));
   return ExitStatus::kSuccess;
 }
 
 }  // namespace
 
-void register_generate_command(Command lab) {
+void register_lab_generate_command(Command lab) {
   auto arguments = std::make_shared<GenerateArguments>();
   GeneratorOptions& options = arguments->options;
   Command command = lab.add_subcommand("generate", "Write a fleet scenario from orbital geometry");
@@ -57,7 +64,7 @@ void register_generate_command(Command lab) {
   command.set_footer(
       "File and storage sizes scale by bandwidth-scale / time-scale.\n"
       "Example: obt lab generate fleet --fault-count 3 && obt lab run fleet --output results");
-  command.set_action([arguments](const GlobalOptions&) { return run_generate(*arguments); });
+  command.set_action([arguments](const GlobalOptions& global) { return run_generate(*arguments, global); });
 }
 
 }  // namespace obt

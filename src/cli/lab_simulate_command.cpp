@@ -3,8 +3,8 @@
 
 #include <iostream>
 
-#include "api/json.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "core/parallel_jobs.h"
 #include "lab/analysis/html_report.h"
 #include "lab/scenario_file.h"
@@ -64,7 +64,7 @@ ExitStatus simulate_one_case(const SimulationCase& simulation_case, const Simula
   if (options.is_verbose) log << format_case(simulation_case);
   const Report report = run_simulation(simulation_case, {.event_log = options.is_verbose ? &log : nullptr});
   const Json json = format_report_json(simulation_case.scenario, report);
-  std::cout << (use_json ? json.dump(2) + "\n" : format_report_summary(simulation_case.scenario, report));
+  print_result(use_json, json, format_report_summary(simulation_case.scenario, report));
   if (!options.output_directory.empty()) {
     write_report_file(json, options.output_directory);
     write_html_report(simulation_case.scenario, report, options.output_directory);
@@ -89,7 +89,7 @@ ExitStatus simulate_seed_range(const CaseFactory& create_case, const SimulateOpt
   }
   text += fmt::format("{} seeds ran, {} failed\n", result.run_count, result.failures.size());
   const Json json{{"run_count", result.run_count}, {"failures", failures}};
-  std::cout << (use_json ? json.dump(2) + "\n" : text);
+  print_result(use_json, json, text);
   return result.failures.empty() ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
@@ -106,7 +106,7 @@ ExitStatus run_simulate(const SimulateOptions& options, const GlobalOptions& glo
 
 }  // namespace
 
-void register_simulator_commands(Command lab) {
+void register_lab_simulate_command(Command lab) {
   const auto options = std::make_shared<SimulateOptions>();
   Command command =
       lab.add_subcommand("simulate", "Run a scenario, or random ones with faults, in virtual time");
