@@ -56,7 +56,8 @@ test-tsan:
 	cmake --build build-tsan --parallel $(JOBS) --target obt node_test store_test transfer_test
 	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|WorkerPool|CustodyStoreTest|Catalog'
 	OBT_BINARY=$(CURDIR)/build-tsan/obt TSAN_OPTIONS=log_path=$(CURDIR)/build-tsan/race \
-	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py
+	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py \
+	    tests/system/test_http_api.py
 	! find build-tsan -maxdepth 1 -name 'race.*' -exec cat {} \; -delete | grep .
 
 fuzz:

@@ -2,10 +2,7 @@
 """Measures push rates, then the latency of queries with many transfers on record, on a lab cluster."""
 
 import argparse
-import http.client
-import json
 import os
-import signal
 import subprocess
 import tempfile
 import time
@@ -13,31 +10,20 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from urllib.parse import urlsplit
 
-REPOSITORY = Path(__file__).resolve().parents[1]
-OBT = os.environ.get("OBT_BINARY", str(REPOSITORY / "build" / "obt"))
+from node_processes import OBT, REPOSITORY, ApiConnection, start_lab_cluster
+
+BINARY = Path(os.environ.get("OBT_BINARY", OBT))
 CONNECTION_COUNT = 8
 SERIAL_PUSH_COUNT = 2000
 
 
 def run_command(node: str, *arguments: str) -> bytes:
-    return subprocess.run([OBT, *arguments, "--node", node], capture_output=True, check=True).stdout
+    return subprocess.run([BINARY, *arguments, "--node", node], capture_output=True, check=True).stdout
 
 
-class Connection:
-    def __init__(self, node: str) -> None:
-        url = urlsplit(run_command(node, "dashboard").decode().strip())
-        self.connection = http.client.HTTPConnection(url.netloc)
-        self.headers = {"Authorization": "Bearer " + url.fragment.removeprefix("token=")}
-
-    def send_requests(self, method: str, target: str, body: bytes | None = None, count: int = 1) -> None:
-        for _ in range(count):
-            self.connection.request(method, target, body, self.headers)
-            response = self.connection.getresponse()
-            content = response.read()
-            if response.status != 200:
-                raise RuntimeError(f"{method} {target} returned status {response.status}: {content!r}")
+def open_connection(node: str) -> ApiConnection:
+    return ApiConnection(run_command(node, "dashboard").decode())
 
 
 def measure_seconds(operation: Callable[[], object]) -> float:
@@ -49,7 +35,9 @@ def measure_seconds(operation: Callable[[], object]) -> float:
 def measure_small_pushes(push_count: int, connection_count: int) -> None:
     def push_files(index: int) -> None:
         target = f"/v1/pushes?stream=s{index}&name=small.bin"
-        Connection("sat-01").send_requests("POST", target, os.urandom(1000), push_count // connection_count)
+        connection, content = open_connection("sat-01"), os.urandom(1000)
+        for _ in range(push_count // connection_count):
+            connection.send_request("POST", target, [content])
 
     with ThreadPoolExecutor(connection_count) as pool:
         seconds = measure_seconds(lambda: list(pool.map(push_files, range(connection_count))))
@@ -69,12 +57,12 @@ def measure_large_push(path: Path, size_bytes: int) -> None:
 
 
 def measure_queries() -> None:
-    connection = Connection("archive-1")
+    connection = open_connection("archive-1")
     queries: dict[str, Callable[[], object]] = {}
     for command in ("status", "status --json", "ls", "ls --json"):
         queries[f"obt {command}"] = partial(run_command, "archive-1", *command.split())
     for target in ("/v1/overview", "/metrics"):
-        queries[f"GET {target}"] = partial(connection.send_requests, "GET", target)
+        queries[f"GET {target}"] = partial(connection.send_request, "GET", target)
     for label, query in queries.items():
         milliseconds = sorted(1000 * measure_seconds(query) for _ in range(9))
         print(f"{label}: median {milliseconds[4]:.0f} ms, maximum {milliseconds[-1]:.0f} ms", flush=True)
@@ -87,27 +75,14 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build", help="selects the disk")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="benchmark-", dir=arguments.data_directory) as directory:
-        command = [
-            OBT,
-            "lab",
-            "up",
-            str(REPOSITORY / "scenarios/interactive"),
-            "--output",
-            directory,
-            "--json",
-        ]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as lab:
-            try:
-                assert lab.stdout
-                os.environ["OBT_CLUSTER"] = json.loads(lab.stdout.readline())["cluster"]
-                measure_small_pushes(SERIAL_PUSH_COUNT, 1)
-                measure_small_pushes(arguments.transfer_count, CONNECTION_COUNT)
-                while b"Unfinished" in run_command("sat-01", "status"):
-                    time.sleep(1)
-                measure_queries()
-                measure_large_push(Path(directory) / "large.bin", arguments.large_bytes)
-            finally:
-                lab.send_signal(signal.SIGINT)
+        with start_lab_cluster(BINARY, REPOSITORY / "scenarios/interactive", Path(directory)) as cluster_file:
+            os.environ["OBT_CLUSTER"] = str(cluster_file)
+            measure_small_pushes(SERIAL_PUSH_COUNT, 1)
+            measure_small_pushes(arguments.transfer_count, CONNECTION_COUNT)
+            while b"Unfinished" in run_command("sat-01", "status"):
+                time.sleep(1)
+            measure_queries()
+            measure_large_push(Path(directory) / "large.bin", arguments.large_bytes)
 
 
 if __name__ == "__main__":

@@ -6,10 +6,8 @@ Each node starts when the previous one holds the file, so that a stage's figures
 
 import argparse
 import hashlib
-import http.client
 import json
 import os
-import re
 import socket
 import subprocess
 import tempfile
@@ -19,9 +17,10 @@ from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+from node_processes import OBT, REPOSITORY, ApiConnection, read_memory_mebibytes
+from scenario_files import PLAN_HEADER
+
 ROLES = ("orbital", "station", "archive")  # Also the node names.
 BLOCK_BYTES = 10_000_000
 STAGE_TIMEOUT_SECONDS = 900
@@ -36,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--forward", action="store_true", help="start the archive node before the downlink")
     parser.add_argument("--protocol", choices=["ltp", "compact"], default="compact")
-    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build" / "obt")
+    parser.add_argument("--binary", type=Path, default=OBT)
     parser.add_argument("--data-directory", type=Path, default=REPOSITORY / "build", help="selects the disk")
     parser.add_argument("--sender-directory", type=Path, help="selects another disk for the sender")
     return parser.parse_args()
@@ -61,10 +60,6 @@ def read_cpu_seconds(process_id: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_mebibytes(process_id: int) -> int:
-    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) // 1024
-
-
 class Cluster(ExitStack):
     def __init__(self, directory: Path, arguments: argparse.Namespace) -> None:
         super().__init__()
@@ -86,7 +81,7 @@ class Cluster(ExitStack):
         (self.directory / "cluster.toml").write_text(text)
         start = datetime.now(UTC)
         (self.directory / "plan.csv").write_text(
-            "node,station,start,end,downlink_mbps,uplink_mbps\n"
+            f"{PLAN_HEADER}\n"
             f"orbital,station,{start:%FT%TZ},{start + timedelta(hours=1):%FT%TZ},{self.arguments.mbps},20\n"
         )
         subprocess.check_output(self.get_command("orbital", "keygen"))
@@ -130,19 +125,17 @@ class Cluster(ExitStack):
         )
 
     def connect_to_sender(self) -> None:
-        url = urlsplit(subprocess.check_output(self.get_command("orbital", "dashboard"), text=True).strip())
-        self.connection = http.client.HTTPConnection(url.netloc)
-        self.headers = {"Authorization": "Bearer " + url.fragment.removeprefix("token=")}
+        self.connection = ApiConnection(
+            subprocess.check_output(self.get_command("orbital", "dashboard"), text=True)
+        )
 
     def push_file(self) -> Any:
         blocks = [os.urandom(BLOCK_BYTES)] * (self.size_bytes // BLOCK_BYTES)
-        headers = self.headers | {"Content-Length": str(self.size_bytes)}
-        self.connection.request("POST", "/v1/pushes?stream=stream&name=file", blocks, headers)
-        return json.load(self.connection.getresponse())
+        return json.loads(self.connection.send_request("POST", "/v1/pushes?stream=stream&name=file", blocks))
 
     def get_custody_bytes(self, transfer_id: str) -> int:
-        self.connection.request("GET", f"/v1/transfers/{transfer_id}", headers=self.headers)
-        return int(json.load(self.connection.getresponse())["custody_bytes"])
+        transfer = json.loads(self.connection.send_request("GET", f"/v1/transfers/{transfer_id}"))
+        return int(transfer["custody_bytes"])
 
     def wait_for_custody(self, transfer_id: str) -> None:
         """Queries rarely until the end is near, because each query costs the sender CPU time."""
@@ -165,7 +158,8 @@ class Cluster(ExitStack):
         line = f"{name:<9}{seconds:6.2f} s {self.size_bytes * 8 / seconds / 1e9:6.2f} Gbit/s"
         for role, process_id in self.process_ids.items():
             cost = (read_cpu_seconds(process_id) - start_cpu_seconds.get(role, 0)) / self.size_bytes * 1e9
-            line += f" | {role} {cost:.2f} CPU s/GB, peak {read_peak_mebibytes(process_id)} MiB"
+            peak_mebibytes = int(read_memory_mebibytes(process_id, "VmHWM"))
+            line += f" | {role} {cost:.2f} CPU s/GB, peak {peak_mebibytes} MiB"
         print(line, flush=True)
 
 

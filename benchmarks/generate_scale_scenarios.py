@@ -3,17 +3,16 @@
 
 import argparse
 import collections
-import csv
 import subprocess
 from pathlib import Path
 
-OBT = Path(__file__).resolve().parents[1] / "build" / "obt"
+from node_processes import OBT
+from scenario_files import TRANSFER_HEADER, format_node, read_rows, write_contacts, write_lines
+
 COMMON_OPTIONS = "--file-size-scale 0.5"
 # Submissions end at 72 s. The passes after that let every push finish.
 FLEET_OPTIONS = "--duration 240s --submission-fraction 0.3 --bandwidth-scale 0.1"
 SCALING_OPTIONS = "--duration 30s --submission-fraction 0.6 --bandwidth-scale 0.02"
-PLAN_HEADER = "node,station,start,end,downlink_mbps,uplink_mbps"
-TRANSFER_HEADER = "time,node,direction,stream,size_bytes"
 
 
 def generate_fleet(directory: Path, options: str) -> Path:
@@ -23,24 +22,6 @@ def generate_fleet(directory: Path, options: str) -> Path:
     settings = (directory / "scenario.toml").read_text().splitlines()
     write_lines(directory / "scenario.toml", [f'name = "{directory.name}"', *settings[1:]])
     return directory
-
-
-def read_rows(path: Path) -> list[dict[str, str]]:
-    return list(csv.DictReader(path.read_text().splitlines()))
-
-
-def write_lines(path: Path, lines: list[str]) -> None:
-    path.write_text("\n".join(lines) + "\n")
-
-
-def format_node(name: str, role: str) -> str:
-    return f'[[nodes]]\nname = "{name}"\nrole = "{role}"'
-
-
-def write_contacts(directory: Path, windows: list[str]) -> None:
-    write_lines(directory / "plan.csv", [PLAN_HEADER, *windows])
-    contacts = [f"{window},5,30" for window in windows]
-    write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *contacts])
 
 
 def isolate_links(directory: Path) -> None:

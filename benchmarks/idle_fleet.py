@@ -3,14 +3,14 @@
 
 import argparse
 import json
-import re
 import statistics
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from generate_scale_scenarios import OBT, TRANSFER_HEADER, format_node, write_contacts, write_lines
+from node_processes import OBT, read_memory_mebibytes, start_lab_cluster
+from scenario_files import TRANSFER_HEADER, format_node, write_contacts, write_lines
 
 SETTLING_SECONDS = 10
 TRAFFIC_SECONDS = 30
@@ -71,25 +71,23 @@ def wait_for_pushes(output_directory: Path, arguments: argparse.Namespace) -> No
         )
 
 
-def find_process(output_directory: Path, node_name: str) -> Path:
-    return Path("/proc") / (output_directory / "run" / f"{node_name}.pid").read_text().strip()
+def read_process_id(output_directory: Path, node_name: str) -> int:
+    return int((output_directory / "run" / f"{node_name}.pid").read_text())
 
 
-def read_cpu_seconds(process: Path) -> float:
-    return sum(int(path.read_text().split()[0]) for path in process.glob("task/*/schedstat")) / 1e9
+def read_thread_cpu_seconds(process_id: int) -> float:
+    """Counts only live threads, but in nanoseconds rather than clock ticks."""
+    paths = Path(f"/proc/{process_id}").glob("task/*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def read_mebibytes(process: Path, field_name: str) -> float:
-    return int(re.findall(rf"{field_name}:\s*(\d+)", (process / "status").read_text())[0]) / 1024
-
-
-def measure_processes(processes_by_role: dict[str, list[Path]]) -> None:
-    initial = {path: read_cpu_seconds(path) for paths in processes_by_role.values() for path in paths}
+def measure_processes(ids_by_role: dict[str, list[int]]) -> None:
+    initial = {pid: read_thread_cpu_seconds(pid) for ids in ids_by_role.values() for pid in ids}
     time.sleep(MEASUREMENT_SECONDS)
-    for role, paths in processes_by_role.items():
-        cpu = [100 * (read_cpu_seconds(path) - initial[path]) / MEASUREMENT_SECONDS for path in paths]
-        memory = [read_mebibytes(path, "VmRSS") for path in paths]
-        anonymous_memory = [read_mebibytes(path, "RssAnon") for path in paths]
+    for role, ids in ids_by_role.items():
+        cpu = [100 * (read_thread_cpu_seconds(pid) - initial[pid]) / MEASUREMENT_SECONDS for pid in ids]
+        memory = [read_memory_mebibytes(pid, "VmRSS") for pid in ids]
+        anonymous_memory = [read_memory_mebibytes(pid, "RssAnon") for pid in ids]
         print(
             f"idle {role}: CPU median {statistics.median(cpu):.3f}% maximum {max(cpu):.3f}%, "
             f"MiB median {statistics.median(memory):.1f} maximum {max(memory):.1f}, "
@@ -106,22 +104,16 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="benchmark-", dir=OBT.parent) as directory:
         write_scenario(Path(directory), names_by_role, arguments)
         output_directory = Path(directory) / "output"
-        command = [arguments.binary, "lab", "up", directory, "--json", "--output", output_directory]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as lab:
-            try:
-                if lab.stdout is None or not lab.stdout.readline():
-                    raise RuntimeError(f"obt lab up exited with status {lab.wait()}")
-                if arguments.push_count:
-                    wait_for_pushes(output_directory, arguments)
-                time.sleep(SETTLING_SECONDS)
-                measure_processes(
-                    {
-                        role: [find_process(output_directory, name) for name in names]
-                        for role, names in names_by_role.items()
-                    }
-                )
-            finally:
-                lab.terminate()
+        with start_lab_cluster(arguments.binary, Path(directory), output_directory):
+            if arguments.push_count:
+                wait_for_pushes(output_directory, arguments)
+            time.sleep(SETTLING_SECONDS)
+            measure_processes(
+                {
+                    role: [read_process_id(output_directory, name) for name in names]
+                    for role, names in names_by_role.items()
+                }
+            )
 
 
 if __name__ == "__main__":

@@ -8,7 +8,8 @@ import random
 import subprocess
 from pathlib import Path
 
-from generate_scale_scenarios import OBT, PLAN_HEADER, format_node, read_rows, write_lines
+from node_processes import OBT
+from scenario_files import PLAN_HEADER, format_node, read_rows, write_lines
 
 STATIONS = ("gs-01", "gs-02", "gs-03")
 BYTES_PER_MEGABIT = 125_000

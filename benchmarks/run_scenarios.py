@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+from node_processes import OBT, REPOSITORY
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -75,7 +75,7 @@ def main() -> int:
         (binary, run_scenario(binary, scenario, seed, arguments))
         for scenario in arguments.scenarios
         for seed in range(1, arguments.runs + 1)
-        for binary in arguments.binary or [REPOSITORY / "build" / "obt"]
+        for binary in arguments.binary or [OBT]
     ]
     print("CPU, control bytes and memory are for orbital/station/archive.")
     for binary, report in results:

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -85,6 +86,12 @@ def wait_until(condition, timeout_s=60):
     return result
 
 
+def find_free_port(socket_type=socket.SOCK_DGRAM):
+    with socket.socket(socket.AF_INET, socket_type) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
 def is_process_running(process_id):
     """Whether any thread of the process has not exited."""
     try:
@@ -120,6 +127,14 @@ class Cluster:
         if node in self.restarted_processes:
             return self.restarted_processes[node].pid
         return int((self.directory / "run" / f"{node}.pid").read_text())
+
+    @contextlib.contextmanager
+    def pause_node(self, node):
+        os.kill(self.get_process_id(node), signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.get_process_id(node), signal.SIGCONT)
 
     def kill_node(self, node):
         process_id = self.get_process_id(node)

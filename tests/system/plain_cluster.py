@@ -5,15 +5,9 @@ import datetime
 import signal
 import socket
 
-from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, run_obt, start_obt, wait_until
+from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, find_free_port, run_obt, start_obt, wait_until
 
 NODE_IDS = {"sat-01": 101, "gs-01": 201, "archive-1": 301}
-
-
-def find_free_port(socket_type=socket.SOCK_DGRAM):
-    with socket.socket(socket.AF_INET, socket_type) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
 
 
 class PlainCluster(contextlib.ExitStack):

@@ -15,8 +15,8 @@ import tempfile
 from pathlib import Path
 
 from command_support import list_transfers, push_path
-from lab_support import PLAN_HEADER, run_obt, wait_until
-from plain_cluster import PlainCluster, find_free_port
+from lab_support import PLAN_HEADER, find_free_port, run_obt, wait_until
+from plain_cluster import PlainCluster
 
 ENDPOINTS = ("sat-01", "archive-1")
 LINK_RATE_MBPS = 0.5

@@ -11,7 +11,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from lab_support import wait_until
+from lab_support import find_free_port, wait_until
 
 BUCKET = "test-bucket"
 
@@ -49,8 +49,7 @@ class MinioServer:
                 monkeypatch.setenv(name, value)
         (directory / "data" / BUCKET).mkdir(parents=True)
         self.directory = directory
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        self.port = find_free_port(socket.SOCK_STREAM)
         self.start_process()
 
     def start_process(self):

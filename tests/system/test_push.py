@@ -1,7 +1,6 @@
 """obt push: sources, retries and refusals."""
 
 import os
-import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -65,15 +64,14 @@ def test_key_with_other_content_is_an_error(cluster, tmp_path, size_bytes):
 def test_source_that_changes_is_refused_and_leaves_nothing(start_cluster, tmp_path):
     cluster = start_cluster(contacts=FUTURE_CONTACT, node_settings={"sat-01": "storage_bytes = 5000000"})
     path = write_random_file(tmp_path / "model", 4_000_000)
-    os.kill(cluster.get_process_id("sat-01"), signal.SIGSTOP)
-    client = cluster.start_command(
-        "sat-01", "push", path, "--stream", "s", stdin=subprocess.DEVNULL, stderr=subprocess.PIPE
-    )
-    # The client polls only after it has recorded the file's status.
-    wait_until(lambda: "poll" in Path(f"/proc/{client.pid}/wchan").read_text())
-    with path.open("r+b") as file:
-        file.write(b"changed")
-    os.kill(cluster.get_process_id("sat-01"), signal.SIGCONT)
+    with cluster.pause_node("sat-01"):
+        client = cluster.start_command(
+            "sat-01", "push", path, "--stream", "s", stdin=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
+        # The client polls only after it has recorded the file's status.
+        wait_until(lambda: "poll" in Path(f"/proc/{client.pid}/wchan").read_text())
+        with path.open("r+b") as file:
+            file.write(b"changed")
     assert "changed while it was read" in client.communicate()[1]
     assert client.returncode == 1
     assert list_transfers(cluster, "sat-01") == []

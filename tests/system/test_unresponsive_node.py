@@ -1,25 +1,13 @@
 """Clients of a node that stops answering without closing its connections."""
 
 import json
-import os
-import signal
 import time
-from contextlib import contextmanager
 from pathlib import Path
 
 from command_support import FUTURE_CONTACT, get_token_header, open_connection, push_path, write_random_file
 from lab_support import wait_until
 
 KEEP_ALIVE_TIMER = "02:"  # The prefix of the `tr:tm->when` column of /proc/net/tcp.
-
-
-@contextmanager
-def pause_node(cluster, node):
-    os.kill(cluster.get_process_id(node), signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(cluster.get_process_id(node), signal.SIGCONT)
 
 
 def has_keep_alive_timer(remote_port):
@@ -30,7 +18,7 @@ def has_keep_alive_timer(remote_port):
 def test_waiting_submission_uses_tcp_keep_alive(cluster, tmp_path):
     """Without the probes, a command waits forever for a node that lost power after it read the request."""
     api_port = int(cluster.nodes["sat-01"]["api"].rpartition(":")[2])
-    with pause_node(cluster, "sat-01"):
+    with cluster.pause_node("sat-01"):
         client = cluster.start_command(
             "sat-01", "push", write_random_file(tmp_path / "file", 10), "--stream", "s"
         )
@@ -43,7 +31,7 @@ def test_deadline_that_passes_during_a_pause_is_late_in_the_first_reply(start_cl
     headers = get_token_header(cluster, "sat-01")
     connection = open_connection(cluster, "sat-01")
     push_path(cluster, write_random_file(tmp_path / "file"), "--deadline", "1s")
-    with pause_node(cluster, "sat-01"):
+    with cluster.pause_node("sat-01"):
         time.sleep(1)
         connection.request("GET", "/v1/status", headers=headers)
     assert json.load(connection.getresponse())["transfers"][0]["deadline_status"] == "late"
