@@ -11,8 +11,8 @@ constexpr Duration kBlockedPollInterval = 500ms;
 // The author of an open batch is usually alive, and finishes it without hashing its objects again.
 constexpr Duration kTakeoverDelay = 500ms;
 constexpr Duration kOpenBatchPollInterval = 50ms;
-// Each remote object takes a request, and none is reported before the batch ends.
-constexpr std::size_t kMaximumRemoteProposals = 32;  // For each stream.
+// A batch's two records take two round trips, so this many objects use 80% of a remote store's limit.
+constexpr std::size_t kMinimumRemoteBatchDepth = 8;
 constexpr std::uint64_t kInboxTrimBatchCount = 16;
 
 }  // namespace
@@ -39,30 +39,51 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
 }
 
 void NodePublisher::update_streams() {
-  IntentRecord intent{.author = context_.environment.self, .maximum_id = position_.maximum_id};
+  CandidatesByStream candidates;
   if (!is_log_busy_) changed_streams_.merge(std::exchange(waiting_streams_, {}));
   if (is_caught_up_) {
-    for (const std::string& name : std::exchange(changed_streams_, {})) update_stream(name, intent);
+    for (const std::string& name : std::exchange(changed_streams_, {})) update_stream(name, candidates);
   }
   const bool needs_read = !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty();
-  if (!is_log_busy_ && (needs_read || !intent.proposals.empty())) start_batch_job(std::move(intent));
+  if (!is_log_busy_ && (needs_read || !candidates.empty())) start_batch_job(create_intent(candidates));
 }
 
-void NodePublisher::update_stream(const std::string& name, IntentRecord& intent) {
+void NodePublisher::update_stream(const std::string& name, CandidatesByStream& candidates) {
   StreamPublisher& stream = streams_.at(name);
-  std::vector<OrderedTransfer> candidates = stream.advance_stream();
+  std::vector<OrderedTransfer> transfers = stream.advance_stream();
   schedule_poll(stream);
-  if (candidates.empty() && !stream.needs_lookup()) return;
+  if (transfers.empty() && !stream.needs_lookup()) return;
   waiting_streams_.insert(name);
   if (is_log_busy_ || takeover_time_) return;
   if (stream.needs_lookup()) return start_lookup_job(stream);
-  const bool is_remote = context_.object_store.is_remote();
-  candidates.resize(
-      std::min(candidates.size(), is_remote ? kMaximumRemoteProposals : kMaximumBatchProposals));
-  for (const OrderedTransfer& candidate : candidates) {
-    intent.proposals.push_back(stream.make_proposal(candidate));
-    if (candidate.sequence > 0) intent.maximum_id = std::max(intent.maximum_id, candidate.id);
+  candidates[name] = std::move(transfers);
+}
+
+// A batch lasts as long as its longest stream takes, and every other stream waits for it. So a long backlog
+// is divided while another stream has a shorter one, or is about to.
+std::size_t NodePublisher::compute_batch_depth(const CandidatesByStream& candidates) const {
+  std::size_t depth = SIZE_MAX;
+  if (!context_.object_store.is_remote() || candidates.empty()) return depth;
+  for (const auto& [name, stream] : streams_) {
+    if (const auto entry = candidates.find(name); entry != candidates.end()) {
+      depth = std::min(depth, entry->second.size());
+    } else if (stream.has_staging_jobs()) {
+      depth = 0;
+    }
   }
+  return std::max(depth, kMinimumRemoteBatchDepth);
+}
+
+IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates) const {
+  IntentRecord intent{.author = context_.environment.self, .maximum_id = position_.maximum_id};
+  const std::size_t depth = compute_batch_depth(candidates);
+  for (const auto& [name, transfers] : candidates) {
+    for (const OrderedTransfer& transfer : std::span(transfers).first(std::min(depth, transfers.size()))) {
+      intent.proposals.push_back(streams_.at(name).make_proposal(transfer));
+      if (transfer.sequence > 0) intent.maximum_id = std::max(intent.maximum_id, transfer.id);
+    }
+  }
+  return intent;
 }
 
 void NodePublisher::start_batch_job(IntentRecord intent) {

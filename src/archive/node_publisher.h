@@ -14,9 +14,14 @@ class NodePublisher {
   void refresh_outcomes(std::function<void()> callback);
 
  private:
+  using CandidatesByStream = std::map<std::string, std::vector<OrderedTransfer>>;
+
   void request_update() { update_timer_.arm_after(0s); }
   void update_streams();
-  void update_stream(const std::string& name, IntentRecord& intent);
+  void update_stream(const std::string& name, CandidatesByStream& candidates);
+  std::size_t compute_batch_depth(
+      const CandidatesByStream& candidates) const;  // In proposals for each stream.
+  IntentRecord create_intent(const CandidatesByStream& candidates) const;
   void start_batch_job(IntentRecord intent);
   void handle_segment(const LogSegment& segment);
   void store_position();

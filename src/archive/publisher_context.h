@@ -19,7 +19,8 @@ struct PublisherContext {
   std::unordered_map<TransferId, StreamPublisher*> pending_streams;  // The stream of each pending transfer.
   // From the source_id of each supply_from_payload() call to its id, until the source has an outcome.
   std::map<TransferId, std::set<TransferId>> supplied_transfers;
-  StagingQueue staging_queue{environment.loop};
+  StagingQueue bulk_queue{environment.loop, WorkLane::kArchive, kMaximumRunningStagingJobs};
+  StagingQueue small_upload_queue{environment.loop, WorkLane::kRequest, kMaximumRunningSmallUploadJobs};
 };
 
 // The values are a PublicationLogPosition, a StreamPosition, and the Manifest of an abandoned transfer that

@@ -18,7 +18,7 @@ namespace {
 
 constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
 constexpr const char* kSha256Header = "x-amz-meta-sha256";
-constexpr int kMaximumConcurrentJobs = 16;
+constexpr int kMaximumConcurrentJobs = 64;
 constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
 constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;

@@ -154,9 +154,12 @@ Fragment read_located_fragment(ObjectStore& store, const Content& content,
     }
     return state;
   };
-  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size()), read_state(range.begin),
-                    read_state(range.end)};
-  store.read_range(location->payload_key, range.begin, fragment.data.get_view());
+  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
+  store.run_jobs(std::to_array<BlockingJob>({
+      [&] { store.read_range(location->payload_key, range.begin, fragment.data.get_view()); },
+      [&] { fragment.begin_state = read_state(range.begin); },
+      [&] { fragment.end_state = read_state(range.end); },
+  }));
   if (!verify_fragment(fragment)) {
     throw Error(ErrorCode::kMalformedData, "{} is corrupt between offsets {} and {}; put the shard again",
                 store.format_location(location->payload_key), range.begin, range.end);

@@ -19,9 +19,9 @@ void StagingQueue::submit_work(const StagingRank& rank, std::function<void()> wo
 }
 
 void StagingQueue::start_jobs() {
-  for (; running_job_count_ < kMaximumRunningStagingJobs && !waiting_jobs_.empty(); ++running_job_count_) {
+  for (; running_job_count_ < maximum_running_job_count_ && !waiting_jobs_.empty(); ++running_job_count_) {
     Job job = std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped());
-    loop_.submit_work(WorkLane::kArchive, std::move(job.work),
+    loop_.submit_work(lane_, std::move(job.work),
                       [this, completion = std::move(job.completion)](const std::optional<Error>& error) {
                         completion(error);  // First, so that the task's next job competes for this thread.
                         --running_job_count_;

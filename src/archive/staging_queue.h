@@ -1,4 +1,4 @@
-// Orders the bulk jobs of all staging tasks. See journal/gateway-overload.md.
+// Orders the jobs of all staging tasks. See journal/gateway-overload.md.
 //
 // If they ran in the order of submission, an overloaded store would serve every file a little and finish
 // none.
@@ -12,6 +12,8 @@
 namespace obt {
 
 inline constexpr std::size_t kMaximumRunningStagingJobs = 16;
+// Half of WorkLane::kRequest, so that log records, shard reads and large files never queue behind them.
+inline constexpr std::size_t kMaximumRunningSmallUploadJobs = 128;
 
 // Higher priorities go first. Within one, a small file overtakes a large one for a bounded time.
 struct StagingRank {
@@ -26,7 +28,8 @@ StagingRank compute_staging_rank(const Manifest& manifest,
 
 class StagingQueue {
  public:
-  explicit StagingQueue(EventLoop& loop) : loop_(loop) {}
+  StagingQueue(EventLoop& loop, WorkLane lane, std::size_t maximum_running_job_count)
+      : loop_(loop), lane_(lane), maximum_running_job_count_(maximum_running_job_count) {}
 
   // Like EventLoop::submit_work(). The lowest rank starts first.
   void submit_work(const StagingRank& rank, std::function<void()> work, EventLoop::Completion completion);
@@ -40,6 +43,8 @@ class StagingQueue {
   void start_jobs();
 
   EventLoop& loop_;
+  const WorkLane lane_;
+  const std::size_t maximum_running_job_count_;
   std::multimap<StagingRank, Job> waiting_jobs_;
   std::size_t running_job_count_ = 0;
 };

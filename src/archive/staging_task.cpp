@@ -24,7 +24,8 @@ StagingTask::StagingTask(PublisherContext& context, const std::string& key, cons
                          StagingSource source, Callback callback)
     : environment_(context.environment),
       object_store_(context.object_store),
-      queue_(context.staging_queue),
+      is_small_upload_(object_store_.is_remote() && manifest.content->size_bytes <= kMaximumSmallObjectBytes),
+      queue_(is_small_upload_ ? context.small_upload_queue : context.bulk_queue),
       descriptor_{key, manifest.content->sha256, manifest.content->is_directory},
       content_(*manifest.content),
       rank_(compute_staging_rank(manifest, environment_.loop.get_time())),
@@ -72,10 +73,13 @@ void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job) {
     phase_ = next_phase;
     start_jobs();
   };
-  const bool is_small_upload = object_store_.is_remote() && content_.size_bytes <= kMaximumSmallObjectBytes;
-  if (kind == JobKind::kBulk && !is_small_upload)
-    return queue_.submit_work(rank_, std::move(job), completion);
-  environment_.loop.submit_work(WorkLane::kRequest, std::move(job), completion);
+  submit_work(kind, std::move(job), completion);
+}
+
+void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion) {
+  if (kind == JobKind::kBulk || is_small_upload_)
+    return queue_.submit_work(rank_, std::move(job), std::move(completion));
+  environment_.loop.submit_work(WorkLane::kRequest, std::move(job), std::move(completion));
 }
 
 // Once the parts of a plain file are written, only requests and syncs remain.
@@ -119,8 +123,8 @@ void StagingTask::discard_staging() {
   if (job_count_ > 0) return;  // The last job's completion calls this again.
   writer_.reset();
   EventLoop& loop = environment_.loop;
-  loop.submit_work(
-      WorkLane::kRequest, [this] { object_store_.discard_staging(staging_name_); },
+  submit_work(
+      JobKind::kRequest, [this] { object_store_.discard_staging(staging_name_); },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
         spdlog::warn("discarding staging {} will be retried: {}", self->staging_name_, error->what());

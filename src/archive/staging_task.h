@@ -25,15 +25,15 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void start_jobs();
   // Suppresses the callback, and discards what is staged and not exposed.
   void cancel_task();
+  bool has_unfinished_jobs() const { return job_count_ > 0; }
 
  private:
   enum class Phase { kBegin, kParts, kUnpacking, kDone };
-  enum class JobKind {
-    kRequest,
-    kBulk
-  };  // A request takes round trips or syncs, whatever the object's size.
+  // A request takes round trips or syncs, whatever the object's size.
+  enum class JobKind { kRequest, kBulk };
 
   void submit_job(JobKind kind, Phase next_phase, BlockingJob job);  // Enters next_phase when the job ends.
+  void submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion);
   JobKind select_finishing_kind() const;
   void start_part_jobs();
   void start_unpacking_jobs();
@@ -51,6 +51,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
 
   PublisherEnvironment environment_;
   ObjectStore& object_store_;
+  const bool is_small_upload_;
   StagingQueue& queue_;
   const ObjectDescriptor descriptor_;
   const Content content_;

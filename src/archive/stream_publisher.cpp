@@ -8,6 +8,9 @@ namespace {
 // Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
 constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
+constexpr std::size_t kMaximumLocalProposals = 256;
+// Each remote object takes a round trip, and none is reported before its batch ends.
+constexpr std::size_t kMaximumRemoteProposals = 32;
 constexpr int kMaximumSkippedBlockers = 64;
 
 Bytes encode_abandonment_key(const Manifest& manifest) {
@@ -154,6 +157,8 @@ std::optional<TransferId> StreamPublisher::find_blocker(const TransferId& id) co
 }
 
 std::vector<OrderedTransfer> StreamPublisher::advance_stream() {
+  const std::size_t batch_size =
+      context_.object_store.is_remote() ? kMaximumRemoteProposals : kMaximumLocalProposals;
   std::vector<OrderedTransfer> candidates;
   std::set<TransferId> ordered_abandonments;
   StagingLoad load;
@@ -175,18 +180,26 @@ std::vector<OrderedTransfer> StreamPublisher::advance_stream() {
             StreamEffect::kAbandonedOnOtherBranch) {
       return false;  // Its successor needs verify_order().
     }
-    return ++visited_count < 2 * kMaximumBatchProposals;  // One batch is staged while another is exposed.
+    return ++visited_count < 2 * batch_size;  // One batch is staged while another is exposed.
   });
+  std::vector<OrderedTransfer> early_abandonments;  // They go first, or a backlog would displace them.
   for (const TransferId& id : abandonment_requests_) {
-    if (candidates.size() >= kMaximumBatchProposals) break;
+    if (early_abandonments.size() == batch_size) break;
     if (ordered_abandonments.contains(id)) continue;
     if (transfers_.at(id).may_be_in_log) {
       is_waiting_for_lookup_ = true;
     } else {
-      candidates.push_back({.id = id});
+      early_abandonments.push_back({.id = id});
     }
   }
+  candidates.insert(candidates.begin(), early_abandonments.begin(), early_abandonments.end());
+  candidates.resize(std::min(candidates.size(), batch_size));
   return candidates;
+}
+
+bool StreamPublisher::has_staging_jobs() const {
+  const std::shared_ptr<StagingTask> task = first_unfinished_task_.lock();
+  return task && task->has_unfinished_jobs();
 }
 
 // Returns whether the transfer is undecided and no older branch can precede it. Otherwise it finds out.
@@ -256,7 +269,7 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
   }
   transfer.task->start_jobs();
-  ++load.task_count;
+  if (load.task_count++ == 0) first_unfinished_task_ = transfer.task;
   load.size_bytes += manifest.content->size_bytes;
   return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
          load.size_bytes < kMaximumStagingBytes;

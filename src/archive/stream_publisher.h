@@ -8,8 +8,6 @@
 
 namespace obt {
 
-inline constexpr std::size_t kMaximumBatchProposals = 256;  // For each stream.
-
 // Methods with the names of Publisher's do what those do. Each `id` is of a pending transfer.
 class StreamPublisher {
  public:
@@ -30,8 +28,10 @@ class StreamPublisher {
   std::optional<TransferId> find_blocker(const TransferId& id) const;
   bool has_blocked_root() const { return order_.has_blocked_root(); }
   bool has_pending_transfers() const { return !transfers_.empty(); }
+  bool has_staging_jobs() const;
 
-  // Starts the staging and collection that can start. Returns the decisions that can be logged now.
+  // Starts the staging and collection that can start. Returns at most one batch of the decisions that can be
+  // logged now.
   std::vector<OrderedTransfer> advance_stream();
   Proposal make_proposal(const OrderedTransfer& candidate) const;
   // Stores the decision's effect. Returns its outcome, unless an earlier decision had it.
@@ -89,6 +89,7 @@ class StreamPublisher {
   std::function<void()> request_update_;
   Timer retry_timer_;
   StreamOrder order_;
+  std::weak_ptr<StagingTask> first_unfinished_task_;  // As of the last advance_stream().
   std::unordered_map<TransferId, Transfer> transfers_;
   std::set<TransferId> abandonment_requests_;
   std::set<TransferId> unknown_predecessors_;  // Those that may be in the log.

@@ -1,6 +1,8 @@
 // The contract of the archive's Publisher, on each back end.
 #include "archive/backend_test.h"
+#include "archive/publication_log.h"
 #include "archive/publisher_process.h"
+#include "archive/record_format.h"
 #include "archive/tar_packer.h"
 #include "core/file_operations.h"
 
@@ -200,6 +202,29 @@ TEST_P(PublisherTest, WipedGatewayRemovesItsPayloadsFromTheObjectStore) {
   gateway = start_gateway();
   scheduler.run_for(1s);
   EXPECT_THAT(list_children(*gateway, "spill/first"), IsEmpty());
+}
+
+TEST_P(PublisherTest, BacklogDelaysNeitherAnotherStreamNorAnAbandonment) {
+  constexpr std::uint64_t kBacklogCount = 80;
+  // The backlog is staged while this open batch blocks the log.
+  const auto store = open_gateway("second")->get_object_store();
+  store->create_record("records/sat/000000000000.intent", encode_record(IntentRecord{kSecondGateway}));
+  const auto gateway = start_gateway();
+  for (std::uint64_t number = 1; number <= kBacklogCount; ++number)
+    gateway->deliver_transfer(make_transfer(number, number - 1));
+  const TransferId abandoned_id{kBacklogCount - 1, 0};
+  gateway->publisher->request_abandonment(abandoned_id);
+  TestTransfer checkpoint = make_transfer(kBacklogCount + 1, 0);
+  checkpoint.manifest.stream = "checkpoints";
+  gateway->deliver_transfer(checkpoint);
+
+  expect_visible(*gateway, checkpoint, 1);
+  EXPECT_TRUE(gateway->has_outcome(abandoned_id));
+  EXPECT_EQ(gateway->outcomes.size(), 1 + (store->is_remote() ? 8 : kBacklogCount));
+  expect_visible(*gateway, make_transfer(kBacklogCount, kBacklogCount - 1), kBacklogCount);
+  EXPECT_EQ(list_children(*gateway).size(), kBacklogCount - 1);
+  scheduler.run_for(1s);
+  EXPECT_THAT(list_children(*gateway, kStagingKey), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, PublisherTest, testing::Values(Backend::kDirectory, Backend::kS3),

@@ -25,7 +25,7 @@ TEST(StagingQueueTest, LateJobOfLowerRankDoesNotWaitForTheBacklog) {
   constexpr std::size_t kBacklogJobCount = 2000;
   VirtualScheduler scheduler;
   SimulatedEventLoop loop(scheduler);
-  StagingQueue queue(loop);
+  StagingQueue queue(loop, WorkLane::kArchive, kMaximumRunningStagingJobs);
   std::size_t finished_count = 0;
   for (std::size_t index = 0; index < kBacklogJobCount; ++index)
     queue.submit_work(
