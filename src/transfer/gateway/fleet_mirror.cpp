@@ -7,6 +7,7 @@ constexpr Duration kSendInterval = 500ms;
 // By then a status has reached another gateway's disk, or the contact with that gateway has closed.
 constexpr Duration kDeliveryTimeout = 5s;
 constexpr std::size_t kStatusesPerMessage = 32;
+constexpr std::size_t kEventsPerPage = 1024;
 constexpr std::size_t kMaximumRefusalBytes = 4 * kKibibyte;
 
 bool is_in_publication_log(const TransferStatus& status) {
@@ -62,10 +63,15 @@ void FleetMirror::send_backlog(NodeId gateway) {
   EventBacklog& backlog = backlogs_[gateway];
   if (backlog.send_time) return;
   backlog.send_time = agent_.get_time();
-  std::vector<TransferStatus> statuses;
-  for (CatalogEvent& event : catalog_.wait_for_events(backlog.after_cursor, SIZE_MAX, 0s))
-    statuses.push_back(std::move(event.status));
-  send_status_lists(gateway, statuses);
+  for (std::uint64_t cursor = backlog.after_cursor;;) {
+    std::vector<TransferStatus> statuses;
+    for (CatalogEvent& event : catalog_.wait_for_events(cursor, kEventsPerPage, 0s)) {
+      cursor = event.cursor;
+      statuses.push_back(std::move(event.status));
+    }
+    if (statuses.empty()) return;
+    send_status_lists(gateway, statuses);
+  }
 }
 
 void FleetMirror::send_statuses() {

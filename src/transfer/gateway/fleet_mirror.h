@@ -32,8 +32,8 @@ class FleetMirror {
   Catalog& catalog_;
   StatusPublisher& statuses_;
   std::set<TransferId> unsent_ids_;
-  std::map<NodeId, std::set<TransferId>>
-      inherited_ids_;  // Mirrored from an owner that has become unreachable.
+  // Mirrored from an owner that has become unreachable.
+  std::map<NodeId, std::set<TransferId>> inherited_ids_;
   std::map<NodeId, EventBacklog> backlogs_;
   // Samples of the catalog's cursor. Events up to the first have reached the gateways that are in contact.
   std::uint64_t delivered_cursor_ = catalog_.get_counts().last_cursor;
