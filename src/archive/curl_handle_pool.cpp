@@ -4,8 +4,6 @@
 
 #include <functional>
 
-#include "archive/curl_library.h"
-
 namespace obt {
 
 CurlHandlePool::CurlHandlePool(Duration idle_timeout)
@@ -14,7 +12,7 @@ CurlHandlePool::CurlHandlePool(Duration idle_timeout)
 
 CurlHandle CurlHandlePool::acquire_handle() {
   const std::scoped_lock lock(mutex_);
-  if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+  if (idle_handles_.empty()) return create_curl_handle();
   CurlHandle handle = std::move(idle_handles_.back().handle);
   idle_handles_.pop_back();
   return handle;

@@ -3,15 +3,13 @@
 
 #include <condition_variable>
 #include <list>
-#include <memory>
 #include <mutex>
 #include <thread>
 
+#include "archive/curl_library.h"
 #include "core/units.h"
 
 namespace obt {
-
-using CurlHandle = std::unique_ptr<void, void (*)(void*)>;
 
 // Thread-safe.
 class CurlHandlePool {

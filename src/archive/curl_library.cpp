@@ -14,6 +14,8 @@ void* find_curl_symbol(const char* name) {
   return symbol;
 }
 
+CurlHandle create_curl_handle() { return {curl_easy_init(), curl_easy_cleanup}; }
+
 std::string encode_url_component(const std::string& text) {
   const std::unique_ptr<char, void (*)(void*)> encoded(
       curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), curl_free);

@@ -43,8 +43,10 @@ OBT_CURL_FUNCTION(curl_slist_append);
 OBT_CURL_FUNCTION(curl_slist_free_all);
 #undef OBT_CURL_FUNCTION
 
+using CurlHandle = std::unique_ptr<CURL, void (*)(CURL*)>;
 using CurlHeaderList = std::unique_ptr<curl_slist, void (*)(curl_slist*)>;
 
+CurlHandle create_curl_handle();
 std::string encode_url_component(const std::string& text);
 
 }  // namespace obt

@@ -110,6 +110,7 @@ S3Client::S3Client(const ArchiveConfig& config)
   }
   const std::string default_region = get_environment_variable("AWS_DEFAULT_REGION", "us-east-1");
   signature_options_ = fmt::format("aws:amz:{}:s3", get_environment_variable("AWS_REGION", default_region));
+  if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
 }
 
 S3Response S3Client::send_request(const S3Request& request) {
@@ -164,6 +165,7 @@ S3Response S3Client::send_once(const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  if (certificates_) certificates_->configure_handle(handle);
   set_method_options(handle, request);
   if (const CURLcode result = curl_easy_perform(handle); result == CURLE_OK) {
     parse_response(handle, request, response);

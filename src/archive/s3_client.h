@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "archive/certificate_store.h"
 #include "archive/curl_handle_pool.h"
 #include "config/cluster_config.h"
 #include "core/error.h"
@@ -35,7 +36,8 @@ struct S3Response {
 // Thread-safe.
 class S3Client {
  public:
-  // Reads the credentials and the region from the environment. Throws kInvalidArgument.
+  // Reads the credentials, the region and any extra CA bundle's path from the environment. Throws
+  // kInvalidArgument.
   explicit S3Client(const ArchiveConfig& config);
 
   // Blocks. Repeats the request for a few seconds after a network error, throttling or a server error.
@@ -54,6 +56,7 @@ class S3Client {
   std::string access_key_id_;
   std::string secret_access_key_;
   std::string session_token_;
+  std::optional<CertificateStore> certificates_;  // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};
 };
 

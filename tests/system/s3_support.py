@@ -6,6 +6,7 @@ import os
 import secrets
 import shutil
 import socket
+import ssl
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -16,8 +17,16 @@ from lab_support import find_free_port, wait_until
 BUCKET = "test-bucket"
 
 
-def format_archive_settings(port):
-    return f'[archive]\nstore = "s3://{BUCKET}/fleet"\nendpoint = "http://127.0.0.1:{port}"\n'
+def format_archive_settings(port, scheme="http"):
+    return f'[archive]\nstore = "s3://{BUCKET}/fleet"\nendpoint = "{scheme}://127.0.0.1:{port}"\n'
+
+
+def create_certificate(path, subject_name):
+    """Writes a self-signed certificate to `path`, and its key to the same path with the suffix .key."""
+    options = f"-x509 -newkey ed25519 -nodes -subj /CN={path.stem} -addext subjectAltName={subject_name}"
+    command = ["openssl", "req", *options.split(), "-out", path, "-keyout", path.with_suffix(".key")]
+    subprocess.run(command, check=True)
+    return path
 
 
 def send_request(port, method, path, body=None, headers=None):
@@ -111,8 +120,12 @@ class FaultyProxy(ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self, upstream_port, faults):
+    def __init__(self, upstream_port, faults, certificate_path=None):
         super().__init__(("127.0.0.1", 0), FaultyHandler)
+        if certificate_path:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
+            self.socket = context.wrap_socket(self.socket, server_side=True)
         self.upstream_port = upstream_port
         self.faults = itertools.cycle(faults)
         threading.Thread(target=self.serve_forever, daemon=True).start()
