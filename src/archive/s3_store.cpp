@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include <pugixml.hpp>
+#include <semaphore>
 #include <set>
 #include <sstream>
 
@@ -18,10 +19,13 @@ namespace {
 
 constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
 constexpr const char* kSha256Header = "x-amz-meta-sha256";
-constexpr int kMaximumConcurrentJobs = 64;
+constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
+constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
 constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
 constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;
+
+using ThreadPermit = std::unique_ptr<std::counting_semaphore<>, void (*)(std::counting_semaphore<>*)>;
 
 struct Upload {
   std::string key;
@@ -231,8 +235,13 @@ class S3Store final : public ObjectStore {
   void remove_object(const std::string& key) override { remove_record(key); }
 
   void run_jobs(std::span<const BlockingJob> jobs) override {
+    std::vector<ThreadPermit> permits;  // The calling thread needs none.
+    while (permits.size() + 1 < std::min(jobs.size(), kMaximumConcurrentJobs) &&
+           thread_permits_.try_acquire())
+      permits.emplace_back(&thread_permits_,
+                           [](std::counting_semaphore<>* semaphore) { semaphore->release(); });
     run_parallel_jobs(
-        jobs.size(), [&](std::size_t index) { jobs[index](); }, kMaximumConcurrentJobs);
+        jobs.size(), [&](std::size_t index) { jobs[index](); }, static_cast<int>(permits.size()) + 1);
   }
 
   std::string format_location(const std::string& key) const override { return client_.format_location(key); }
@@ -282,6 +291,7 @@ class S3Store final : public ObjectStore {
   }
 
   S3Client client_;
+  std::counting_semaphore<> thread_permits_{kMaximumJobThreads};
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
 };

@@ -57,6 +57,19 @@ TEST_P(S3StoreTest, RunsJobsConcurrentlyAndReportsAnError) {
   EXPECT_THROW(store->run_jobs(jobs), Error);
 }
 
+TEST_P(S3StoreTest, RunsJobsConcurrentlyAfterManyFailedCalls) {
+  constexpr int kJobCount = 64;
+  const auto store = open_gateway("a")->get_object_store();
+  for (int call_count = 0; call_count < 10; ++call_count) {
+    std::latch all_started(kJobCount);
+    const std::vector<BlockingJob> jobs(kJobCount, [&] {
+      all_started.arrive_and_wait();
+      throw Error(ErrorCode::kUnavailable, "job");
+    });
+    EXPECT_THROW(store->run_jobs(jobs), Error);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Backends, S3StoreTest, testing::Values(Backend::kS3), format_backend_name);
 
 TEST(S3ChecksumTest, EncodesTheStandardCheckValue) {
