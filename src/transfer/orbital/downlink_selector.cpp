@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "transfer/manifest_queries.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -138,15 +139,16 @@ void DownlinkSelector::revoke_silent_custodians(const CustodySignal& gateway_rep
 
 // Covers a manifest that is stranded at a station which reaches no gateway, or has released the transfer.
 void DownlinkSelector::resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply) {
-  ManifestList list;
+  std::vector<CustodyEntry*> entries;
   for (const Holding& holding : gateway_reply.holdings) {
-    const CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
-    if (entry != nullptr && !entry->is_tentative &&
-        holding.manifest_revision < entry->get_manifest_revision() &&
+    CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
+    if (entry != nullptr && holding.manifest_revision < entry->get_manifest_revision() &&
         select_manifest(*entry, kNoNode) == nullptr) {
-      list.manifests.push_back(*entry->manifest);
+      entries.push_back(entry);
     }
   }
+  ManifestList list;
+  append_manifests(list, entries);  // The next audit finds the rest.
   if (!list.manifests.empty()) agent_.router.send_message(gateway, list);
 }
 
