@@ -122,6 +122,7 @@ bool Connection::accept_packet(MonotonicTime now, std::uint64_t packet_number, s
     highest_arrival_time_ = now - std::clamp<Duration>(socket_.get_receive_delay(), 0s, ignored_delay);
   }
   largest_datagram_.add_datagram(now, datagram_bytes);
+  needs_poll_ |= is_peer_overdue();
   schedule_.record_received_packet(now);
   status_.last_heard_time = now;
   status_.received_bytes += datagram_bytes + kIpUdpHeaderBytes;
@@ -143,11 +144,12 @@ bool Connection::handle_packet(MonotonicTime now, std::uint64_t packet_number, P
     schedule_.record_traffic(now);
     receive_period_bytes_ += datagram_bytes + kIpUdpHeaderBytes;
   }
-  if (!content.empty()) layer_->handle_segment(now, content);
+  if (!content.empty()) needs_poll_ |= layer_->handle_segment(now, content);
   return true;
 }
 
 void Connection::handle_frames(MonotonicTime now, const LinkFrames& frames) {
+  needs_poll_ = true;
   if (frames.closes_contact) has_peer_closed_ = true;
   if (frames.requests_report) schedule_.request_immediate_report();
   if (frames.report) handle_report(now, *frames.report);
@@ -172,6 +174,7 @@ void Connection::handle_report(MonotonicTime now, const PathReport& report) {
 }
 
 MonotonicTime Connection::send_packets(MonotonicTime now) {
+  needs_poll_ = false;
   pacer_.add_credit(now, path_.send_rate);
   schedule_measurements(now);
   if (layer_->get_deadline().value_or(MonotonicTime::max()) <= now) layer_->handle_timeout(now);

@@ -39,12 +39,16 @@ class Connection {
   void add_control_message(ByteView message, MonotonicTime deadline) {
     control_sender_.add_message(message, deadline);
   }
-  bool
-  notify_bundle_ready();  // Returns whether send_packets() must be called before the time that it returned.
+  // Returns whether send_packets() must be called before the time that it returned.
+  bool notify_bundle_ready();
   BundleTracker& get_bundle_tracker() { return bundles_; }
 
   // Sends everything that is due, and returns when to call it again.
   MonotonicTime send_packets(MonotonicTime now);
+  // False if only data has arrived since send_packets(). Data can advance get_frames_time(), and nothing
+  // else.
+  bool needs_poll() const { return needs_poll_; }
+  MonotonicTime get_frames_time() const;
   void record_sent_datagram(MonotonicTime now, std::size_t datagram_bytes);  // Call it for each beacon.
   void send_close_frame(MonotonicTime now);
   void finish_bundles();  // Delivers the incomplete bundles, and gives each outstanding one its outcome.
@@ -66,7 +70,6 @@ class Connection {
   void update_receive_rate(MonotonicTime now);
 
   void schedule_measurements(MonotonicTime now);
-  MonotonicTime get_frames_time() const;
   void send_frames(MonotonicTime now);
   std::size_t write_frames(const LinkFrames& frames);
   void add_report(MonotonicTime now, LinkFrames& frames);
@@ -108,6 +111,7 @@ class Connection {
   MonotonicTime measured_step_time_;
   MonotonicTime needed_until_;
   MonotonicTime peer_needed_until_;
+  bool needs_poll_ = true;
   bool is_permanent_ = false;
   bool has_peer_closed_ = false;
 };

@@ -49,11 +49,12 @@ class ConvergenceHost {
 class ConvergenceLayer {
  public:
   virtual ~ConvergenceLayer() = default;
-  // Takes what the peer wrote with either method below. Throws kMalformedData.
-  virtual void handle_segment(MonotonicTime now, ByteView segment) = 0;
+  // Takes what the peer wrote with either method below. Throws kMalformedData. Returns whether a poll is
+  // needed: false if the segment changes neither what is to be sent nor the deadline.
+  virtual bool handle_segment(MonotonicTime now, ByteView segment) = 0;
 
   // Both write one segment and return its size, or 0 if there is nothing to send. The link polls them after
-  // every batch of received segments, every timeout and every notify_bundle_ready().
+  // every batch of received segments that needs it, every timeout and every notify_bundle_ready().
   // Feedback (reports and their acknowledgments) goes first and does not wait for the pacer. If
   // is_packet_shared, a packet leaves anyway, so feedback that is not yet due can save its headers; `segment`
   // may then be too short, in which case return 0. Otherwise it has at least 400 bytes.

@@ -32,22 +32,21 @@ class EncryptedLinkLayer final : public LinkLayer {
     }
   }
 
-  void handle_datagrams(SourceAddress /*source*/, MutableByteView batch, std::size_t datagram_size) override {
+  void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) override {
     if (batch.empty() || datagram_size == 0) {
       ++context_.rejected_packets.malformed;
       return;
     }
     check_key_generation();
     const MonotonicTime now = environment_.loop.get_time();
-    PeerLink* unpolled_link = nullptr;
-    for (std::size_t offset = 0; offset < batch.size(); offset += datagram_size) {
-      PeerLink* link =
-          handle_datagram(now, batch.subspan(offset, std::min(datagram_size, batch.size() - offset)));
-      if (link == nullptr || link == unpolled_link) continue;
-      if (unpolled_link != nullptr) unpolled_link->poll_link();
-      unpolled_link = link;
-    }
-    if (unpolled_link != nullptr) unpolled_link->poll_link();
+    PeerLink* previous_link = nullptr;
+    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+      PeerLink* link = handle_datagram(now, source, datagram);
+      if (link == nullptr || link == previous_link) return;
+      if (previous_link != nullptr) previous_link->handle_batch_end();
+      previous_link = link;
+    });
+    if (previous_link != nullptr) previous_link->handle_batch_end();
   }
 
   void set_plan(SharedPlan plan) override {
@@ -104,10 +103,10 @@ class EncryptedLinkLayer final : public LinkLayer {
   }
 
   // Returns the link that the datagram authenticated for, or null after counting it as rejected.
-  PeerLink* handle_datagram(MonotonicTime now, ByteView datagram) {
+  PeerLink* handle_datagram(MonotonicTime now, SourceAddress source, ByteView datagram) {
     if (datagram.size() <= kMaximumDatagramBytes) {
       if (const std::optional<ShortHeader> header = parse_short_header(datagram))
-        return handle_packet(now, *header, datagram);
+        return handle_packet(now, source, *header, datagram);
       try {
         if (datagram[0] == kBeaconFirstByte) return handle_beacon(datagram);
       } catch (const Error& error) {
@@ -118,12 +117,17 @@ class EncryptedLinkLayer final : public LinkLayer {
     return nullptr;
   }
 
-  PeerLink* handle_packet(MonotonicTime now, const ShortHeader& header, ByteView datagram) {
-    std::vector<PeerLink*>& candidates = context_.links_by_hint[header.session_hint];
-    for (PeerLink*& link : candidates) {
-      if (!link->handle_packet(now, header, datagram)) continue;
-      std::swap(link, candidates.front());
-      return candidates.front();
+  // Hints collide, and each wrong candidate costs a decryption. `source` only orders the attempts.
+  PeerLink* handle_packet(MonotonicTime now, SourceAddress source, const ShortHeader& header,
+                          ByteView datagram) {
+    std::vector<LinkCandidate>& candidates = context_.links_by_hint[header.session_hint];
+    const auto likeliest = std::ranges::find(candidates, source, &LinkCandidate::source);
+    if (likeliest != candidates.end()) std::swap(*likeliest, candidates.front());
+    for (LinkCandidate& candidate : candidates) {
+      if (!candidate.link->handle_packet(now, header, datagram)) continue;
+      candidate.source = source;
+      std::swap(candidate, candidates.front());
+      return candidates.front().link;
     }
     ++context_.rejected_packets.unauthenticated;
     return nullptr;

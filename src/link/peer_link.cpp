@@ -142,12 +142,13 @@ bool PeerLink::accept_session(const BeaconHeader& header, const SessionCipher& c
   if (!connection_) create_connection();
   connection_->reject_packets_below(header.packet_number);
   inbound_ = InboundSession{header.session, cipher, now};
-  context_.links_by_hint[get_session_hint(cipher.get_token())].push_back(this);
+  context_.links_by_hint[get_session_hint(cipher.get_token())].push_back({this});
   return true;
 }
 
 void PeerLink::retire_inbound_session() {
-  std::erase(context_.links_by_hint[get_session_hint(inbound_->cipher.get_token())], this);
+  std::erase_if(context_.links_by_hint[get_session_hint(inbound_->cipher.get_token())],
+                [this](const LinkCandidate& candidate) { return candidate.link == this; });
   history_.retire_session(inbound_->id, connection_->get_expected_packet_number() - 1);
   inbound_.reset();
 }
@@ -171,6 +172,12 @@ bool PeerLink::handle_packet(MonotonicTime now, const ShortHeader& header, ByteV
     ++context_.rejected_packets.malformed;
   }
   return true;
+}
+
+// With many slow contacts a batch is one datagram, and a poll costs more than decrypting it.
+void PeerLink::handle_batch_end() {
+  if (!is_open() || is_beacon_requested_ || connection_->needs_poll()) return poll_link();
+  timer_.arm_at(connection_->get_frames_time());
 }
 
 PathExpectation PeerLink::build_expectation() const {

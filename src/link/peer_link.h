@@ -14,6 +14,12 @@ inline constexpr Duration kBeaconMargin =
 
 class PeerLink;
 
+// A link that may be able to decrypt a packet.
+struct LinkCandidate {
+  PeerLink* link = nullptr;
+  SourceAddress source = 0;  // Of its last authenticated packet.
+};
+
 // What all of a node's peer links share.
 struct LinkContext {
   LinkEnvironment environment;
@@ -24,8 +30,9 @@ struct LinkContext {
   PlannedWindows windows;
   RejectedPacketCounts rejected_packets;
   int contact_count = 0;  // Of links that are blind or open.
-                          // The links that accept a session with each hint, most recently used first.
-  std::array<std::vector<PeerLink*>, kSessionHintCount> links_by_hint;
+
+  // The links that accept a session with each hint.
+  std::array<std::vector<LinkCandidate>, kSessionHintCount> links_by_hint;
   // Measured in the last space contact. A blind contact cannot measure them.
   std::size_t space_datagram_bytes = kDefaultDatagramBytes;
   double space_loss_fraction = 0.05;
@@ -39,6 +46,7 @@ class PeerLink {
                      std::size_t datagram_bytes);
   // Returns false if the packet does not authenticate as this peer's.
   bool handle_packet(MonotonicTime now, const ShortHeader& header, ByteView datagram);
+  void handle_batch_end();  // Call it after consecutive calls of the two methods above.
   void handle_key_change();
   // Updates the contact state and sends what is due. Invokes the client's callbacks.
   void poll_link();

@@ -18,11 +18,11 @@ class CompactLayer final : public ConvergenceLayer {
         assembler_(host, options.uses_erasure_coding),
         repair_decoder_(assembler_) {}
 
-  void handle_segment(MonotonicTime now, ByteView segment) override {
+  bool handle_segment(MonotonicTime now, ByteView segment) override {
     Decoder decoder(segment);
     if (segment.empty() || get_segment_kind(segment) == SegmentKind::kRecords) {
       while (!decoder.get_remaining().empty()) handle_record(now, decoder);
-      return;
+      return true;
     }
     const std::uint32_t value = read_segment_header(decoder);
     if (get_segment_kind(segment) == SegmentKind::kRepairSymbol) {
@@ -32,6 +32,7 @@ class CompactLayer final : public ConvergenceLayer {
       assembler_.add_symbol(now, assembler_.expand_index(value), get_segment_kind(segment),
                             decoder.get_remaining());
     }
+    return false;
   }
 
   std::size_t write_feedback_segment(MonotonicTime now, MutableByteView segment,

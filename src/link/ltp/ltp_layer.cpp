@@ -10,10 +10,11 @@ LtpLayer::LtpLayer(const LtpOptions& options, RandomSource& random, ConvergenceH
       sender_(options.engine_id, options.first_session_number, random, host, control_),
       receiver_(options.peer_engine_id, random, host, control_) {}
 
-void LtpLayer::handle_segment(MonotonicTime now, ByteView segment) {
+bool LtpLayer::handle_segment(MonotonicTime now, ByteView segment) {
   for (Decoder decoder(segment); !decoder.get_remaining().empty();) {
     dispatch_segment(now, ltp::read_segment(decoder));
   }
+  return true;
 }
 
 // Reports and cancellations are acknowledged even if their session is unknown (sections 6.13 and 6.17).

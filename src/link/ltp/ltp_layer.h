@@ -17,7 +17,7 @@ class LtpLayer final : public ConvergenceLayer {
  public:
   LtpLayer(const LtpOptions& options, RandomSource& random, ConvergenceHost& host);
 
-  void handle_segment(MonotonicTime now, ByteView segment) override;  // Also takes several, concatenated.
+  bool handle_segment(MonotonicTime now, ByteView segment) override;  // Also takes several, concatenated.
   std::size_t write_feedback_segment(MonotonicTime now, MutableByteView segment,
                                      bool is_packet_shared) override;
   std::size_t write_data_segment(MonotonicTime now, MutableByteView segment) override;

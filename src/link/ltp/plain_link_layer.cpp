@@ -9,13 +9,6 @@ namespace {
 // LTP's version nibble is 0, which no encrypted packet starts with.
 bool is_ltp_datagram(ByteView datagram) { return datagram[0] >> 4 == 0; }
 
-template <typename View>
-void visit_datagrams(View batch, std::size_t datagram_size, auto visit_datagram) {
-  for (std::size_t offset = 0; offset < batch.size(); offset += datagram_size) {
-    visit_datagram(batch.subspan(offset, std::min(datagram_size, batch.size() - offset)));
-  }
-}
-
 // It is the encrypted layer's client and socket, and passes on all that concerns other peers.
 class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
  public:
