@@ -93,7 +93,7 @@ std::unique_ptr<ConvergenceLayer> create_compact_layer(const CompactLayerOptions
 std::uint64_t compute_compact_fragment_bytes(const PathEstimate& path, bool is_downlink) {
   // An urgent file waits for the fragment in progress. A push can wait longer, because it needs no request.
   std::uint64_t size = compute_capacity_bytes(path.send_rate, 50ms);
-  if (is_downlink) size = std::clamp(64 * kKibibyte, size, 2 * size);
+  if (is_downlink) size = std::clamp((path.is_pass_short() ? 64 : 256) * kKibibyte, size, 2 * size);
   // A fragment of n symbols is outstanding for about 2 + log(n) / log(1 / loss) repair rounds.
   const double round_limit =
       kMaximumOutstandingBytes /
