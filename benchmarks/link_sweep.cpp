@@ -64,6 +64,9 @@ void add_plan_error_cases(std::vector<SweepCase>& cases, double mbps, double upl
   add_case("mtu_9000", {steady}, {steady}).mtu = 9000;
   add_case("stalls_of_10ms", {steady}, {steady}).maximum_stall = 10ms;
   add_case("stalls_of_30ms", {steady}, {steady}).maximum_stall = 30ms;
+  SweepCase& duplex_stalls = add_case("duplex_stalls_of_60ms", {steady}, {steady});
+  duplex_stalls.is_duplex = true;
+  duplex_stalls.maximum_stall = 60ms;
   add_case("stalls_2x_faster", {steady}, {create_pass(1s, 21s, 0.5)}).maximum_stall = 10ms;
   std::vector<TestPass> rate_steps;
   std::vector<TestPass> all_steps;

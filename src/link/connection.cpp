@@ -10,8 +10,7 @@ constexpr Duration kAssumedRoundTripTime = 100ms;
 constexpr Duration kStartupDuration = 30ms;
 constexpr Duration kGroundIdleTimeout = 1s;
 constexpr Duration kIgnoredReceiveDelay = 100ms;  // A longer wait is overload, not a scheduling stall.
-constexpr Duration kLongBatchInterval = 8ms;
-constexpr BitRate kMinimumLongBatchRate{200'000'000};
+constexpr BitRate kMinimumLongBatchRate = BitRate::from_mbps(200);
 constexpr Duration kReceiveRatePeriod = 250ms;
 constexpr std::size_t kControlChunkHeaderBytes = 12;
 constexpr std::size_t kMinimumFeedbackCapacity = 400;
@@ -35,7 +34,7 @@ Connection::Connection(const LinkEnvironment& environment, LinkClient& client,
       receive_period_start_(loop_.get_time()),
       monitor_(kAssumedRoundTripTime, options.loss_fraction),
       rate_controller_(options.kind, expectation.send_rate),
-      pacer_(loop_.get_time(), options.kind, socket_.get_buffer_bytes()),
+      pacer_(loop_.get_time(), socket_.get_buffer_bytes()),
       mtu_(options.datagram_bytes),
       schedule_(options.kind, loop_.get_time()),
       bundles_(status.peer, client, environment.loop, path_) {
@@ -68,11 +67,8 @@ void Connection::set_expectation(MonotonicTime now, const PathExpectation& expec
   if (expectation.window) {
     path_.planned_end_time = now + (expectation.window->end - loop_.get_wall_time());
     path_.planned_duration = expectation.window->end - expectation.window->start;
-    // Larger batches need a longer queue, which costs a little capacity at the end of each pass.
-    if (!path_.is_pass_short() && expectation.send_rate >= kMinimumLongBatchRate) {
-      pacer_.set_batch_interval(kLongBatchInterval);
-      rate_controller_.set_batch_interval(kLongBatchInterval);
-    }
+    if (!path_.is_pass_short() && expectation.send_rate >= kMinimumLongBatchRate)
+      rate_controller_.use_long_batches();
   }
   if (has_rate_changed) rate_controller_.set_expected_rate(now, expectation.send_rate);
   update_path_estimate();
@@ -175,7 +171,7 @@ void Connection::handle_report(MonotonicTime now, const PathReport& report) {
 
 MonotonicTime Connection::send_packets(MonotonicTime now) {
   needs_poll_ = false;
-  pacer_.add_credit(now, path_.send_rate);
+  pacer_.add_credit(now, rate_controller_.get_pacing_policy());
   schedule_measurements(now);
   if (layer_->get_deadline().value_or(MonotonicTime::max()) <= now) layer_->handle_timeout(now);
   if (!control_sender_.is_idle() || bundles_.has_outstanding_bundles())

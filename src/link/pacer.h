@@ -3,28 +3,33 @@
 
 #include <algorithm>
 
-#include "link/rate_controller.h"
+#include "core/units.h"
 
 namespace obt {
 
+struct PacingPolicy {
+  BitRate rate;
+  // Packets leave in batches, because a wake-up costs as much as sending 100 of them (journal/data-path.md).
+  Duration batch_interval{};
+  Duration burst_duration{};  // After a pause of the sender, up to this much unused time is made up.
+};
+
 class Pacer {
  public:
-  Pacer(MonotonicTime now, LinkKind kind, std::size_t socket_buffer_bytes)
+  Pacer(MonotonicTime now, std::size_t socket_buffer_bytes)
       : update_time_(now),
-        batch_interval_(get_default_batch_interval(kind)),
-        burst_duration_(kind == LinkKind::kSpace ? 11ms : 2ms),
+        batch_deadline_(now),
         burst_bytes_(std::clamp<double>(0.4 * socket_buffer_bytes, 1.5 * kMebibyte, 3 * kMebibyte)),
         batch_bytes_(std::min(0.9 * socket_buffer_bytes, burst_bytes_ / 2)) {}
 
-  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
-  void add_credit(MonotonicTime now, BitRate rate) {
-    bytes_per_second_ = static_cast<double>(rate.bits_per_second) / 8;
+  void add_credit(MonotonicTime now, const PacingPolicy& policy) {
+    bytes_per_second_ = static_cast<double>(policy.rate.bits_per_second) / 8;
     const double unlimited_credit_bytes = credit_bytes_ + bytes_per_second_ * to_seconds(now - update_time_);
-    credit_bytes_ =
-        std::min({unlimited_credit_bytes, bytes_per_second_ * to_seconds(batch_interval_ + burst_duration_),
-                  burst_bytes_});
+    credit_bytes_ = std::min(
+        {unlimited_credit_bytes, bytes_per_second_ * to_seconds(policy.burst_duration), burst_bytes_});
     unused_bytes_ += unlimited_credit_bytes - credit_bytes_;
     update_time_ = now;
+    batch_deadline_ = now + policy.batch_interval;
   }
   void consume_credit(std::size_t size_bytes) { credit_bytes_ -= static_cast<double>(size_bytes); }
   bool has_credit() const { return credit_bytes_ >= 0; }
@@ -37,14 +42,13 @@ class Pacer {
   }
   // When to send again after the credit ran out. Waiting for a batch saves wake-ups and system calls.
   MonotonicTime get_next_batch_time() const {
-    return std::clamp(update_time_ + batch_interval_, get_credit_time(0), get_credit_time(batch_bytes_));
+    return std::clamp(batch_deadline_, get_credit_time(0), get_credit_time(batch_bytes_));
   }
 
  private:
   MonotonicTime update_time_;
-  Duration batch_interval_;
-  Duration burst_duration_;  // When a batch is late, up to this much unused time is made up.
-  double burst_bytes_;       // Well below a receiver's socket buffer.
+  MonotonicTime batch_deadline_;
+  double burst_bytes_;  // Well below a receiver's socket buffer.
   double batch_bytes_;
   double bytes_per_second_ = 1;
   double credit_bytes_ = 0;

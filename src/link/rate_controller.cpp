@@ -12,6 +12,10 @@ constexpr double kInitialProbeIncrease = 0.25;
 constexpr double kFirstGroundProbeIncrease = 0.7;
 constexpr double kMinimumProbeIncrease = 0.2;
 constexpr double kMaximumProbeIncrease = 1.1;
+constexpr Duration kGroundBatchInterval = 2ms;
+constexpr Duration kSpaceBatchInterval = 4ms;
+constexpr Duration kLongBatchInterval = 8ms;
+constexpr Duration kMinimumSpaceBurstMargin = 11ms;  // Beyond one batch.
 constexpr Duration kDrainPeriod = 1s;
 constexpr Duration kMinimumSpaceQueueMargin = 6ms;  // Beyond one batch.
 constexpr double kMaximumSpaceTargetDelay = 0.024;
@@ -30,6 +34,7 @@ Duration get_window_duration(LinkKind kind) { return kind == LinkKind::kSpace ? 
 
 RateController::RateController(LinkKind kind, BitRate expected_rate)
     : kind_(kind),
+      batch_interval_(kind == LinkKind::kSpace ? kSpaceBatchInterval : kGroundBatchInterval),
       expected_rate_(to_bytes_per_second(expected_rate)),
       rate_(expected_rate_),
       capacity_(expected_rate_),
@@ -40,6 +45,15 @@ RateController::RateController(LinkKind kind, BitRate expected_rate)
       drained_loss_fraction_(base_loss_fraction_) {}
 
 BitRate RateController::get_rate() const { return {static_cast<std::uint64_t>(rate_ * 8)}; }
+
+PacingPolicy RateController::get_pacing_policy() const {
+  if (kind_ == LinkKind::kGround) return {get_rate(), batch_interval_, 2 * batch_interval_};
+  // A stall of this process drains the standing queue, and one burst restores it before the next stall.
+  return {get_rate(), batch_interval_,
+          std::max(batch_interval_ + kMinimumSpaceBurstMargin, from_seconds(get_target_delay()))};
+}
+
+void RateController::use_long_batches() { batch_interval_ = kLongBatchInterval; }
 
 void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate) {
   const double previous_rate = std::exchange(expected_rate_, to_bytes_per_second(expected_rate));

@@ -5,23 +5,23 @@
 // show delay; it undoes probing, but never takes a space link below its planned rate.
 #pragma once
 
+#include "link/pacer.h"
 #include "link/path_measurement.h"
 
 namespace obt {
 
 enum class LinkKind { kSpace, kGround };
 
-// Packets leave in batches, because a wake-up costs as much as sending 100 of them (journal/data-path.md).
-constexpr Duration get_default_batch_interval(LinkKind kind) { return kind == LinkKind::kSpace ? 4ms : 2ms; }
-
 class RateController {
  public:
   RateController(LinkKind kind, BitRate expected_rate);
 
   BitRate get_rate() const;
+  PacingPolicy get_pacing_policy() const;
   MonotonicTime get_step_time() const { return step_time_; }
   void set_expected_rate(MonotonicTime now, BitRate expected_rate);
-  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
+  // Saves wake-ups. The longer queue costs a little capacity at the end of the pass.
+  void use_long_batches();
   void start_probing(MonotonicTime now);  // Until then the rate equals the expected rate.
   void handle_sample(MonotonicTime now, const PathSample& sample, Duration report_interval);
 
@@ -61,7 +61,7 @@ class RateController {
 
   // Rates are in bytes per second, and delays in seconds.
   LinkKind kind_;
-  Duration batch_interval_ = get_default_batch_interval(kind_);
+  Duration batch_interval_;
   double expected_rate_;
   double rate_;
   double capacity_;

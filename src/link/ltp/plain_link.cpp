@@ -13,6 +13,11 @@ const PathEstimate kAssumedPath{.has_feedback = true,
 // Other LTP engines pass segments between processes, so their reports take longer than the path alone.
 constexpr Duration kMinimumRoundTripTime = 20ms;
 
+// The queue of a relay is not measured and its socket buffer may be small, so bursts are short.
+PacingPolicy build_pacing_policy(const PathEstimate& path) {
+  return {.rate = path.send_rate, .batch_interval = 2ms, .burst_duration = 4ms};
+}
+
 std::uint64_t find_peer_engine_id(const ClusterConfig& cluster, NodeId self, NodeId peer) {
   const LinkConfig* link = cluster.find_link(self, peer);
   return link && link->relay_engine_id ? *link->relay_engine_id : peer;
@@ -29,7 +34,7 @@ PlainLink::PlainLink(const LinkEnvironment& environment, NodeId peer, LinkClient
       client_(client),
       layer_({environment.self, peer_engine_id_, environment.random.draw_value<std::uint32_t>()},
              environment.random, *this),
-      pacer_(environment.loop.get_time(), LinkKind::kSpace, environment.socket.get_buffer_bytes()),
+      pacer_(environment.loop.get_time(), environment.socket.get_buffer_bytes()),
       batch_(environment.socket),
       timer_(environment.loop, [this] { send_segments(); }),
       next_sequence_number_(environment.random.draw_value<std::uint32_t>()) {}
@@ -72,7 +77,7 @@ std::optional<OutboundBundle> PlainLink::take_bundle() {
 
 void PlainLink::send_link_packet(ByteView packet) {
   const EncodedBundle bundle = encode_document({DocumentType::kLinkControl, Buffer::copy_from(packet)});
-  pacer_.add_credit(environment_.loop.get_time(), path_.send_rate);
+  pacer_.add_credit(environment_.loop.get_time(), build_pacing_policy(path_));
   // A packet that does not fit is lost, and the link's MTU discovery then makes its packets smaller.
   commit_segment(layer_.get_sender().write_unreliable_block(bundle, get_segment_buffer()));
   batch_.flush_datagrams();
@@ -88,7 +93,7 @@ void PlainLink::override_traffic_totals(LinkStatus& status) const {
 
 void PlainLink::send_segments() {
   const MonotonicTime now = environment_.loop.get_time();
-  pacer_.add_credit(now, path_.send_rate);
+  pacer_.add_credit(now, build_pacing_policy(path_));
   layer_.handle_timeout(now);
   while (commit_segment(layer_.write_feedback_segment(now, get_segment_buffer(), false))) continue;
   while (is_open_ && pacer_.has_credit() &&

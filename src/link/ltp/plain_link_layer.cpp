@@ -80,6 +80,9 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
     visit_datagrams(batch, datagram_size, [&](ByteView packet) { link.send_link_packet(packet); });
   }
 
+  Duration get_receive_delay() const override { return socket_.get_receive_delay(); }
+  std::size_t get_buffer_bytes() const override { return socket_.get_buffer_bytes(); }
+
   void handle_contact_state(NodeId peer, ContactState state) override {
     if (const auto link = links_.find(peer); link != links_.end()) {
       link->second.cancel_bundles();
