@@ -8,7 +8,7 @@ namespace obt {
 
 class ReplayWindow {
  public:
-  static constexpr std::uint64_t kPacketCount = 1 << 17;  // 1.3 s at 1.2 Gbit/s.
+  static constexpr std::uint64_t kPacketCount = 1 << 19;  // 5 s at 1.2 Gbit/s, for repeated report requests.
 
   explicit ReplayWindow(std::uint64_t first_acceptable = 0) : first_acceptable_(first_acceptable) {}
 

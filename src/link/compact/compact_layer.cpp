@@ -64,7 +64,7 @@ class CompactLayer final : public ConvergenceLayer {
       case RecordType::kReceptionReport:
         return sender_.handle_report(now, decoder.read_value<ReceptionReport>());
       case RecordType::kReportRequest:
-        return reporter_.queue_requested_packets(decoder.read_value<IntervalSet>());
+        return reporter_.queue_requested_packets(now, path_, decoder.read_value<IntervalSet>());
       case RecordType::kSymbolFloor:
         return assembler_.advance_floor(assembler_.expand_index(decoder.read_varint()));
       case RecordType::kRepairBlock:

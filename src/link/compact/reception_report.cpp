@@ -11,6 +11,8 @@ namespace {
 constexpr unsigned kRiceParameterModulus = 32;
 constexpr std::size_t kRepeatedRunCount = 24;
 constexpr double kRepeatedRunsPerSavedSecond = 4000;
+constexpr std::size_t kRunsPerByte = 4;  // At most.
+constexpr Duration kLongAnswerDuration = 1ms;
 constexpr std::size_t kMaximumQueuedRanges = 256;
 constexpr int kReportsDelayedAfterReordering = 100;
 
@@ -123,14 +125,27 @@ void ReceptionReporter::queue_new_packets(const PathEstimate& path) {
   recent_ends_.back() = end;
 }
 
-void ReceptionReporter::queue_requested_packets(const IntervalSet& packet_numbers) {
-  if (queued_.size() < kMaximumQueuedRanges) queued_ |= packet_numbers & Range{0, recent_ends_.back()};
+// A request is repeated twice in a round trip, and a slow link cannot carry a long answer to each.
+void ReceptionReporter::queue_requested_packets(MonotonicTime now, const PathEstimate& path,
+                                                const IntervalSet& packet_numbers) {
+  long_answers_.erase(long_answers_.begin(), long_answers_.upper_bound(now));
+  if (std::max(queued_.size(), long_answers_.size()) >= kMaximumQueuedRanges) return;
+  IntervalSet unanswered = packet_numbers & Range{0, recent_ends_.back()};
+  for (const auto& [time, answered] : long_answers_) unanswered -= answered;
+  queued_ |= unanswered;
+  const std::size_t run_limit =
+      kRepeatedRunCount + kRunsPerByte * compute_capacity_bytes(path.send_rate, kLongAnswerDuration);
+  for (const Range& range : unanswered) {
+    if (list_run_lengths(range, run_limit).size() == run_limit)
+      long_answers_.emplace(now + path.round_trip_time * 3 / 4, range);
+  }
 }
 
 void ReceptionReporter::append_reports(MutableByteView segment, std::size_t& size) {
   while (!queued_.empty()) {
     const std::uint64_t begin = queued_.front().begin;
-    std::vector<std::uint64_t> lengths = list_run_lengths(queued_.front(), 2 + 4 * (segment.size() - size));
+    std::vector<std::uint64_t> lengths =
+        list_run_lengths(queued_.front(), 2 + kRunsPerByte * (segment.size() - size));
     while (!append_record(RecordType::kReceptionReport, encode_reception_report(begin, lengths), segment,
                           size)) {
       if (lengths.size() <= kRepeatedRunCount) return;

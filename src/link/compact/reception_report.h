@@ -28,7 +28,8 @@ class ReceptionReporter {
   explicit ReceptionReporter(const ReplayWindow& packets) : packets_(packets) {}
 
   void queue_new_packets(const PathEstimate& path);
-  void queue_requested_packets(const IntervalSet& packet_numbers);
+  void queue_requested_packets(MonotonicTime now, const PathEstimate& path,
+                               const IntervalSet& packet_numbers);
   void append_reports(MutableByteView segment, std::size_t& size);
 
  private:
@@ -36,7 +37,8 @@ class ReceptionReporter {
 
   const ReplayWindow& packets_;
   IntervalSet queued_;
-  std::array<std::uint64_t, 3> recent_ends_{};  // Of the last reports, oldest first.
+  std::multimap<MonotonicTime, IntervalSet> long_answers_;  // By the time until which they are not repeated.
+  std::array<std::uint64_t, 3> recent_ends_{};              // Of the last reports, oldest first.
   std::uint64_t observed_end_ = 0;
   std::uint64_t observed_reordered_count_ = 0;
   int delayed_report_count_ = 0;

@@ -17,6 +17,7 @@ constexpr Duration kIdleDelay = 5ms;  // A shorter gap between bundles is not th
 constexpr Duration kBlindRetentionDuration = 150ms;
 constexpr std::size_t kBlindRetentionBytes = 12 * kMebibyte;
 constexpr std::uint64_t kMaximumDetachedRunLength = 256;  // Copying a longer lost run would free no memory.
+constexpr std::uint64_t kDuplicationDistance = kMaximumSymbolSpan / 4;
 constexpr std::uint64_t kFloorAnnouncementStep = 512;
 constexpr int kFinalFloorAnnouncementCount = 3;
 
@@ -109,6 +110,7 @@ void SymbolSender::encode_due_group(MonotonicTime now, const CodingPolicy& polic
   });
   uncoded_count_ -= count;
   std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
   repairs_.encode_group(indexes, policy.strength, segment_bytes_);
 }
 
@@ -157,9 +159,7 @@ void SymbolSender::handle_report(MonotonicTime now, const ReceptionReport& repor
       if (run_index % 2 == 0) {
         stream_.acknowledge_symbol(transmission->symbol_index);
       } else if (!was_reported) {
-        if (runs[run_index].size() <= kMaximumDetachedRunLength)
-          stream_.detach_symbol(transmission->symbol_index);
-        lost_symbols_.push_back(transmission->symbol_index);
+        queue_retransmission(transmission->symbol_index, runs[run_index].size());
       }
     }
   }
@@ -167,6 +167,15 @@ void SymbolSender::handle_report(MonotonicTime now, const ReceptionReport& repor
   while (!transmissions_.empty() && transmissions_.front().is_reported) transmissions_.pop_front();
   uncoded_count_ = std::min(uncoded_count_, transmissions_.size());
   unreported_packets_.remove_range({runs.front().begin, runs.back().end});
+}
+
+void SymbolSender::queue_retransmission(std::uint64_t index, std::uint64_t lost_run_length) {
+  lost_symbols_.push_back(index);
+  if (lost_run_length > kMaximumDetachedRunLength) return;
+  stream_.detach_symbol(index);
+  // An old symbol would soon stop the stream at kMaximumSymbolSpan, so each further loss doubles its copies.
+  if (uses_erasure_coding_ && stream_.get_end_symbol_index() - index > kDuplicationDistance)
+    lost_symbols_.push_back(index);
 }
 
 void SymbolSender::append_records(MonotonicTime now, bool is_packet_shared, MutableByteView segment,

@@ -42,6 +42,7 @@ class SymbolSender {
   bool is_backlog_ending(Duration repair_delay) const;
   void encode_due_group(MonotonicTime now, const CodingPolicy& policy);
   std::size_t write_idle_repair(MonotonicTime now, MutableByteView segment);
+  void queue_retransmission(std::uint64_t index, std::uint64_t lost_run_length);
   void abandon_old_blind_bundles(MonotonicTime now);
 
   const PathEstimate& path_;

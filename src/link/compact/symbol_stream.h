@@ -34,6 +34,7 @@ class SymbolStream {
   void abandon_all_bundles();                                   // They become kLost.
   void report_partial_deliveries();
   std::uint64_t get_floor() const { return first_symbol_index_; }  // The receiver needs no earlier symbol.
+  std::uint64_t get_end_symbol_index() const { return first_symbol_index_ + symbols_.size(); }
   std::size_t get_outstanding_bytes() const { return outstanding_bytes_; }
   std::optional<std::uint64_t> get_following_bytes() const {
     return bundles_.empty() ? std::nullopt : bundles_.back().outbound.following_bytes;
@@ -67,7 +68,6 @@ class SymbolStream {
   };
 
   Bundle& get_bundle(std::uint64_t index) { return bundles_[index - first_bundle_index_]; }
-  std::uint64_t get_end_symbol_index() const { return first_symbol_index_ + symbols_.size(); }
   const EncodedBundle* find_or_take_bundle(std::uint64_t index);
   Symbol fill_symbol(Position& position, MutableByteView payload);
   void release_bundles(const Symbol& symbol);
