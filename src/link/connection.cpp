@@ -66,8 +66,8 @@ void Connection::set_expectation(MonotonicTime now, const PathExpectation& expec
   expectation_ = expectation;
   if (expectation.window) {
     path_.planned_end_time = now + (expectation.window->end - loop_.get_wall_time());
-    path_.planned_duration = expectation.window->end - expectation.window->start;
-    if (!path_.is_pass_short() && expectation.send_rate >= kMinimumLongBatchRate)
+    path_.is_pass_short = is_short_pass(expectation.window->end - expectation.window->start);
+    if (!path_.is_pass_short && expectation.send_rate >= kMinimumLongBatchRate)
       rate_controller_.use_long_batches();
   }
   if (has_rate_changed) rate_controller_.set_expected_rate(now, expectation.send_rate);

@@ -7,6 +7,7 @@
 #include "link/outbound_session.h"
 #include "link/pacer.h"
 #include "link/path_expectation.h"
+#include "link/rate_controller.h"
 #include "link/replay_window.h"
 #include "link/report_schedule.h"
 

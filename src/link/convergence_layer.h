@@ -9,8 +9,8 @@
 
 namespace obt {
 
-inline constexpr Duration kShortPassDuration =
-    12s;  // In a shorter pass, the cutoff is the largest avoidable waste.
+// In a short pass, the cutoff is the largest avoidable waste.
+constexpr bool is_short_pass(Duration planned_duration) { return planned_duration < 12s; }
 
 struct PathEstimate {
   // False while sending blind: no report will come, so a bundle's outcome is kUnknown soon after it is sent.
@@ -23,11 +23,9 @@ struct PathEstimate {
   std::size_t maximum_segment_bytes = 0;
   Duration report_interval{};                     // Between the peer's packets that offer is_packet_shared.
   std::optional<MonotonicTime> planned_end_time;  // Both are of the nearest planned window.
-  std::optional<Duration> planned_duration;
+  bool is_pass_short = false;
   Duration minimum_round_trip_time{};
   bool is_peer_blind = false;  // Its last packet was sent blind.
-
-  bool is_pass_short() const { return planned_duration && *planned_duration < kShortPassDuration; }
 };
 
 // None of these methods calls back into the convergence layer.

@@ -1,21 +1,17 @@
-// Dispatches datagrams and calls to the peer links, and searches for contacts that the plan does not have.
+// Dispatches datagrams and calls to the peer links.
 #include "link/link_layer.h"
 
 #include <unordered_map>
 
+#include "link/contact_search.h"
 #include "link/ltp/plain_link_layer.h"
 #include "link/peer_link.h"
 
 namespace obt {
 namespace {
 
-constexpr Duration kWindowScanInterval =
-    1s;  // Also bounds the reaction to a wall clock step or a key change.
-constexpr std::int64_t kFleetSearchBeaconsPerSecond = 3000;
-constexpr Duration kMinimumSearchPeriod = 70ms;
-constexpr Duration kMaximumSearchPeriod = 2s;  // Of a node that has transfers and no contact.
-constexpr Duration kMaximumIdleSearchPeriod = 8s;
-constexpr Duration kMaximumSearchTimerInterval = 500ms;
+// Also bounds the reaction to a wall clock step or a key change.
+constexpr Duration kWindowScanInterval = 1s;
 
 class EncryptedLinkLayer final : public LinkLayer {
  public:
@@ -23,16 +19,15 @@ class EncryptedLinkLayer final : public LinkLayer {
       : context_{environment, client, environment.loop.get_wall_time(), DatagramBatch(environment.socket)},
         environment_(context_.environment),
         key_generation_(environment.keys.get_generation()),
-        window_timer_(environment.loop, [this] { scan_windows(); }),
-        search_timer_(environment.loop, [this] { send_search_beacons(); }) {
+        window_timer_(environment.loop, [this] { scan_windows(); }) {
     window_timer_.arm_after(0s);
     if (is_orbital(environment.self)) {
-      next_search_index_ = environment.random.draw_value<std::uint16_t>();
-      search_timer_.arm_after(kMinimumSearchPeriod * next_search_index_ / UINT16_MAX);
+      search_.emplace(context_,
+                      [this](NodeId station) { find_or_create_link(station)->send_search_beacon(); });
     }
   }
 
-  void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) override {
+  void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
     if (batch.empty() || datagram_size == 0) {
       ++context_.rejected_packets.malformed;
       return;
@@ -167,38 +162,12 @@ class EncryptedLinkLayer final : public LinkLayer {
     window_timer_.arm_after(kWindowScanInterval);
   }
 
-  // Each orbital node beacons to every station once per search period. A station only answers.
-  void send_search_beacons() {
-    if (std::exchange(listed_node_count_, environment_.cluster.nodes.size()) !=
-        environment_.cluster.nodes.size()) {
-      stations_ = environment_.cluster.list_nodes(Role::kStation);
-      const std::int64_t pair_count =
-          stations_.size() * environment_.cluster.list_nodes(Role::kOrbital).size();
-      search_period_ = std::clamp(Duration(1s) * pair_count / kFleetSearchBeaconsPerSecond,
-                                  kMinimumSearchPeriod, kMaximumIdleSearchPeriod);
-    }
-    const bool needs_contact = context_.contact_count == 0 && context_.client.has_transfers();
-    const Duration period = needs_contact ? std::min(search_period_, kMaximumSearchPeriod) : search_period_;
-    const Duration interval = std::min(period, kMaximumSearchTimerInterval);
-    const std::int64_t station_count = std::ssize(stations_);
-    for (auto count = (interval * station_count + period - 1ns) / period; count > 0; --count) {
-      find_or_create_link(stations_[next_search_index_++ % station_count])->send_search_beacon();
-      context_.batch.flush_datagrams();
-    }
-    search_timer_.arm_after(interval);
-  }
-
   LinkContext context_;
   const LinkEnvironment& environment_;
   std::unordered_map<NodeId, PeerLink> links_;
   std::uint64_t key_generation_;
   Timer window_timer_;
-
-  Timer search_timer_;
-  std::size_t listed_node_count_ = 0;
-  std::vector<NodeId> stations_;
-  Duration search_period_{};
-  std::int64_t next_search_index_ = 0;
+  std::optional<ContactSearch> search_;
 };
 
 }  // namespace

@@ -89,8 +89,8 @@ class LinkClient {
 class LinkLayer {
  public:
   virtual ~LinkLayer() = default;
-  // `batch` holds datagrams of datagram_size bytes; the last may be shorter. It may be modified in place.
-  virtual void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) = 0;
+  // `batch` holds datagrams of datagram_size bytes; the last may be shorter.
+  virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
   virtual void set_plan(SharedPlan plan) = 0;
   // Ground peers only: beacons to `peer` until end_time. A ground contact stays open while either end
   // requests it or has traffic, and closes within 1.5 s of silence. Space contacts open by themselves.

@@ -1,28 +1,10 @@
 // Numbers, encrypts and batches the packets that this node sends to one peer.
 #pragma once
 
+#include "link/datagram_batch.h"
 #include "link/session_cipher.h"
 
 namespace obt {
-
-// Collects datagrams of equal size for one send call. All peers share it, so flush it before yielding.
-class DatagramBatch {
- public:
-  explicit DatagramBatch(DatagramSocket& socket) : socket_(socket) {}
-
-  MutableByteView get_next_datagram() const {
-    return buffer_.get_view().subspan(size_, kMaximumDatagramBytes);
-  }
-  void commit_datagram(NodeId peer, std::size_t datagram_size);  // Keeps that much of get_next_datagram().
-  void flush_datagrams();
-
- private:
-  DatagramSocket& socket_;
-  Buffer buffer_ = Buffer::allocate(kMaximumBatchBytes + kMaximumDatagramBytes);
-  NodeId peer_ = kNoNode;
-  std::size_t size_ = 0;
-  std::size_t datagram_size_ = 0;
-};
 
 class OutboundSession {
  public:

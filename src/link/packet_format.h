@@ -17,13 +17,6 @@ inline constexpr std::size_t kMinimumDatagramBytes = 256 - kIpUdpHeaderBytes;
 inline constexpr std::size_t kDefaultDatagramBytes = 1500 - kIpUdpHeaderBytes;
 inline constexpr std::size_t kMaximumDatagramBytes = 9000 - kIpUdpHeaderBytes;
 
-// `batch` holds datagrams of datagram_size bytes; the last may be shorter. Requires datagram_size > 0.
-void visit_datagrams(ByteView batch, std::size_t datagram_size, const auto& visit_datagram) {
-  for (std::size_t offset = 0; offset < batch.size(); offset += datagram_size) {
-    visit_datagram(batch.subspan(offset, std::min(datagram_size, batch.size() - offset)));
-  }
-}
-
 // One direction of one contact. Each session has its own key and its own packet numbers.
 struct SessionId {
   NodeId sender = kNoNode;

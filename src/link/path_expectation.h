@@ -5,6 +5,8 @@
 
 namespace obt {
 
+enum class LinkKind { kSpace, kGround };
+
 struct PathExpectation {
   BitRate send_rate;  // Never 0.
   BitRate receive_rate;

@@ -332,6 +332,7 @@ void PeerLink::send_search_beacon() {
   const MonotonicTime now = loop_.get_time();
   if (now < next_search_time_ || status_.state != ContactState::kClosed) return;
   send_beacon(now);
+  context_.batch.flush_datagrams();
   const WallTime wall_time = loop_.get_wall_time();
   const std::optional<PlannedWindow> window = context_.windows.find_nearest_window(status_.peer, wall_time);
   if (window && wall_time < context_.windows.get_plan_end())

@@ -9,8 +9,8 @@
 
 namespace obt {
 
-inline constexpr Duration kBeaconMargin =
-    1s;  // Beacons start this long before a window, and end as long after.
+// Beacons start this long before a window, and end as long after.
+inline constexpr Duration kBeaconMargin = 1s;
 
 class PeerLink;
 
@@ -110,8 +110,8 @@ class PeerLink {
   MonotonicTime next_search_time_ = MonotonicTime::min();
   bool is_permanent_ = false;
   MonotonicTime requested_until_ = MonotonicTime::min();
-  std::optional<MonotonicTime>
-      search_start_time_;  // When a contact ended, or a ground contact was requested.
+  // When a contact ended, or a ground contact was requested.
+  std::optional<MonotonicTime> search_start_time_;
 };
 
 }  // namespace obt

@@ -6,11 +6,10 @@
 #pragma once
 
 #include "link/pacer.h"
+#include "link/path_expectation.h"
 #include "link/path_measurement.h"
 
 namespace obt {
-
-enum class LinkKind { kSpace, kGround };
 
 class RateController {
  public:

@@ -17,14 +17,14 @@ constexpr std::uint64_t kStartupReportCount = 6;  // Sent at short intervals on 
 constexpr std::uint64_t kMaximumUnreportedBytes = 8 * kMebibyte;  // The sender holds them in memory.
 constexpr int kShortTimeoutRequestCount = 14;
 constexpr int kTimeoutRequestCount = 50;
-constexpr std::uint64_t kShortPassBytesPerReport =
-    15'000;  // The reports' headers then take 0.45% of the link.
+// The reports' headers then take 0.45% of the link.
+constexpr std::uint64_t kShortPassBytesPerReport = 15'000;
 
 Duration compute_space_interval(const PathEstimate& path) {
   // The square root balances the capacity that reports take against the repair delay that they add.
   const double slowdown = std::clamp(std::sqrt(kReferenceMbps / path.send_rate.to_mbps()), 1.0, 10.0);
   const Duration interval = from_seconds(to_seconds(kSpaceReportInterval) * slowdown);
-  if (!path.is_pass_short()) return interval;
+  if (!path.is_pass_short) return interval;
   // Unreported data at a cutoff may be sent twice.
   return std::clamp(*compute_transmission_time(kShortPassBytesPerReport, path.send_rate),
                     kSpaceReportInterval, interval);

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "link/convergence_layer.h"
-#include "link/rate_controller.h"
+#include "link/path_expectation.h"
 
 namespace obt {
 

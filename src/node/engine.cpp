@@ -37,7 +37,7 @@ class NodeEngine final : public Engine {
     request_gateway_contacts();
   }
 
-  void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) override {
+  void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
     agent_.link->handle_datagrams(source, batch, datagram_size);
   }
 

@@ -44,7 +44,7 @@ class Engine {
   using PushStart = obt::PushStart;
 
   virtual ~Engine() = default;
-  virtual void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) = 0;
+  virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
 
   // A push is begin_push(), the writer's append_bytes() and finish_writing() on another thread, and then
   // commit_push() or cancel_push(). begin_push() reserves size_bytes, and may wait briefly for releases.

@@ -1,7 +1,8 @@
 #include "node/udp_socket.h"
 
-#include <netinet/udp.h>
 #include <spdlog/spdlog.h>
+
+#include "node/udp_offload.h"
 
 namespace obt {
 namespace {
@@ -9,16 +10,11 @@ namespace {
 constexpr Duration kMaximumReceiveDuration = 1ms;
 constexpr std::size_t kReceiveSlotCount = 16;
 constexpr std::size_t kReceiveSlotBytes = 64 * kKibibyte;  // The most that UDP_GRO coalesces.
-constexpr int kSocketBufferBytes = 32 * kMebibyte;         // 25 ms at 10 Gbit/s.
 
 constexpr std::size_t kSufficientBufferBytes = kSocketBufferBytes / 4;
 constexpr std::uint64_t kMinimumAccumulationBytes = kKibibyte;
 constexpr std::uint64_t kMaximumAccumulationBytes = 2 * kMebibyte;
 constexpr BitRate kMinimumAccumulationRate{8'000'000};
-
-struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes{};
-};
 
 int read_buffer_bytes(int socket, int option) {
   int size_bytes = 0;
@@ -27,60 +23,7 @@ int read_buffer_bytes(int socket, int option) {
   return size_bytes;
 }
 
-template <typename T>
-std::optional<T> find_control_value(msghdr& message, int level, int type) {
-  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
-       control = CMSG_NXTHDR(&message, control)) {
-    if (control->cmsg_level != level || control->cmsg_type != type) continue;
-    T value{};
-    std::memcpy(&value, CMSG_DATA(control), sizeof value);
-    return value;
-  }
-  return std::nullopt;
-}
-
-Duration measure_receive_delay(msghdr& message) {
-  const auto arrival = find_control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
-  if (!arrival) return 0s;
-  return std::chrono::system_clock::now() - WallTime(arrival->tv_sec * 1s + arrival->tv_nsec * 1ns);
-}
-
 }  // namespace
-
-// The FORCE options need CAP_NET_ADMIN; the others are capped by net.core.rmem_max and wmem_max.
-void enlarge_socket_buffers(int socket) {
-  for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
-    set_socket_option(socket, SOL_SOCKET, name, kSocketBufferBytes);
-  }
-}
-
-bool send_segmented_batch(int socket, const SocketAddress& address, ByteView batch,
-                          std::size_t datagram_size) {
-  iovec vector{const_cast<std::uint8_t*>(batch.data()), batch.size()};
-  msghdr message{.msg_name = const_cast<sockaddr*>(address.get()),
-                 .msg_namelen = address.size,
-                 .msg_iov = &vector,
-                 .msg_iovlen = 1};
-  ControlBuffer control_buffer;
-  if (batch.size() > datagram_size) {
-    const auto segment_size = static_cast<std::uint16_t>(datagram_size);
-    message.msg_control = &control_buffer;
-    message.msg_controllen = CMSG_SPACE(sizeof segment_size);
-    cmsghdr* control = CMSG_FIRSTHDR(&message);
-    control->cmsg_len = CMSG_LEN(sizeof segment_size);
-    control->cmsg_level = SOL_UDP;
-    control->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(control), &segment_size, sizeof segment_size);
-  }
-  if (sendmsg(socket, &message, 0) >= 0) return true;
-  // Linux refuses UDP_SEGMENT on an IPsec route, and older kernels on a device without checksum offload.
-  if (batch.size() <= datagram_size || (errno != EIO && errno != EINVAL)) return false;
-  for (std::size_t offset = 0; offset < batch.size(); offset += datagram_size) {
-    const std::size_t size = std::min(datagram_size, batch.size() - offset);
-    if (sendto(socket, batch.data() + offset, size, 0, address.get(), address.size) < 0) return false;
-  }
-  return true;
-}
 
 UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& cluster, NodeId self,
                      EventLoop& loop, std::function<void()> before_send)
@@ -90,7 +33,7 @@ UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& c
               "create a UDP socket"),
       resolver_(cluster, self, listen_address.get_family(), loop),
       receive_buffer_(Buffer::allocate(kReceiveSlotCount * kReceiveSlotBytes)) {
-  enlarge_socket_buffers(socket_.get());
+  configure_udp_socket(socket_.get());
   buffer_bytes_ =
       std::min(read_buffer_bytes(socket_.get(), SO_RCVBUF), read_buffer_bytes(socket_.get(), SO_SNDBUF));
   if (buffer_bytes_ < kSufficientBufferBytes) {
@@ -99,8 +42,6 @@ UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& c
         "net.core.wmem_max to {}",
         buffer_bytes_, kSocketBufferBytes);
   }
-  set_socket_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
-  set_socket_option(socket_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (listen_address.get_family() == AF_INET6) {
     set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
@@ -172,7 +113,7 @@ bool UdpSocket::receive_messages(const BatchHandler& handler) {
                                   message.msg_hdr.msg_namelen);
     handler(std::hash<std::string_view>{}(source),
             receive_buffer_.get_view().subspan(index * kReceiveSlotBytes, message.msg_len),
-            find_control_value<int>(message.msg_hdr, SOL_UDP, UDP_GRO).value_or(message.msg_len));
+            get_datagram_size(message.msg_hdr, message.msg_len));
   }
   return std::cmp_equal(message_count, kReceiveSlotCount);
 }

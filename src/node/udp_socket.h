@@ -7,15 +7,9 @@
 
 namespace obt {
 
-void enlarge_socket_buffers(int socket);
-// Returns false and sets errno on failure.
-bool send_segmented_batch(int socket, const SocketAddress& address, ByteView batch,
-                          std::size_t datagram_size);
-
 class UdpSocket final : public DatagramSocket {
  public:
-  using BatchHandler =
-      std::function<void(SourceAddress source, MutableByteView batch, std::size_t datagram_size)>;
+  using BatchHandler = std::function<void(SourceAddress source, ByteView batch, std::size_t datagram_size)>;
 
   // before_send runs before any datagram leaves the process.
   UdpSocket(const SocketAddress& listen_address, const ClusterConfig& cluster, NodeId self, EventLoop& loop,

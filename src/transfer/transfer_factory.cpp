@@ -19,7 +19,7 @@ std::vector<Contact> list_sample_contacts(const NodeContext& context, NodeId orb
 
 bool has_only_short_passes(const NodeContext& context, NodeId orbital_node) {
   return std::ranges::all_of(list_sample_contacts(context, orbital_node), [](const Contact& contact) {
-    return contact.end - contact.start < kShortPassDuration;
+    return is_short_pass(contact.end - contact.start);
   });
 }
 

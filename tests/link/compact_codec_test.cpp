@@ -58,6 +58,28 @@ TEST(ReceptionReportTest, DescribesEveryPacketInNearlyTheEntropy) {
   EXPECT_LT(size * 8, 1.2 * kEntropyBitsPerPacket * kPacketCount);
 }
 
+TEST(ReceptionReportTest, SlowLinkRepeatsOnlyShortAnswersWithinARoundTrip) {
+  ReplayWindow window;
+  for (std::uint64_t number = 0; number < 1000; number += 2) window.add_packet(number);
+  ReceptionReporter reporter(window);
+  PathEstimate path{.send_rate = BitRate::from_mbps(0.2), .round_trip_time = 600ms};
+  reporter.queue_new_packets(path);
+  const auto is_answered = [&](Duration time, Range packet_numbers) {
+    reporter.queue_requested_packets(MonotonicTime(time), path, packet_numbers);
+    Bytes segment(1400);
+    std::size_t size = 0;
+    reporter.append_reports(segment, size);
+    return size > 0;
+  };
+  EXPECT_TRUE(is_answered(0ms, {0, 500}));
+  EXPECT_TRUE(is_answered(0ms, {600, 610}));
+  EXPECT_FALSE(is_answered(300ms, {0, 500}));
+  EXPECT_TRUE(is_answered(300ms, {600, 610}));
+  path.send_rate = BitRate::from_mbps(20);
+  EXPECT_TRUE(is_answered(600ms, {0, 500}));
+  EXPECT_TRUE(is_answered(900ms, {0, 500}));
+}
+
 TEST(ErasureCodeTest, RecoversAsManySymbolsAsRepairSymbolsArrive) {
   SeededRandom random(1);
   for (int trial = 0; trial < 200; ++trial) {

@@ -91,6 +91,21 @@ TEST_F(EfficiencyTest, DegradesSmoothlyAtExtremeLossAndDelay) {
   EXPECT_GT(measure_downlink({kPass}, {{1s, 21s, 60, 20, 0.3, 300ms}}), 0.8);
 }
 
+TEST_F(EfficiencyTest, SlowUplinkCarriesTheReportsOfAFastLossyDownlink) {
+  network.disable_bundle_verification();
+  const TestPass pass{1s, 21s, 1200, 0.2, 0.3, 300ms};
+  EXPECT_GT(measure_downlink({pass}, {pass}), 0.58);
+}
+
+TEST_F(EfficiencyTest, StandingQueueCoversFrequentSenderStalls) {
+  for (Duration time = 2s; time < kPass.end; time += 30ms) {
+    network.scheduler.schedule_at(time, [&] { network.get_loop(kOrbital).pause(); });
+    network.scheduler.schedule_at(time + 20ms, [&] { network.get_loop(kOrbital).resume(); });
+  }
+  const TestPass pass{1s, 21s, 12, 0.4};
+  EXPECT_GT(measure_downlink({pass}, {pass}), 0.95);
+}
+
 TEST_F(EfficiencyTest, CutoffDeliversTheReceivedPartsOfIncompleteBundles) {
   EXPECT_GT(measure_downlink({kPass}, {create_pass(60, 1s, 6s)}), 0.954);
   const auto& reported = network.get_record(kOrbital, kStation).partial_deliveries;

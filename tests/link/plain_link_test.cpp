@@ -53,6 +53,18 @@ TEST_F(PlainLinkTest, FillsAPassWithOneLtpSegmentInEachDatagram) {
   EXPECT_EQ(network.get_link(kStation).get_rejected_packet_counts().malformed, 0U);
 }
 
+TEST_F(PlainLinkTest, SendsAtMostFourMillisecondsOfDataAfterAStall) {
+  network.offer_bundles(kOrbital, kStation);
+  network.run_to(2s);
+  network.get_loop(kOrbital).pause();
+  network.scheduler.run_for(50ms);
+  const std::uint64_t earlier_bytes = network.get_status(kOrbital, kStation).sent_bytes;
+  network.get_loop(kOrbital).resume();
+  network.scheduler.run_for(1ms);
+  EXPECT_NEAR(network.get_status(kOrbital, kStation).sent_bytes - earlier_bytes,
+              compute_capacity_bytes(BitRate::from_mbps(kPass.downlink_mbps), 4ms), 3 * kDefaultMtu);
+}
+
 TEST_F(PlainLinkTest, DeliversControlMessagesLargerThanADatagram) {
   network.run_to(2s);
   const Bytes message = SeededRandom(1).draw_bytes(50'000);

@@ -30,7 +30,7 @@ TEST_P(UdpSocketTest, DeliversABatchAsItsDatagrams) {
 
   std::vector<std::string> datagrams;
   loop.watch_descriptor(receiver.get_descriptor(), [&] {
-    receiver.receive_datagrams([&](SourceAddress, MutableByteView batch, std::size_t size) {
+    receiver.receive_datagrams([&](SourceAddress, ByteView batch, std::size_t size) {
       for (std::size_t offset = 0; offset < batch.size(); offset += size)
         datagrams.emplace_back(as_text(batch).substr(offset, size));
     });

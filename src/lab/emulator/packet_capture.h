@@ -13,8 +13,8 @@ class PacketCapture {
  public:
   explicit PacketCapture(const Path& path);  // Throws kIo.
 
-  void record_datagram(const Ipv4Address& source, const Ipv4Address& destination,
-                       ByteView payload);  // Thread-safe.
+  // Thread-safe.
+  void record_datagram(const Ipv4Address& source, const Ipv4Address& destination, ByteView payload);
 
  private:
   void write_object(const auto& value) { file_.write(reinterpret_cast<const char*>(&value), sizeof value); }

@@ -1,11 +1,10 @@
 #include "lab/emulator/udp_port.h"
 
 #include <linux/sock_diag.h>
-#include <netinet/udp.h>
 
 #include <cstring>
 
-#include "node/udp_socket.h"
+#include "node/udp_offload.h"
 
 namespace obt {
 namespace {
@@ -22,18 +21,12 @@ SocketAddress to_socket_address(Ipv4Address address) {
   return result;
 }
 
-template <typename T>
-T read_object(const void* bytes) {
-  T value;
-  std::memcpy(&value, bytes, sizeof value);
-  return value;
-}
-
 }  // namespace
 
 Ipv4Address resolve_ipv4_address(const std::string& text) {
-  return to_ipv4_address(
-      read_object<sockaddr_in>(resolve_address(text, HostLookup::kBlocking, AF_INET).get()));
+  sockaddr_in native{};
+  std::memcpy(&native, resolve_address(text, HostLookup::kBlocking, AF_INET).get(), sizeof native);
+  return to_ipv4_address(native);
 }
 
 std::string to_string(Ipv4Address address) {
@@ -55,9 +48,7 @@ UdpPort::UdpPort(Ipv4Address address, bool is_shared)
     : socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket") {
   if (is_shared) allow_sharing();
   address_ = bind_socket(socket_.get(), address);
-  enlarge_socket_buffers(socket_.get());
-  set_socket_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
-  set_socket_option(socket_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  configure_udp_socket(socket_.get());
 }
 
 void UdpPort::allow_sharing() { set_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1); }
@@ -65,25 +56,15 @@ void UdpPort::allow_sharing() { set_socket_option(socket_.get(), SOL_SOCKET, SO_
 std::optional<ReceivedBatch> UdpPort::receive_batch(MutableByteView buffer) {
   sockaddr_in source{};
   iovec vector{buffer.data(), buffer.size()};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> controls;
-  msghdr message{&source, sizeof source, &vector, 1, controls.data(), controls.size()};
+  ControlBuffer controls;
+  msghdr message{&source, sizeof source, &vector, 1, &controls, sizeof controls};
   const ssize_t size = recvmsg(socket_.get(), &message, 0);
   if (size < 0) return std::nullopt;
 
-  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
-  const ByteView bytes = buffer.first(size);
-  ReceivedBatch batch{to_ipv4_address(source), bytes, bytes.size(), std::chrono::steady_clock::now()};
-  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control; control = CMSG_NXTHDR(&message, control)) {
-    if (control->cmsg_level == SOL_UDP) {
-      batch.datagram_size = read_object<int>(CMSG_DATA(control));
-    } else {
-      // The kernel stamps with the wall clock. The bounds limit the effect of a step of that clock.
-      const auto stamp = read_object<timespec>(CMSG_DATA(control));
-      batch.arrival_time -=
-          std::clamp<Duration>(wall_time - stamp.tv_sec * 1s - Duration(stamp.tv_nsec), 0s, 1s);
-    }
-  }
-  return batch;
+  // The bounds limit the effect of a step of the wall clock.
+  const Duration delay = std::clamp<Duration>(measure_receive_delay(message), 0s, 1s);
+  return ReceivedBatch{to_ipv4_address(source), buffer.first(size), get_datagram_size(message, size),
+                       std::chrono::steady_clock::now() - delay};
 }
 
 bool UdpPort::send_batch(Ipv4Address destination, ByteView bytes, std::size_t datagram_size) {

@@ -93,14 +93,14 @@ std::unique_ptr<ConvergenceLayer> create_compact_layer(const CompactLayerOptions
 std::uint64_t compute_compact_fragment_bytes(const PathEstimate& path, bool is_downlink) {
   // An urgent file waits for the fragment in progress. A push can wait longer, because it needs no request.
   std::uint64_t size = compute_capacity_bytes(path.send_rate, 50ms);
-  if (is_downlink) size = std::clamp((path.is_pass_short() ? 64 : 256) * kKibibyte, size, 2 * size);
+  if (is_downlink) size = std::clamp((path.is_pass_short ? 64 : 256) * kKibibyte, size, 2 * size);
   // A fragment of n symbols is outstanding for about 2 + log(n) / log(1 / loss) repair rounds.
   const double round_limit =
       kMaximumOutstandingBytes /
       (1.0 + compute_capacity_bytes(path.send_rate, path.round_trip_time + path.report_interval));
   size = std::min<double>(size, path.maximum_segment_bytes * std::pow(path.loss_fraction, 2 - round_limit));
   return std::clamp<std::uint64_t>(size, kMinimumSegmentBytes,
-                                   path.is_pass_short() ? 256 * kKibibyte : kMebibyte);
+                                   path.is_pass_short ? 256 * kKibibyte : kMebibyte);
 }
 
 }  // namespace obt

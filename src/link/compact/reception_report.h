@@ -19,8 +19,8 @@ struct ReceptionReport {
 
 ReceptionReport encode_reception_report(std::uint64_t first_packet_number,
                                         std::span<const std::uint64_t> run_lengths);
-std::vector<Range> decode_reception_report(
-    const ReceptionReport& report);  // The runs. Throws kMalformedData.
+// The runs. Throws kMalformedData.
+std::vector<Range> decode_reception_report(const ReceptionReport& report);
 
 // Reports each packet number once, and again if the sender asks or if a repetition takes only a few bytes.
 class ReceptionReporter {

@@ -18,8 +18,8 @@ class SymbolAssembler {
   std::uint64_t expand_index(std::uint64_t truncated_index);
   bool needs_symbol(std::uint64_t index) const;
   ByteView find_payload(std::uint64_t index) const;  // Empty if it is missing or was released.
-  void add_symbol(MonotonicTime now, std::uint64_t index, SegmentKind kind,
-                  ByteView payload);  // Throws kMalformedData.
+  // Throws kMalformedData.
+  void add_symbol(MonotonicTime now, std::uint64_t index, SegmentKind kind, ByteView payload);
   // Delivers the incomplete bundles that start before `floor`, and discards all earlier symbols.
   void advance_floor(std::uint64_t floor);
   std::uint64_t get_end_index() const { return (first_page_index_ + pages_.size()) * kPageSymbolCount; }
@@ -65,8 +65,8 @@ class SymbolAssembler {
   std::uint64_t floor_ = 0;
   std::uint64_t next_index_ = 0;  // After the highest received.
   std::uint64_t last_gap_index_ = 0;
-  std::deque<std::pair<std::uint64_t, MonotonicTime>>
-      used_pages_;  // By page index, with the time of last use.
+  // By page index, with the time of last use.
+  std::deque<std::pair<std::uint64_t, MonotonicTime>> used_pages_;
   std::size_t payload_bytes_ = 0;
 };
 

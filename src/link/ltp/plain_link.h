@@ -1,8 +1,8 @@
 // One peer's side of a plain-ltp link: unencrypted LTP segments, one in each datagram, at the planned rate.
 #pragma once
 
+#include "link/datagram_batch.h"
 #include "link/ltp/ltp_layer.h"
-#include "link/outbound_session.h"
 #include "link/pacer.h"
 
 namespace obt {

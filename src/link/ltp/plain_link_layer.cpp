@@ -22,7 +22,7 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
                                         interceptor);
   }
 
-  void handle_datagrams(SourceAddress source, MutableByteView batch, std::size_t datagram_size) override {
+  void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
     if (batch.empty() || datagram_size == 0 || !is_ltp_datagram(batch)) {
       return encrypted_->handle_datagrams(source, batch, datagram_size);
     }
