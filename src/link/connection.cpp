@@ -74,6 +74,17 @@ void Connection::set_expectation(MonotonicTime now, const PathExpectation& expec
   update_path_estimate();
 }
 
+bool Connection::repeats_control_messages() const {
+  return options_.is_downlink && path_.send_rate >= kMinimumControlRepetitionRate;
+}
+
+void Connection::add_control_message(ByteView message, MonotonicTime deadline) {
+  control_sender_.add_message(message, deadline);
+  // Delivery is in order, so an urgent message would wait for the timeout of any earlier chunk that was lost.
+  if (repeats_control_messages() && deadline <= loop_.get_time())
+    control_sender_.repeat_unacknowledged_bytes();
+}
+
 bool Connection::notify_bundle_ready() {
   bundles_.notify_bundle_ready();
   return !next_batch_time_;
@@ -215,7 +226,7 @@ void Connection::send_frames(MonotonicTime now) {
   frames.control_chunk = control_sender_.take_chunk(content.size() - reserved_bytes, now + timeout);
   // A lost chunk delays all later messages, such as an urgent demand. Its copy shares the next report's
   // packet.
-  if (frames.control_chunk && options_.is_downlink && path_.send_rate >= kMinimumControlRepetitionRate)
+  if (frames.control_chunk && repeats_control_messages())
     control_sender_.repeat_last_chunk(now + kControlRepetitionDelay);
 
   std::size_t size = write_frames(frames);

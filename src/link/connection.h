@@ -37,9 +37,7 @@ class Connection {
   void set_expectation(MonotonicTime now, const PathExpectation& expectation);
   void keep_open_until(MonotonicTime time) { needed_until_ = std::max(needed_until_, time); }
   void set_permanent() { is_permanent_ = true; }  // Keeps it open, but lets it become dormant.
-  void add_control_message(ByteView message, MonotonicTime deadline) {
-    control_sender_.add_message(message, deadline);
-  }
+  void add_control_message(ByteView message, MonotonicTime deadline);
   // Returns whether send_packets() must be called before the time that it returned.
   bool notify_bundle_ready();
   BundleTracker& get_bundle_tracker() { return bundles_; }
@@ -71,6 +69,7 @@ class Connection {
   void update_receive_rate(MonotonicTime now);
 
   void schedule_measurements(MonotonicTime now);
+  bool repeats_control_messages() const;
   void send_frames(MonotonicTime now);
   std::size_t write_frames(const LinkFrames& frames);
   void add_report(MonotonicTime now, LinkFrames& frames);

@@ -10,6 +10,7 @@ constexpr std::uint64_t kSendWindowBytes = kMebibyte;
 constexpr std::uint64_t kReceiveWindowBytes =
     kSendWindowBytes + kLengthPrefixBytes + kMaximumControlMessageBytes;
 constexpr std::size_t kMaximumAcknowledgedRanges = 24;
+constexpr std::size_t kMaximumRepeatedBytes = 1000;
 constexpr int kAcknowledgmentRepeatCount = 2;
 
 }  // namespace
@@ -50,9 +51,14 @@ void ControlSender::repeat_last_chunk(MonotonicTime send_deadline) {
   send_deadline_ = send_deadline;
 }
 
+void ControlSender::repeat_unacknowledged_bytes() {
+  if (stream_.size() <= kMaximumRepeatedBytes)
+    unsent_.add_range({stream_offset_, stream_offset_ + stream_.size()});
+}
+
 void ControlSender::handle_acknowledgment(const IntervalSet& received) {
   unacknowledged_ -= received;
-  unsent_ -= received;
+  unsent_ &= unacknowledged_;
   const std::uint64_t released_bytes =
       unacknowledged_.empty() ? stream_.size() : unacknowledged_.front().begin - stream_offset_;
   stream_.erase(stream_.begin(), stream_.begin() + released_bytes);

@@ -14,6 +14,7 @@ class ControlSender {
   std::optional<ControlChunk> take_chunk(std::size_t maximum_bytes, MonotonicTime retransmission_time);
   // Sends the last chunk once more by send_deadline, unless it was a repetition or other bytes are waiting.
   void repeat_last_chunk(MonotonicTime send_deadline);
+  void repeat_unacknowledged_bytes();  // With the next chunk, unless they would fill most of a packet.
   void handle_acknowledgment(const IntervalSet& received);
   void detect_losses(MonotonicTime now);
   // When take_chunk() or detect_losses() must be called next. MonotonicTime::max() if nothing is pending.

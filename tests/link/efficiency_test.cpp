@@ -92,7 +92,6 @@ TEST_F(EfficiencyTest, DegradesSmoothlyAtExtremeLossAndDelay) {
 }
 
 TEST_F(EfficiencyTest, SlowUplinkCarriesTheReportsOfAFastLossyDownlink) {
-  network.disable_bundle_verification();
   const TestPass pass{1s, 21s, 1200, 0.2, 0.3, 300ms};
   EXPECT_GT(measure_downlink({pass}, {pass}), 0.58);
 }
@@ -142,6 +141,21 @@ TEST_F(EfficiencyTest, EndOfDataNeedsNoRetransmissionRound) {
       [&] { return network.get_record(kOrbital, kStation).pending_bundle_count == 0; }, 10s));
   network.scheduler.run_for(100ms);
   EXPECT_EQ(network.get_record(kStation, kOrbital).received_tokens.size(), 50);
+}
+
+TEST_F(EfficiencyTest, UrgentControlMessageDoesNotWaitForALostPredecessor) {
+  const TestPass pass{.loss_fraction = 0};
+  network.set_plan({pass});
+  network.set_passes({pass});
+  network.offer_bundles(kOrbital, kStation);
+  network.run_to(2s);
+  network.filter_datagram = [](const CapturedDatagram& datagram) { return datagram.from != kOrbital; };
+  network.get_link(kOrbital).send_control_message(kStation, {1}, 0s);
+  network.scheduler.run_for(35ms);
+  network.filter_datagram = nullptr;
+  network.get_link(kOrbital).send_control_message(kStation, {2}, 0s);
+  network.scheduler.run_for(pass.delay + 20ms);
+  EXPECT_EQ(network.get_record(kStation, kOrbital).control_messages, (std::vector<Bytes>{{1}, {2}}));
 }
 
 TEST_F(EfficiencyTest, GroundLinkRampsUpWithoutAnEstimate) {
