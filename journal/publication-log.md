@@ -71,7 +71,7 @@ paused gateway from sending it late.
 ### Small files on S3
 
 A batch completed all of its objects one after another, although order matters only within a stream. Its streams now
-run concurrently. `publication_benchmark DIR 1000 4096 file|streams STORE ENDPOINT`, against MinIO on the same disk,
+run concurrently. `publication_benchmark DIR 1000 4096 file|streams=8 STORE ENDPOINT`, against MinIO on the same disk,
 run alternately:
 
 | Case | files/s |
@@ -104,3 +104,10 @@ history. The product keeps each node's share of 200,000, which is 4,166 with 48 
 
 On S3 a reader also sends up to 16 requests at once, and the search for an old manifest bisects by the commits' highest
 id. Neither gain was measured by itself. The logs still grow by two records a batch.
+
+## Restart with a full catalog
+
+A store can be moved, so start-up decoded each visible status a second time and formatted its path. The catalog now formats the
+path when the status is read, from one prefix for each node. The first version read the cluster configuration instead, which the event
+loop replaces on a reload while API threads read the catalog. `build/catalog_benchmark`, with 200,000 statuses, alternately at a load
+average of 30: 0.59, 0.41 and 0.34 s before; 0.17, 0.13 and 0.18 s now, and up to 0.23 s in other runs. Opening the store adds 0.06 to 0.10 s.

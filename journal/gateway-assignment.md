@@ -1,0 +1,33 @@
+# Assigning orbital nodes to gateways
+
+## Problem
+
+Rendezvous hashing gives the busiest of eight gateways about 1.6 times the mean of 48 orbital nodes
+([archive-scale.md](archive-scale.md)). A replacement must keep two properties: adding or losing a gateway moves only its own
+share, and nodes of different versions agree.
+
+## Options
+
+`experiments/balanced-gateways/compare_assignments.py` computes the means over 50 sets of gateway ids. No fleet was run. In the
+skewed load, every eighth node has four times the traffic. An extra move is between two gateways that both stay.
+
+| 48 nodes, 8 gateways | Busiest over mean | The same, skewed | Extra moves on a loss | On an addition | Nodes with another owner than today |
+|---|---|---|---|---|---|
+| **Rendezvous hashing** | 1.63 | 1.88 | 0 | 0 | 0 |
+| Bounded load, factor 1.25 | 1.33 | 1.69 | 0.7 | 1.0 | 2.2 |
+| Bounded load, factor 1 | 1.00 | 1.43 | 3.5 | 4.6 | 9.4 |
+| Incremental: each configured gateway takes its share from the most loaded earlier ones | 1.00 | 1.51 | 0 | 0 | 24.3 |
+
+With 1,024 nodes, rendezvous hashing gives 1.12, or 1.15 skewed, and the best alternative 1.09 skewed.
+
+## Decision
+
+Rendezvous hashing stays.
+
+- Bounded load breaks both properties. A gateway's share is 6 nodes, so 3.5 extra moves are 58% more.
+- The expectation that balance always costs extra moves was wrong: the incremental assignment has none, if a new gateway has
+  the highest id and a lost one stays in the configuration. It breaks the second property.
+- Any better assignment differs from today's for some node. If its old owner is upgraded before its new one, each names the other.
+  Publication stays safe, but only an owner posts that node's orders and mirrors its statuses, so they would wait until the
+  upgrade ends. A fleet-wide switch has the same gap while the configuration is distributed.
+- Equal node counts remove only half of the imbalance under uneven traffic, and little at the scale that needs many gateways.
