@@ -239,9 +239,8 @@ void StreamPublisher::start_collection(Transfer& transfer, bool is_fork_evident)
 }
 
 bool StreamPublisher::is_source_complete(const Transfer& transfer) const {
-  const Range payload{0, transfer.manifest.content->payload_bytes};
-  return !std::holds_alternative<TransferId>(transfer.source) || payload.empty() ||
-         context_.environment.store.get_durable_ranges(transfer.manifest.id).contains_range(payload);
+  return !std::holds_alternative<TransferId>(transfer.source) ||
+         context_.environment.store.has_whole_payload(transfer.manifest.get_descriptor());
 }
 
 bool StreamPublisher::can_stage(const Transfer& transfer) const {

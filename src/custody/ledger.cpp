@@ -58,6 +58,10 @@ const IntervalSet& Ledger::get_held_ranges(const CustodyEntry& entry) const {
   return context_.store.get_durable_ranges(entry.id);
 }
 
+bool Ledger::has_whole_payload(const CustodyEntry& entry) const {
+  return entry.descriptor && context_.store.has_whole_payload(*entry.descriptor);
+}
+
 bool Ledger::is_empty(const CustodyEntry& entry) const {
   return !entry.manifest && entry.receiving.empty() && get_held_ranges(entry).empty();
 }

@@ -20,7 +20,8 @@ class Ledger {
   const std::map<TransferId, CustodyEntry>& get_entries() const { return entries_; }
   std::vector<CustodyEntry*> list_entries(NodeId orbital_node);
   const IntervalSet& get_held_ranges(const CustodyEntry& entry) const;
-  bool is_empty(const CustodyEntry& entry) const;  // It has neither a manifest nor data.
+  bool has_whole_payload(const CustodyEntry& entry) const;  // False while its size is unknown.
+  bool is_empty(const CustodyEntry& entry) const;           // It has neither a manifest nor data.
 
   // Keeps the newer of the known and the given manifest. Returns whether the entry changed.
   bool merge_manifest(CustodyEntry& entry, const Manifest& manifest);

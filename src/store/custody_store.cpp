@@ -81,7 +81,6 @@ class JournaledStore final : public CustodyStore {
   }
 
   std::shared_ptr<IngestWriter> begin_ingest(const PayloadDescriptor& descriptor) override {
-    index_.retry_deferred_removals();
     const PayloadFiles files = index_.allocate_files();
     return std::make_shared<IngestPipeline>(descriptor, files, options_.use_ingest_threads,
                                             index_.create_removal_deferrer(files));

@@ -75,6 +75,9 @@ class CustodyStore {
 
   virtual std::vector<PayloadDescriptor> list_payloads() const = 0;
   virtual const IntervalSet& get_durable_ranges(const TransferId& id) const = 0;  // Empty if unknown.
+  bool has_whole_payload(const PayloadDescriptor& descriptor) const {
+    return get_durable_ranges(descriptor.id).contains_range({0, descriptor.size_bytes});
+  }
   virtual std::uint64_t get_used_bytes() const = 0;     // Payload bytes that are durable or being written.
   virtual std::uint64_t get_pending_bytes() const = 0;  // Fragment bytes in memory that await their write.
   // The disk's free space as recently measured, less a reserve for records.

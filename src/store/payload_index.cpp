@@ -9,6 +9,8 @@
 namespace obt {
 namespace {
 
+constexpr Duration kDeferredRemovalInterval = 1s;
+
 PayloadRecord create_record(const Payload& payload) {
   PayloadRecord record{payload.get_descriptor(), payload.stored_ranges, payload.storage->has_parity()};
   if (const FileStorage* storage = payload.get_file_storage())
@@ -70,14 +72,17 @@ void PayloadIndex::reconcile_files() {
   }
 }
 
-std::function<void()> PayloadIndex::create_removal_deferrer(const PayloadFiles& files) const {
+std::function<void()> PayloadIndex::create_removal_deferrer(const PayloadFiles& files) {
+  deferred_removal_timer_.arm_after(kDeferredRemovalInterval);
   return [removals = deferred_removals_, files] {
     const std::scoped_lock lock(removals->mutex);
     removals->files.push_back(files);
   };
 }
 
+// A deferrer may outlive the loop, so it cannot post to it. The index polls for as long as one exists.
 void PayloadIndex::retry_deferred_removals() {
+  if (deferred_removals_.use_count() > 1) deferred_removal_timer_.arm_after(kDeferredRemovalInterval);
   const std::scoped_lock lock(deferred_removals_->mutex);
   for (const PayloadFiles& files : std::exchange(deferred_removals_->files, {})) {
     submit_removal(loop_, [files] { files.remove_files(); });

@@ -64,8 +64,7 @@ class PayloadIndex {
   void prepare_commit();  // Appends the changes to the journal, whose commit must start next.
   void finish_commit();
   // Any thread may call the result, also after the index is destroyed.
-  std::function<void()> create_removal_deferrer(const PayloadFiles& files) const;
-  void retry_deferred_removals();
+  std::function<void()> create_removal_deferrer(const PayloadFiles& files);
 
  private:
   struct DeferredRemovals {
@@ -82,6 +81,7 @@ class PayloadIndex {
   PayloadFiles get_files(std::uint64_t file_number) const {
     return {file_cache_, data_directory_, file_number};
   }
+  void retry_deferred_removals();
   void retain_log(Payload& payload, std::uint64_t log_number);
   void update_stored_bytes(Payload& payload);
   void punch_holes(const CommittedChange& change);
@@ -100,6 +100,7 @@ class PayloadIndex {
   std::vector<CommittedChange> committing_changes_;
   std::vector<SharedPayload> committing_removals_;
   std::shared_ptr<DeferredRemovals> deferred_removals_ = std::make_shared<DeferredRemovals>();
+  Timer deferred_removal_timer_{loop_, [this] { retry_deferred_removals(); }};
 };
 
 }  // namespace obt

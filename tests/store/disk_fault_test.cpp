@@ -156,6 +156,18 @@ TEST(DiskFaultTest, RetriesAFailedRemoval) {
   }
 }
 
+TEST(DiskFaultTest, RetriesAFailedRemovalOfTheLastCancelledIngest) {
+  SimulatedFileSystem disk;
+  StoreProcess process(disk);
+  auto writer = process.write_ingest(generate_payload(1, kFilePayloadBytes));
+  process.scheduler.run_for(10s);
+  disk.fail_operation(disk.get_operation_count());
+  writer.reset();
+  ASSERT_THAT(disk.list_directory("/data/payload"), testing::SizeIs(3));
+  process.scheduler.run_for(2s);
+  EXPECT_THAT(disk.list_directory("/data/payload"), testing::IsEmpty());
+}
+
 TEST(DiskFaultTest, LosesNothingToABitFlipAnywhereInAStatesFile) {
   SimulatedFileSystem disk;
   const Fragment payload = generate_payload(1, kFilePayloadBytes);
