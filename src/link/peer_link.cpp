@@ -8,6 +8,7 @@ constexpr Duration kMinimumBeaconInterval = 5ms;
 constexpr Duration kReacquisitionDuration = 20s;  // Beacons continue this long after a space contact ends.
 constexpr int kDistancePerSearchInterval = 1000;
 constexpr Duration kMaximumSearchPause = 1500ms;
+constexpr Duration kEchoRequirementDuration = 2s;
 constexpr Duration kBlindReceptionTimeout = 1s;
 constexpr Duration kMinimumBlindRoundTrip = 120ms;
 constexpr Duration kMaximumBlindRoundTrip = 800ms;
@@ -88,7 +89,8 @@ bool PeerLink::is_echo_current(const Beacon& beacon) const {
 }
 
 bool PeerLink::is_beacon_fresh(const Beacon& beacon) const {
-  return is_echo_current(beacon) || history_.is_send_time_fresh(beacon.send_time, loop_.get_wall_time());
+  return is_echo_current(beacon) || (loop_.get_time() >= echo_required_until_ &&
+                                     history_.is_send_time_fresh(beacon.send_time, loop_.get_wall_time()));
 }
 
 bool PeerLink::is_session_obsolete(const BeaconHeader& header) const {
@@ -117,6 +119,8 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
     return;
   }
   if (beacon.is_bound && !is_echo_current(beacon)) {  // The peer paired with an earlier session of this node.
+    // Without an echo, each end could pair for ever with the session that the other has just closed.
+    echo_required_until_ = now + kEchoRequirementDuration;
     close_contact(now);
     heard_token_ = cipher.get_token();
     is_beacon_requested_ = true;

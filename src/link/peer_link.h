@@ -103,6 +103,7 @@ class PeerLink {
   std::unique_ptr<Connection> connection_;  // Exists unless the state is kClosed and inbound_ is empty.
   SessionHistory history_;
   std::optional<SessionToken> heard_token_;
+  MonotonicTime echo_required_until_ = MonotonicTime::min();
 
   Bytes beacon_payload_;
   bool is_beacon_requested_ = false;
