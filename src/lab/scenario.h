@@ -91,11 +91,8 @@ struct Scenario {
   std::map<std::string, std::vector<ScenarioContact>> replacement_plans;  // By file name.
 
   const ScenarioNode& get_node(NodeId id) const { return nodes.at(id - 1); }
-  bool has_clock_step(NodeId node) const {
-    return std::ranges::any_of(events, [&](const ScenarioEvent& event) {
-      return event.action == EventAction::kClockSkew && event.target == node;
-    });
-  }
+  // Whether, at some time in [start, end], the node's clock is behind a value that it has already shown.
+  bool has_clock_regression(NodeId node, Duration start, Duration end) const;
 };
 
 }  // namespace obt

@@ -170,6 +170,25 @@ TEST_F(PromiseCheckerTest, OnlyForkWithUnreachableGroundNodeExcusesOvertaking) {
   expect_violation("stream_order", "before row 1");
 }
 
+TEST_F(PromiseCheckerTest, OnlyAClockRegressionDuringTwoDiskLossesExcusesAMisorder) {
+  observation.files[0].time = 20s;
+  std::swap(observation.files[0].sequence, observation.files[1].sequence);
+  observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
+                        {FaultType::kDiskLoss, kSatellite, 15s, 16s}};
+  const auto set_clock_step = [&](Duration time, Duration offset) {
+    scenario.events = {
+        {.time = time, .action = EventAction::kClockSkew, .target = kSatellite, .clock_offset = offset}};
+  };
+  // A forward step, a step after both publications, and one that the clock has made up before the
+  // submissions.
+  for (const auto& [time, offset] : {std::pair(1500ms, 9000ms), {21s, -9s}, {100ms, -800ms}}) {
+    set_clock_step(time, offset);
+    expect_violation("stream_order", "before row 1");
+  }
+  set_clock_step(1500ms, -9s);
+  expect_no_violation();
+}
+
 TEST_F(PromiseCheckerTest, OnlyEarlierAbandonmentUnblocksStream) {
   set_final_state(0, TransferState::kAbandoned);
   observation.transfers[0].abandon_request_time = 12s;

@@ -77,10 +77,12 @@ bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t la
   if (run.has_fault(earlier.ordered_by, FaultType::kDiskLoss, earlier.time, visible_time)) return true;
   if (!run.has_fault(earlier.node, FaultType::kDiskLoss, earlier.time, is_order ? visible_time : reply_time))
     return false;
+  const Duration earlier_visible_time =
+      run.rows[earlier_index].outcome.visible_time.value_or(kUnlimitedDuration);
   const bool has_second_loss =
-      run.has_fault(earlier.node, FaultType::kDiskLoss, reply_time,
-                    run.rows[earlier_index].outcome.visible_time.value_or(kUnlimitedDuration));
-  const bool has_wrong_ids = run.scenario.has_clock_step(earlier.node);
+      run.has_fault(earlier.node, FaultType::kDiskLoss, reply_time, earlier_visible_time);
+  const bool has_wrong_ids =
+      run.scenario.has_clock_regression(earlier.node, earlier.time, earlier_visible_time);
   // A second loss can bring back the disk from before the first, with an inbox that lacks the later file. For
   // pushes only the ids then tell which of the two disks is older.
   if (!run.rows[earlier_index].files.empty())

@@ -106,7 +106,8 @@ bool DrainMonitor::is_order_in_doubt(const TransferStatus& status) const {
       std::ranges::count_if(context_.observation.faults, [&](const ObservedFault& fault) {
         return fault.node == status.orbital_node && fault.type == FaultType::kDiskLoss;
       });
-  return is_overtaken || disk_loss_count > 1 || context_.scenario.has_clock_step(status.orbital_node);
+  return is_overtaken || disk_loss_count > 1 ||
+         context_.scenario.has_clock_regression(status.orbital_node, 0s, context_.get_time());
 }
 
 // The design tolerates one lost ground machine or one bit flip, but not the loss of the source's disk.
