@@ -79,6 +79,33 @@ So did three of the 200,000 after those.
 | 1222314 | A partitioned gateway kept a mirrored status, because the owner published the push and was then destroyed. | It reads the log when the node reports a release that it does not know. |
 | 1237816 | A power loss and a rollback left a push without a proof of order. It appears to be the case described above. | None; the push fails visibly. |
 
+## Eleven more seeds
+
+Four seeds were known to fail, and 7 of seeds 2,000,001 to 2,800,000 did. They had five causes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1237816, 2099906, 2219324, 2268725 | A restart, a lost manifest and a rollback left a complete push without a proof. | An id also carries the tag of the process that wrote the stream's last push before the boot. The predecessor's id counts too. |
+| 2189479, 2335554 | The first push after a wipe was abandoned. Its entry was released, which ended the wait for the older branch. | The wait outlives the entry. |
+| 1425408, 2155988, 2276670 | A lost pull was published although the request that it names as its predecessor was missing. The checker saw it only when a second loss brought that request back. | The gateway waits 120 s for the request. The node then refuses the pull and its successors. |
+| 1514219 | The failed removal of a cancelled upload was retried only by the next upload. | A timer, which runs while an upload exists. |
+| 1416315 | After two quick restarts, each end of a ground link paired with the session that the other had just closed, for 30 minutes. | After such a close, only an echo opens a contact for 2 s. |
+
+Wrong guesses: 1425408 was taken for the documented limit of inboxes, and 1416315 for a leak in the shard cache. Statuses
+are sampled once a second, so a contact that reopened about 20 times a second looked like one with a period of 7 s.
+
+The tags are in the id because a manifest field would change the signed format, and is lost with the manifest. A boot
+counter was rejected by counterexample: two branches from one snapshot count the same numbers. The tags leave 15 bits
+for the counter within a millisecond, so an overflow advances the id's time. A push still lacks a proof if all pushes of an
+intermediate process were abandoned, and its predecessor from its own process lost its manifest.
+
+Two limits were reconsidered, and stay:
+
+- **Two losses and a clock step.** "V, wipe, X, restart" and "X, wipe and step, V, rollback" give the ground the same ids,
+  manifests and answers. Failing the second visibly would fail the first, which has one loss and a correct clock.
+- **Abandoning a push without its manifest while its node is away.** Only that manifest says whether earlier pushes exist,
+  and a node that never returns looks like one that is late. Seed 1257100 is the counterexample to going on.
+
 ## Abandoning after a restart
 
 A node could store that a push was never sent, and so abandon it alone after a restart. A rollback restores that record

@@ -117,7 +117,7 @@ struct TransferCommand {
   Manifest manifest;
   bool is_abandonment_requested = false;
   std::optional<std::int32_t> requested_priority;
-  std::string failure;  // Why the gateway holds the push to be failed, or empty.
+  std::string failure;  // Why the push has failed, or why the lost pull cannot be put in order; or empty.
 
   OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure)
 };

@@ -36,6 +36,11 @@ std::string explain_overtaking(const TransferId& visible_id) {
                      kOvertakenReason, to_string(visible_id));
 }
 
+std::string explain_lost_predecessor(const TransferId& predecessor) {
+  return fmt::format("{}: the node lost its disk, and the earlier pull {} was not recovered",
+                     kOvertakenReason, to_string(predecessor));
+}
+
 std::string explain_blocking(const TransferId& predecessor) {
   return "waiting for its predecessor " + to_string(predecessor);
 }

@@ -22,6 +22,7 @@ std::string format_visible_path(const ClusterConfig& cluster, const TransferStat
 std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
 std::string explain_blocking(const TransferId& predecessor);
 std::string explain_overtaking(const TransferId& visible_id);
+std::string explain_lost_predecessor(const TransferId& predecessor);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.
 void describe_complete_payload(TransferStatus& status, std::string_view activity);
 std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry);

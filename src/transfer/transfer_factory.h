@@ -11,7 +11,9 @@ class TransferFactory {
   explicit TransferFactory(NodeContext& context);
 
   // Validates the names. The manifest is unsigned and has neither content nor a predecessor.
-  Manifest create_manifest(NodeId orbital_node, Direction direction, const Submission& submission);
+  // earlier_id is an id that an earlier process of this node allocated; see is_provably_newer().
+  Manifest create_manifest(NodeId orbital_node, Direction direction, const Submission& submission,
+                           const std::optional<TransferId>& earlier_id = std::nullopt);
   std::uint64_t allocate_submission_index();
 
  private:
@@ -21,7 +23,7 @@ class TransferFactory {
     OBT_FIELDS(last_id, last_submission_index)
   };
 
-  TransferId allocate_id();
+  TransferId allocate_id(const std::optional<TransferId>& earlier_id);
 
   NodeContext& context_;
   Counters counters_;
@@ -30,6 +32,9 @@ class TransferFactory {
 
 // Whether one process allocated both ids. Other pairs match with probability 2^-24.
 bool have_same_process_tag(const TransferId& first, const TransferId& second);
+// Whether the ids show, whatever the clock did, that `id` was allocated after other_id: by the same process,
+// or by one that had read an id of that process from its disk.
+bool is_provably_newer(const TransferId& id, const TransferId& other_id);
 
 // The lowest positive rate in the node's next contacts, or a typical rate if the plan has run out.
 BitRate estimate_planned_rate(const NodeContext& context, NodeId orbital_node, Direction direction);

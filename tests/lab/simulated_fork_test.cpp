@@ -138,6 +138,41 @@ TEST_P(SimulatedForkTest, PushBehindALostManifestIsPublishedAfterARollback) {
   const Report report = run_fleet();
   EXPECT_EQ(report.rows[1].path, "");
   EXPECT_THAT(report.rows[2].path, EndsWith("/00000003/row-3.bin"));
+  scenario.events.insert(scenario.events.begin(),
+                         {4s, kKill, kSatellite, 100ms});  // Row 1 is from another process.
+  EXPECT_THAT(run_fleet().rows[2].path, EndsWith("/00000003/row-3.bin"));
+}
+
+TEST_P(SimulatedForkTest, AbandoningTheFirstPushOfANewBranchDoesNotOvertakeTheOldBranch) {
+  for (const Duration time : {0s, 3s, 7s, 7s}) add_push(1000, time);
+  add_pass(kStation, 1s, 4s);
+  scenario.contacts.back().uplink = {};
+  drop_packets({kSatellite, kStation}, 1s, 2500ms);
+  add_pass(kStation, 10s, 20s);
+  scenario.events = {{5s, kWipe, kSatellite, 1s}, {8s, kAbandon, kSatellite}};
+  scenario.events.back().transfer_index = 2;
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[2].state, RowState::kAbandoned);
+  EXPECT_EQ(report.rows[3].state, RowState::kPending);
+}
+
+// The rollback brings row 1 back, after its successors could have become visible.
+TEST_P(SimulatedForkTest, LostPullsDoNotOvertakeAPredecessorThatNoGroundNodeKnows) {
+  for (const Duration time : {0s, 3s, 3s})
+    scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", 1000});
+  add_pass(kStation, 1s, 4s);
+  scenario.contacts.back().uplink = {};
+  drop_packets({kSatellite, kStation}, 1s, 2500ms);
+  for (const Duration start : {10s, 130s}) add_pass(kStation, start, start + 5s);
+  scenario.events = {{5s, kWipe, kSatellite, 1s}};
+  const Report report = run_fleet();
+  for (const RowOutcome& row : std::span(report.rows).subspan(1)) {
+    EXPECT_EQ(row.state, RowState::kRefused);
+    EXPECT_THAT(row.reason, EndsWith("was not recovered"));
+  }
+  scenario.events.push_back({20s, kRollback, kSatellite, 1s});
+  scenario.events.back().snapshot_time = 500ms;
+  expect_rows_in_order(run_fleet());
 }
 
 TEST_P(SimulatedForkTest, PrefetchedOrderNeedsNoGateway) {

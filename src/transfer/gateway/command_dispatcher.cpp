@@ -1,11 +1,13 @@
 #include "transfer/gateway/command_dispatcher.h"
 
+#include "transfer/status_text.h"
+
 namespace obt {
 namespace {
 
 constexpr Duration kPostDelay = 20ms;
 constexpr Duration kStationCheckInterval = 2s;  // The stations of the next contacts change as time passes.
-constexpr Duration kEarlierOrderTimeout = 120s;
+constexpr Duration kPredecessorTimeout = 120s;
 constexpr Duration kRepeatInterval = 3s;
 
 }  // namespace
@@ -48,13 +50,21 @@ std::optional<TransferId> CommandDispatcher::find_last_order(NodeId orbital_node
   return last_id;
 }
 
-// Another gateway's orders can overtake each other. The earlier one never comes if that gateway is lost.
-bool CommandDispatcher::awaits_earlier_order(const CustodyEntry& entry) const {
+bool CommandDispatcher::is_lost_pull(const CustodyEntry& entry) const {
+  return entry.direction == Direction::kPull && entry.manifest &&
+         sources_.get_knowledge(entry.id).is_orphaned;
+}
+
+bool CommandDispatcher::has_unknown_predecessor(const CustodyEntry& entry) const {
   const std::optional<TransferId>& predecessor_id = entry.manifest->predecessor;
   if (!predecessor_id || agent_.context.policy->is_released(*predecessor_id)) return false;
   const CustodyEntry* predecessor = agent_.ledger.find_entry(*predecessor_id);
-  return (predecessor == nullptr || !predecessor->manifest) &&
-         agent_.get_time() - entry.activity_time < kEarlierOrderTimeout;
+  return predecessor == nullptr || !predecessor->manifest;
+}
+
+// Requests can overtake each other. The earlier one never comes if the only disk that held it is lost.
+bool CommandDispatcher::awaits_predecessor(const CustodyEntry& entry) const {
+  return has_unknown_predecessor(entry) && agent_.get_time() - entry.activity_time < kPredecessorTimeout;
 }
 
 std::optional<TransferCommand> CommandDispatcher::find_command(const CustodyEntry& entry) const {
@@ -66,6 +76,8 @@ std::optional<TransferCommand> CommandDispatcher::find_command(const CustodyEntr
   if (!is_pull_command && !entry.requested_priority && !failure) return std::nullopt;
   TransferCommand command{*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
                           failure.value_or("")};
+  if (is_lost_pull(entry) && !is_unadopted_order(entry) && has_unknown_predecessor(entry))
+    command.failure = explain_lost_predecessor(*entry.manifest->predecessor);
   if (const Content* content = entry.find_content()) command.manifest.content = *content;
   return command;
 }
@@ -75,9 +87,11 @@ CommandList CommandDispatcher::list_commands(NodeId orbital_node) const {
   std::set<std::string_view> blocked_streams;
   for (const CustodyEntry* entry : agent_.ledger.list_entries(orbital_node)) {
     if (list.commands.size() == kMaximumCommandsPerMessage) break;
-    if (is_unadopted_order(*entry)) {
-      if (awaits_earlier_order(*entry)) blocked_streams.insert(entry->manifest->stream);
-      if (blocked_streams.contains(entry->manifest->stream)) continue;
+    if (entry->direction == Direction::kPull && entry->manifest) {
+      const bool needs_adoption = is_unadopted_order(*entry) || is_lost_pull(*entry);
+      if ((needs_adoption || !sources_.is_confirmed(*entry)) && awaits_predecessor(*entry))
+        blocked_streams.insert(entry->manifest->stream);
+      if (needs_adoption && blocked_streams.contains(entry->manifest->stream)) continue;
     }
     if (std::optional<TransferCommand> command = find_command(*entry))
       list.commands.push_back(std::move(*command));

@@ -21,7 +21,9 @@ class CommandDispatcher {
   std::optional<TransferId> find_last_order(NodeId orbital_node, std::string_view stream) const;
 
  private:
-  bool awaits_earlier_order(const CustodyEntry& entry) const;
+  bool is_lost_pull(const CustodyEntry& entry) const;
+  bool has_unknown_predecessor(const CustodyEntry& entry) const;
+  bool awaits_predecessor(const CustodyEntry& entry) const;
   std::optional<TransferCommand> find_command(const CustodyEntry& entry) const;
   CommandList list_commands(NodeId orbital_node) const;
   void handle_change(CustodyEntry& entry);

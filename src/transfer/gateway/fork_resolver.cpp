@@ -1,6 +1,7 @@
 #include "transfer/gateway/fork_resolver.h"
 
 #include "transfer/manifest_queries.h"
+#include "transfer/transfer_factory.h"
 
 namespace obt {
 namespace {
@@ -21,7 +22,7 @@ ForkResolver::ForkResolver(CustodyAgent& agent, const SourceTracker& sources, Ma
 void ForkResolver::resolve_fork(const Manifest& manifest, bool is_fork_evident,
                                 std::function<void()> callback) {
   collector_.collect_manifests(manifest.orbital_node, manifest.stream, is_fork_evident,
-                               [this, fork = Fork{manifest.id, std::move(callback)}](bool) {
+                               [this, fork = Fork{manifest, std::move(callback)}](bool) {
                                  forks_.push_back(fork);
                                  completion_timer_.arm_after(0s);
                                });
@@ -29,8 +30,7 @@ void ForkResolver::resolve_fork(const Manifest& manifest, bool is_fork_evident,
 
 void ForkResolver::complete_forks() {
   forks_.remove_if([this](const Fork& fork) {
-    const CustodyEntry* entry = agent_.ledger.find_entry(fork.id);
-    if (entry != nullptr && !is_order_known(*entry)) return false;
+    if (!is_order_known(fork.manifest)) return false;
     // The ledger's pending notifications, which tell the publisher what is orphaned, run first.
     agent_.context.loop.schedule_callback(agent_.get_time(), fork.callback);
     return true;
@@ -39,19 +39,23 @@ void ForkResolver::complete_forks() {
 
 // The ids of two branches come from a clock that may have stepped, so the node must say which branch it no
 // longer knows. The publisher puts that one first, unless it is blocked by a missing manifest.
-bool ForkResolver::is_order_known(const CustodyEntry& entry) const {
-  const SourceKnowledge& knowledge = sources_.get_knowledge(entry.id);
+bool ForkResolver::is_order_known(const Manifest& first_push) const {
+  const CustodyEntry* entry = agent_.ledger.find_entry(first_push.id);
+  const SourceKnowledge& knowledge = sources_.get_knowledge(first_push.id);
   const bool is_reported =
-      sources_.is_confirmed(entry) && (knowledge.source_status || knowledge.is_orphaned || entry.is_closed());
-  const bool is_newest = sources_.is_submitted_since_boot(entry.id);
-  return std::ranges::all_of(
-      list_stream_entries(agent_.ledger, entry.orbital_node, Direction::kPush, entry.manifest->stream),
-      [&](const CustodyEntry* other) {
-        if (other == &entry || !is_branch_root(*other)) return true;
-        const bool is_older =
-            (is_newest || other->id < entry.id) && sources_.get_knowledge(other->id).is_orphaned;
-        return is_reported && sources_.is_confirmed(*other) && !is_older;
-      });
+      entry == nullptr || (sources_.is_confirmed(*entry) &&
+                           (knowledge.source_status || knowledge.is_orphaned || entry->is_closed()));
+  const std::vector<CustodyEntry*> entries =
+      list_stream_entries(agent_.ledger, first_push.orbital_node, Direction::kPush, first_push.stream);
+  const bool is_newest = std::ranges::any_of(entries, [&](const CustodyEntry* other) {
+    return have_same_process_tag(other->id, first_push.id) && sources_.is_submitted_since_boot(other->id);
+  });
+  return std::ranges::all_of(entries, [&](const CustodyEntry* other) {
+    if (have_same_process_tag(other->id, first_push.id) || !is_branch_root(*other)) return true;
+    const bool is_older =
+        (is_newest || other->id < first_push.id) && sources_.get_knowledge(other->id).is_orphaned;
+    return is_reported && sources_.is_confirmed(*other) && !is_older;
+  });
 }
 
 bool ForkResolver::is_branch_root(const CustodyEntry& entry) const {

@@ -17,12 +17,12 @@ class ForkResolver {
 
  private:
   struct Fork {
-    TransferId id;
+    Manifest manifest;  // Its entry is released if it is abandoned, but its successors must still wait.
     std::function<void()> callback;
   };
 
   void complete_forks();
-  bool is_order_known(const CustodyEntry& entry) const;
+  bool is_order_known(const Manifest& first_push) const;
   bool is_branch_root(const CustodyEntry& entry) const;
 
   CustodyAgent& agent_;

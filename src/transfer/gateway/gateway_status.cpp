@@ -49,7 +49,7 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     status.reason = kAbandonmentReason;
   } else if (!entry.manifest) {
     status.reason = "waiting for its manifest";
-  } else if (held_bytes == size_bytes) {
+  } else if (agent_.ledger.has_whole_payload(entry)) {
     describe_complete_payload(status, "verifying");
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;

@@ -43,7 +43,11 @@ OrderVerifier::Verdict OrderVerifier::compare_transfers(const CustodyEntry& entr
                                                         bool is_visible_orphaned) const {
   const SourceKnowledge& knowledge = sources_.get_knowledge(entry.id);
   const bool has_higher_id = entry.id > visible_id;
-  if (has_higher_id && have_same_process_tag(entry.id, visible_id)) return Verdict::kProven;
+  const std::optional<TransferId> predecessor_id =
+      entry.manifest ? entry.manifest->predecessor : std::nullopt;
+  if (is_provably_newer(entry.id, visible_id) ||
+      (predecessor_id && is_provably_newer(*predecessor_id, visible_id)))
+    return Verdict::kProven;
   // A clock step misleads the ids, and the return of an old disk misleads the node, so both must agree.
   if (knowledge.is_orphaned)
     return is_visible_orphaned && has_higher_id ? Verdict::kProven : Verdict::kUnprovable;

@@ -113,7 +113,7 @@ void PublicationDriver::supply_failed_pushes(const CustodyEntry& entry) {
     if (source.manifest && source.direction == Direction::kPush && !failed_ids_.contains(source.id) &&
         source.orbital_node == failed.orbital_node && source.manifest->stream == failed.manifest->stream &&
         source.manifest->content->sha256 == failed.manifest->content->sha256 &&
-        agent_.ledger.get_held_ranges(source).contains_range(source.get_payload_range())) {
+        agent_.ledger.has_whole_payload(source)) {
       publisher_->supply_from_payload(failed.id, source.id);
     }
   };

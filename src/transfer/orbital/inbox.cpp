@@ -41,7 +41,7 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   statuses_.reply_when_durable(request.id, callback);
 }
 
-void Inbox::adopt_pull(Manifest request) {
+void Inbox::adopt_pull(Manifest request, bool is_predecessor_unknown) {
   const bool was_lost = request.signer == agent_.context.self || recovery_.detect_late_order(request);
   const std::optional<Content> content = std::exchange(request.content, std::nullopt);
   ++request.revision;
@@ -57,6 +57,8 @@ void Inbox::adopt_pull(Manifest request) {
   open_pulls_.insert(get_position(entry));
   if (const std::optional<TransferId> newer_id = was_lost ? find_overtaking_pull(entry) : std::nullopt)
     return refuse_pull(entry, explain_overtaking(*newer_id));
+  if (was_lost && has_lost_predecessor(request, is_predecessor_unknown))
+    return refuse_pull(entry, explain_lost_predecessor(*request.predecessor));
   update_publisher(entry);
   update_successor(entry);
   if (content) admit_content(entry, *content);
@@ -103,6 +105,14 @@ std::optional<TransferId> Inbox::find_overtaking_pull(const CustodyEntry& lost_e
   const bool is_in_doubt = recovery_.may_have_published_unaudited(lost_request.stream) &&
                            lost_request.predecessor != find_predecessor(lost_entry).value_or(visible_id);
   return is_in_doubt || visible_id > lost_request.id ? std::optional(visible_id) : std::nullopt;
+}
+
+// Whether an earlier pull of the same branch may be neither pending nor decided.
+bool Inbox::has_lost_predecessor(const Manifest& lost_request, bool is_unknown_to_gateway) const {
+  if (!lost_request.predecessor) return false;
+  const TransferId& id = *lost_request.predecessor;
+  if (catalog_.has_final_status(id)) return catalog_.find_status(id)->reason.starts_with(kOvertakenReason);
+  return is_unknown_to_gateway && agent_.ledger.find_entry(id) == nullptr;
 }
 
 void Inbox::refuse_pull(CustodyEntry& entry, const std::string& reason, DeadlineStatus deadline_status) {
@@ -300,7 +310,7 @@ bool Inbox::reclaim_storage(const CustodyEntry& entry, std::uint64_t size_bytes)
 bool Inbox::copy_if_held(const CustodyEntry& entry) {
   if (copied_ids_.contains(entry.id)) return true;
   const std::optional<Path> path = space_.find_file(entry.manifest->content->sha256);
-  if (!path || agent_.ledger.get_held_ranges(entry).contains_range(entry.get_payload_range())) return false;
+  if (!path || agent_.ledger.has_whole_payload(entry)) return false;
   copied_ids_.insert(entry.id);
   publisher_->supply_from_file(entry.id, *path);
   return true;

@@ -15,7 +15,8 @@ class Inbox final : private PublisherClient {
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
   // Takes over a pull that was ordered from the ground, or that this node lost with its disk.
-  void adopt_pull(Manifest request);
+  // is_predecessor_unknown: the gateway has neither the request nor the outcome of request.predecessor.
+  void adopt_pull(Manifest request, bool is_predecessor_unknown);
   void abandon_pull(CustodyEntry& entry);
 
   // Reserves storage in send order. Returns the pulls that need a reply or data, in that order.
@@ -46,6 +47,7 @@ class Inbox final : private PublisherClient {
   std::optional<TransferId> find_previous_pull(const StreamPosition& position) const;
   std::uint64_t select_lost_pull_index(const Manifest& request) const;
   std::optional<TransferId> find_overtaking_pull(const CustodyEntry& lost_entry) const;
+  bool has_lost_predecessor(const Manifest& lost_request, bool is_unknown_to_gateway) const;
   void refuse_pull(CustodyEntry& entry, const std::string& reason,
                    DeadlineStatus deadline_status = DeadlineStatus::kNone);
   void handle_change(CustodyEntry& entry);

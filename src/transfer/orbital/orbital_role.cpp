@@ -107,11 +107,12 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   if (manifest.orbital_node != agent_.context.self || is_released(manifest.id) || is_final(manifest.state))
     return;
   if (agent_.ledger.find_entry(manifest.id) == nullptr && manifest.direction == Direction::kPull) {
-    inbox_.adopt_pull(manifest);
+    inbox_.adopt_pull(manifest, /*is_predecessor_unknown=*/!command.failure.empty());
   }
   CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
   if (entry == nullptr || entry->is_closed()) return;
-  if (!command.failure.empty()) push_failures_[entry->id] = command.failure;
+  if (entry->direction == Direction::kPush && !command.failure.empty())
+    push_failures_[entry->id] = command.failure;
   statuses_.schedule_update(entry->id);
   // A command that waited in a mailbox must not undo a later change.
   if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {

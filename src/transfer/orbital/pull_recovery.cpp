@@ -89,13 +89,11 @@ void PullRecovery::handle_reply(const MessageOrigin& origin, const PullAuditRepl
 // Without evidence of a loss, a shard that a station has prefetched does not wait for an archive outage to
 // end.
 void PullRecovery::handle_change(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull) return;
   const std::string& stream = entry.manifest->stream;
-  if (entry.direction != Direction::kPull || !is_recovering(stream) || streams_.at(stream).has_lost_pull)
-    return;
+  if (!is_recovering(stream) || streams_.at(stream).has_lost_pull) return;
   const PeerStatus* station = agent_.peers.find_status(agent_.peers.select_relay_station());
-  const bool has_payload =
-      entry.descriptor && agent_.ledger.get_held_ranges(entry).contains_range(entry.get_payload_range());
-  if (has_payload && station != nullptr && station->gateway == kNoNode)
+  if (agent_.ledger.has_whole_payload(entry) && station != nullptr && station->gateway == kNoNode)
     finish_audit(stream, /*is_complete=*/false);
 }
 

@@ -18,12 +18,16 @@ PushIntake::PushIntake(CustodyAgent& agent, StatusPublisher& statuses, TransferS
       registry_(registry),
       inbox_space_(inbox_space) {
   agent_.context.store.visit_records(RecordTable::kStream, [this](ByteView key, ByteView value) {
-    last_ids_[decode_value<std::string>(key)] = decode_value<TransferId>(value);
+    const auto last_id = decode_value<TransferId>(value);
+    stream_tails_[decode_value<std::string>(key)] = {last_id, last_id};
   });
 }
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
-  Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
+  const auto tail = stream_tails_.find(submission.stream);
+  Manifest manifest =
+      registry_.create_manifest(Direction::kPush, submission,
+                                tail == stream_tails_.end() ? std::nullopt : tail->second.last_id_at_boot);
   if (statuses_.reply_if_repeated(submission, callback)) return;
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
   manifest.content = {
@@ -123,11 +127,9 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
 }
 
 void PushIntake::append_to_stream(Manifest& manifest) {
-  if (const auto last_id = last_ids_.find(manifest.stream); last_id != last_ids_.end()) {
-    manifest.predecessor = last_id->second;
-  }
-  manifest.is_first_since_boot = streams_used_since_boot_.insert(manifest.stream).second;
-  last_ids_[manifest.stream] = manifest.id;
+  StreamTail& tail = stream_tails_[manifest.stream];
+  manifest.predecessor = std::exchange(tail.last_id, manifest.id);
+  manifest.is_first_since_boot = manifest.predecessor == tail.last_id_at_boot;
   agent_.context.store.put_record(RecordTable::kStream, encode_value(manifest.stream),
                                   encode_value(manifest.id));
 }

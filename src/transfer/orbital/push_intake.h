@@ -26,6 +26,11 @@ class PushIntake {
     Submission submission;
     Manifest manifest;
   };
+  struct StreamTail {
+    std::optional<TransferId> last_id;
+    std::optional<TransferId> last_id_at_boot;
+  };
+
   struct StorageRequest {
     Manifest manifest;  // Its content has the size to reserve.
     MonotonicTime start_time;
@@ -46,8 +51,7 @@ class PushIntake {
   InboxSpace& inbox_space_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;
-  std::map<std::string, TransferId> last_ids_;  // By stream.
-  std::set<std::string> streams_used_since_boot_;
+  std::map<std::string, StreamTail> stream_tails_;
   Timer storage_timer_{agent_.context.loop, [this] { serve_storage_requests(); }};
 };
 

@@ -37,12 +37,13 @@ void TransferRegistry::renew_signatures() {
   put_node_record(agent_.context.store, kFingerprintRecord, fingerprint);
 }
 
-Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission) {
+Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission,
+                                           const std::optional<TransferId>& earlier_id) {
   if (agent_.ledger.get_entries().size() >= kMaximumEntryCount) {
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
                 kMaximumEntryCount);
   }
-  return factory_.create_manifest(agent_.context.self, direction, submission);
+  return factory_.create_manifest(agent_.context.self, direction, submission, earlier_id);
 }
 
 CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::string& idempotency_key) {
