@@ -28,6 +28,41 @@ Neither change showed in the totals. Three runs after both, on a host with other
 0.65 to 0.87 up, in 307 to 418 MiB. The uplink had been 0.875 to 0.894 on a quiet host; the cause of that drop was
 not isolated.
 
+### The host withholds CPU time
+
+A saturated loop was only part of the explanation. Runs that also read the steal time in `/proc/stat` gave, over several
+builds and one run each:
+
+| Cores withheld by the host | 0.15 | 1.0 | 1.8 | 2.8 | 5.4 | 6.7 |
+|---|---|---|---|---|---|---|
+| Downlink | 0.959 | 0.955 | 0.925 | 0.904 | 0.838 | 0.708 |
+| Uplink | 0.905 | 0.899 | 0.845 | 0.869 | 0.860 | 0.822 |
+
+One such link alone gives 0.956 to 0.962 and 0.911 to 0.928 in the simulator. So the uplink had not regressed. But the
+loop is 85% busy, and one run gave 0.915 with only 0.4 cores withheld. Its profile is flat: 7 to 8 µs for each packet,
+30% of that in socket calls.
+
+Consecutive runs hide changes of 5%, so the builds below ran at the same time, with 50 contacts each on tmpfs, twice.
+
+| Change, each by itself | Station's CPU s/GB | Kept |
+|---|---|---|
+| No link poll after a data packet, and the source address orders the keys to try | -4 to -6% | Yes |
+| Fragments of 100 ms instead of 50 in long passes | -10 to -12% | Yes. An urgent push at 40 Mbit/s waits a median of 36 ms instead of 22. |
+| Reading the socket every 4 ms, and sorting the datagrams by source for the cache | -4 to -5% | No: about 90 lines, and at 100 contacts the uplink fell by 0.002 to 0.010 |
+| Huge pages for the whole heap | -3% | No: idle nodes would grow |
+| No fast bins in `malloc` | +1 to -3% | No |
+| Batches of 8 ms on slow links too | +1 to -2%; senders -18 to -25% | No: a delay step at 24 Mbit/s fell from 0.956 to 0.947 |
+
+With the first two and [the burst after a stall](rate-control.md#restoring-the-queue-after-a-stall), alternately, on disk:
+
+| | Downlink | Uplink | Loop busy, % | Station's MiB | Cores withheld |
+|---|---|---|---|---|---|
+| Before | 0.958, 0.911, 0.915 | 0.905, 0.885, 0.894 | 83, 91, 85 | 350, 451, 412 | 0.2, 1.5, 0.4 |
+| After | 0.959, 0.948, 0.959 | 0.903, 0.891, 0.907 | 78, 83, 78 | 282, 378, 299 | 0.1, 1.9, 0.2 |
+
+The uplink's last 0.015 was not isolated; with 50 contacts on tmpfs it gives 0.917. With 160 contacts the downlink fell to about 0.5,
+both before and with the first change. That many need more than one loop.
+
 ## 1,024 x 128 x 8
 
 On an idle machine, with about 250 simultaneous contacts:

@@ -53,6 +53,31 @@ the start.
 These gained nothing consistent: three times as much repetition, coding from 1.5 round trips before the end, a margin that
 grows with the loss, and groups that shrink toward the end.
 
+## A fast downlink with a very slow uplink
+
+1,200/0.2 Mbit/s, 30% loss, 300 ms, 20 s, means of 6 seeds. Each of rows 2 to 4 adds one change.
+
+| | Downlink | Uplink | Feedback, kbit/s |
+|---|---|---|---|
+| Before | 0.485 | 0.377 | 118 |
+| A replay window of 5 s, not 1.3 s: a requested report had called all older packets lost | 0.523 | 0.215 | 142 |
+| A long answer is not repeated for 3/4 of a round trip | 0.522 | 0.346 | 118 |
+| **An old symbol is repeated twice** | 0.654 | 0.269 | 131 |
+| The same without row 3 | 0.643 | 0.100 | 178 |
+| Instead of rows 3 and 4: twice the symbol span and the memory limits, and half the requests | 0.783 | 0.038 | 193 |
+
+Row 2 includes the longer pacing burst, which alone gave 0.500. The last row needs 512 MiB for one contact, and earlier receivers
+would discard symbols. Withholding an answer for 9/8 of a round trip gave 0.478.
+
+At 8% loss the uplink only rose from 0.626 to 0.637. The entropy of the loss pattern is 40 of the 63 kbit/s of feedback.
+
+## Urgent control messages
+
+An unrelated change made the `urgent_file` test fail with 218 ms. Both copies of an earlier control chunk were lost, and the pull
+request waited behind it for a timeout of 162 ms. Retransmitting on a gap in the acknowledgments would have saved at most
+43 ms (calculated). An urgent message now carries the unacknowledged bytes before it. Of 400 simulated pulls, 1 instead of 4
+took over 200 ms. The build before the unrelated change also had 1.
+
 ## A wrong byte in repair symbols
 
 A fleet check counted one corrupt fragment without any bit flip. The first suspect, the assembly of partial bundles, was

@@ -68,6 +68,18 @@ Larger probes whenever the queue is absent also follow the controller's own unde
 from 0.887 to 0.872. A queue of 13 to 20 ms, a first probe of 50%, and ignoring loss shortly after a visible overflow gained
 nothing consistent. Ignoring planned decreases cost 0.014 when the plan was right.
 
+## Restoring the queue after a stall
+
+The standing queue grew to 24 ms and two packets, but the pacer made up only 15 ms after a stall. The controller had to
+refill the rest, which is slow where reports are rare. The burst may now be as long as the target queue. Means of 6 seeds:
+
+| Stalls of up to | 24/0.4 Mbit/s | 80/4 Mbit/s |
+|---|---|---|
+| 30 ms | 0.941 to 0.955 | 0.951 to 0.956 |
+| 60 ms | 0.889 to 0.906 | 0.900 to 0.907 |
+
+At 1,200 Mbit/s the limit of 3 MiB binds, and the gain is 0.002. The uplink of 0.4 Mbit/s went from 0.943 to 0.937.
+
 ## Known weakness
 
 Unplanned doublings each second give about 0.91 at 24/0.4 Mbit/s, where a report comes only every 140 ms.
