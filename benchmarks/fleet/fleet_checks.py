@@ -1,11 +1,12 @@
 """One check for each statement of docs/promises.md that a client can observe. Each yields its violations."""
 
+import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from datetime import datetime
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from fleet_history import CLOCK_TOLERANCE_SECONDS, Appearance, History, get_location
 from fleet_monitor import FINAL_STATES
@@ -74,6 +75,20 @@ def check_durability(history: History) -> Iterator[str]:
                 )
                 if report_times[name] + CLOCK_TOLERANCE_SECONDS < listing["start_time"] and not is_lost:
                     yield f"{name} was visible at {report_times[name]} and missing at {listing['start_time']}"
+
+
+def check_report_times(history: History) -> Iterator[str]:
+    """A file appears no later than in the first listing that starts after it was reported as visible."""
+    listings = group_records(sorted(history.records["listing"], key=itemgetter("start_time")), "location")
+    for name, appearance in history.appearances_by_name.items():
+        transfer = history.transfers.get(name)
+        if not transfer or history.count_disk_losses(appearance.location, transfer["time"], appearance.time):
+            continue
+        report_time = history.find_report_time(transfer, "visible")
+        candidates = listings[appearance.location]
+        index = bisect.bisect(candidates, report_time + CLOCK_TOLERANCE_SECONDS, key=itemgetter("start_time"))
+        if index < len(candidates) and candidates[index]["time"] < appearance.time:
+            yield f"{name} was reported as visible at {report_time} and appeared at {appearance.time}"
 
 
 def check_completion(history: History) -> Iterator[str]:
@@ -172,6 +187,28 @@ def check_acceptance_order(history: History) -> Iterator[str]:
         yield from find_order_violations(history, transfers_by_stream[node, stream], appearances_by_name)
 
 
+def check_ground_orders(history: History) -> Iterator[str]:
+    """An order from the ground follows every pull that its orbital node had listed before its submission."""
+    orders = (transfer for transfer in history.accepted_transfers if transfer["target"] != transfer["node"])
+    for (node, _), transfers in group_records(orders, "node", "stream").items():
+        for earlier, later in itertools.combinations(transfers, 2):
+            appearance = history.appearances_by_name.get(later["name"])
+            is_predecessor = any(
+                status["observer"] == node and status["time"] < later["time"]
+                for status in history.statuses[earlier["id"]]
+            )
+            if not appearance or not is_predecessor:
+                continue
+            if earlier["name"] in history.appearances_by_name:
+                is_ordered = history.appearances_by_name[earlier["name"]].sequence < appearance.sequence
+            else:
+                abandonment_time = history.abandonment_times.get(earlier["id"], math.inf)
+                is_refused = math.isfinite(history.find_report_time(earlier, "refused"))
+                is_ordered = is_refused or abandonment_time <= appearance.time + CLOCK_TOLERANCE_SECONDS
+            if not is_ordered and not history.count_disk_losses(node, earlier["time"], appearance.time):
+                yield f"{appearance.key} appeared before {earlier['id']} was visible or abandoned"
+
+
 def check_listing(history: History) -> Iterator[str]:
     """A transfer's orbital node, and the node that accepted it, list it until they lose their disks."""
     for transfer in history.accepted_transfers:
@@ -213,15 +250,25 @@ def check_states(history: History) -> Iterator[str]:
                 yield f"{description}: {status['reason']}"
 
 
+def check_refusals(history: History) -> Iterator[str]:
+    """Only a pull is refused after its acceptance: for its deadline, or because its node lost its disk."""
+    for transfer in history.accepted_transfers:
+        refusal_time = history.find_report_time(transfer, "refused")
+        may_refuse = transfer["direction"] == "pull" and (
+            transfer["if_infeasible"] == "refuse"
+            or history.count_disk_losses(transfer["node"], transfer["time"], refusal_time)
+        )
+        if math.isfinite(refusal_time) and not may_refuse:
+            yield f"{transfer['name']} ({transfer['id']}) was accepted, and refused at {refusal_time}"
+
+
 def check_deadlines(history: History) -> Iterator[str]:
-    """No unfinished transfer stays `on_track` after its deadline, by the node's own clock."""
+    """Every unfinished transfer is `late` after its deadline, by the node's own clock."""
     for poll in history.records["poll"]:
-        for transfer_id, deadline in poll["on_track_deadlines"].items():
-            if deadline is None:  # A gateway has the node's report, but not the manifest yet.
-                continue
+        for transfer_id, deadline in poll["unexpired_deadlines"].items():
             lateness = datetime.fromisoformat(poll["node_time"]) - datetime.fromisoformat(deadline)
             if lateness.total_seconds() > DEADLINE_STATUS_DELAY_SECONDS:
-                yield f"{poll['observer']} reported {transfer_id} as on_track when {lateness} late"
+                yield f"{poll['observer']} did not report {transfer_id} as late after {lateness}"
 
 
 def check_events(history: History) -> Iterator[str]:
@@ -305,12 +352,15 @@ CHECKS = (
     check_paths,
     check_uniqueness,
     check_durability,
+    check_report_times,
     check_completion,
     check_outcomes,
     check_appearance_order,
     check_acceptance_order,
+    check_ground_orders,
     check_listing,
     check_states,
+    check_refusals,
     check_deadlines,
     check_events,
     check_processes,

@@ -56,10 +56,12 @@ class Monitor:
             "poll",
             observer=self.observer,
             node_time=reply["time"],
-            on_track_deadlines={
+            unexpired_deadlines={
                 transfer["id"]: transfer["deadline"]
                 for transfer in reply["transfers"]
-                if transfer["deadline_status"] == "on_track" and transfer["state"] not in FINAL_STATES
+                if transfer["deadline"]
+                and transfer["deadline_status"] != "late"
+                and transfer["state"] not in FINAL_STATES
             },
         )
 

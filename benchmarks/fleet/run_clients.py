@@ -134,14 +134,14 @@ class StreamClient:
             request = partial(
                 self.fleet.send_request, node, "POST", "/v1/pushes", body, name=name, **parameters
             )
-            self.submit_transfer(node, request, name, size_bytes, hash_chunks(body))
+            self.submit_transfer(node, request, name, size_bytes, hash_chunks(body), parameters)
             return
         with tempfile.TemporaryDirectory() as parent:
             path = Path(parent, name)
             write_tree(self.generator, path, size_bytes, self.client.options.executables)
             flags = [f"--{key.replace('_', '-')}={value}" for key, value in parameters.items()]
             request = partial(self.fleet.run_command, node, "push", str(path), *flags)
-            self.submit_transfer(node, request, name, size_bytes, hash_path(path))
+            self.submit_transfer(node, request, name, size_bytes, hash_path(path), parameters)
 
     def put_shard(self, name: str, size_bytes: int) -> str:
         """Stores the shard through any gateway that replies, and returns its digest."""
@@ -168,10 +168,16 @@ class StreamClient:
             target = self.generator.choice(self.client.gateways)
         parameters = {"name": name, "node": self.client.node, **self.draw_parameters(name)}
         request = partial(self.fleet.send_request, target, "POST", "/v1/pulls", **parameters)
-        self.submit_transfer(target, request, name, size_bytes, digest)
+        self.submit_transfer(target, request, name, size_bytes, digest, parameters)
 
     def submit_transfer(
-        self, target: str, request: Callable[[], Record], name: str, size_bytes: int, digest: str | None
+        self,
+        target: str,
+        request: Callable[[], Record],
+        name: str,
+        size_bytes: int,
+        digest: str | None,
+        parameters: Record,
     ) -> None:
         """`digest` is None for the pull of a shard that does not exist."""
         self.client.recorder.write_record(
@@ -183,6 +189,7 @@ class StreamClient:
             stream=self.stream,
             size_bytes=size_bytes,
             digest=digest,
+            if_infeasible=parameters.get("if_infeasible"),
         )
         start_time = time.time()
         reply = retry_request(request, self.client.drain_end_time)

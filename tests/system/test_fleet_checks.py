@@ -20,9 +20,27 @@ FIRST_KEY = "sat/data/00000001/first"
 THIRD_KEY = "sat/data/00000003/third"
 
 
+def create_order_records(sequence):
+    """Returns the records of a pull from the ground that is visible before the next one is submitted."""
+    name = f"order-{sequence}"
+    key = f"sat/orders/{sequence:08}/{name}"
+    common = {"time": 2 * sequence, "name": name, "id": name, "digest": name}
+    transfer = {"node": "sat", "target": "archive", "direction": "pull", "stream": "orders"}
+    status = {**common, "time": 2 * sequence + 1, "observer": "sat", "state": "visible"}
+    file = {**status, "location": "sat", "start_time": status["time"]}
+    return {
+        f"submission {name}": {**common, **transfer, "if_infeasible": "queue"},
+        f"reply {name}": {**common, "state": "queued"},
+        f"status {name}": {**status, "sequence": sequence, "reason": ""},
+        f"event {name}": {**status, "cursor": sequence},
+        f"listing {name}": {**file, "is_complete": False, "keys": [key]},
+        f"digest {name}": {**file, "key": key},
+    }
+
+
 def create_valid_records():
     """Returns records by label: `first` and `third` become visible, and `second` is abandoned."""
-    records = {}
+    records = create_order_records(1) | create_order_records(2)
     for index, name in enumerate(("first", "second", "third")):
         state, sequence = ("abandoned", None) if name == "second" else ("visible", index + 1)
         transfer = {
@@ -38,7 +56,7 @@ def create_valid_records():
         records[f"status {name}"] = {**observation, "sequence": sequence, "reason": ""}
         records[f"event {name}"] = {**observation, "cursor": index + 1}
     for name, key, record_time in (("first", FIRST_KEY, 10), ("third", THIRD_KEY, 12)):
-        observation = {"time": record_time, "location": "archive"}
+        observation = {"time": record_time, "start_time": record_time, "location": "archive"}
         records[f"listing {name}"] = {**observation, "is_complete": False, "keys": [key]}
         records[f"digest {name}"] = {**observation, "key": key, "digest": name}
     listing = {"location": "archive", "is_complete": True, "keys": [FIRST_KEY, THIRD_KEY]}
@@ -46,7 +64,12 @@ def create_valid_records():
     return records | {
         "abandonment": {"time": 5, "id": "second"},
         "listing final": {"time": 20, "start_time": 20, **listing},
-        "poll": {"time": 3, "observer": "sat", "node_time": "2027-01-08T12:00:10Z", "on_track_deadlines": {}},
+        "poll": {
+            "time": 3,
+            "observer": "sat",
+            "node_time": "2027-01-08T12:00:10Z",
+            "unexpired_deadlines": {},
+        },
         "link": {"time": 20, "downlink_mbps": 100, "pass_count": 2, "counters": counters},
     }
 
@@ -68,6 +91,7 @@ MUTATIONS = [
     ("check_uniqueness", "listing third", {"keys": ["sat/data/00000004/third"]}),
     ("check_uniqueness", "listing third", {"keys": ["sat/data/00000003/second"]}),
     ("check_durability", "listing final", {"keys": [FIRST_KEY]}),
+    ("check_report_times", "status third", {"time": 9}),
     ("check_completion", "status third", {"state": "active"}),
     ("check_completion", "reply third", {"state": None}),
     ("check_completion", "pending", {"time": 20, "observer": "archive", "id": "third", "state": "queued"}),
@@ -78,11 +102,15 @@ MUTATIONS = [
     ("check_acceptance_order", "submission first", {"time": 4}),
     ("check_acceptance_order", "abandonment", {"time": 13}),
     ("check_acceptance_order", "reply second", {"state": "refused"}),
+    ("check_ground_orders", "listing order-1", {"keys": ["sat/orders/00000003/order-1"]}),
+    ("check_ground_orders", "listing order-1", {"keys": []}),
     ("check_listing", "unlisted", {"time": 4, "known_time": 3, "observer": "sat", "id": "first"}),
     ("check_states", "status first", {"state": "abandoned"}),
     ("check_states", "status first", {"state": "queued"}),
     ("check_states", "status first", {"state": "failed", "reason": "no copy"}),
-    ("check_deadlines", "poll", {"on_track_deadlines": {"first": "2027-01-08T12:00:00Z"}}),
+    ("check_refusals", "status second", {"state": "refused", "reason": "no storage"}),
+    ("check_refusals", "status order-2", {"state": "refused", "reason": "no capacity"}),
+    ("check_deadlines", "poll", {"unexpired_deadlines": {"first": "2027-01-08T12:00:00Z"}}),
     ("check_events", "event third", {"observer": "archive"}),
     ("check_events", "event repeated", {"time": 15, "observer": "sat", "id": "first", "cursor": 4}),
     ("check_processes", "exit", {"time": 4, "node": "sat", "status": -6}),
@@ -113,6 +141,7 @@ def test_check_detects_mutation(check_name, label, changes):
         ("check_completion", "status second", {"id": "other"}),
         ("check_listing", "unlisted", {"time": 4, "known_time": 3, "observer": "sat", "id": "first"}),
         ("check_states", "status first", {"state": "failed", "reason": "no copy"}),
+        ("check_refusals", "status order-1", {"time": 5, "state": "refused", "reason": "out of order"}),
     ],
 )
 def test_only_a_disk_loss_of_the_source_during_the_transfer_excuses(check_name, label, changes):
