@@ -181,6 +181,24 @@ TEST_P(ContactTest, RestartedStationTakesDataWithin300Milliseconds) {
   }
 }
 
+// A restart can leave each end paired with a session that the other has closed.
+TEST_P(ContactTest, GroundContactSettlesAfterARestartWhileItOpens) {
+  network.connect_nodes(kStation, kArchive, {.rate = BitRate::from_mbps(2), .delay = 20ms});
+  SeededRandom random(1);
+  for (int round = 0; round < 200; ++round) {
+    for (const auto& [node, peer] :
+         {std::pair(kStation, kArchive), {kArchive, kStation}, {kStation, kArchive}}) {
+      network.start_node(node);
+      network.get_link(node).request_contact(peer, network.get_loop(node).get_time() + 1min);
+      network.scheduler.run_for(random.draw_duration(0ms, 30ms));
+    }
+    network.scheduler.run_for(2s);
+    ASSERT_TRUE(is_open(kStation, kArchive)) << "round=" << round;
+    ASSERT_LE(std::ranges::count(network.get_record(kStation, kArchive).states, kOpen), 4)
+        << "round=" << round;
+  }
+}
+
 TEST_P(ContactTest, BriefStallOfEitherEndKeepsContactOpen) {
   plan_pass({});
   network.offer_bundles(kOrbital, kStation);
