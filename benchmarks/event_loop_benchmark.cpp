@@ -62,7 +62,7 @@ void measure_udp_throughput() {
   std::uint64_t received_bytes = 0;
   receive_loop.watch_descriptor(receiver.get_descriptor(), [&] {
     receiver.receive_datagrams(
-        [&](SourceAddress, MutableByteView bytes, std::size_t) { received_bytes += bytes.size(); });
+        [&](SourceAddress, ByteView bytes, std::size_t) { received_bytes += bytes.size(); });
   });
   for (SystemEventLoop* loop : {&send_loop, &receive_loop}) {
     loop->schedule_callback(loop->get_time() + kDuration, [loop] { loop->request_stop(); });
