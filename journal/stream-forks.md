@@ -99,6 +99,11 @@ counter was rejected by counterexample: two branches from one snapshot count the
 for the counter within a millisecond, so an overflow advances the id's time. A push still lacks a proof if all pushes of an
 intermediate process were abandoned, and its predecessor from its own process lost its manifest.
 
+With these fixes, 3 of seeds 3,000,001 to 3,400,000 failed. In 3117928 a restart made the node forget that it had seen a
+lost pull, so it published one without a gateway; that evidence is now stored. In 3014440 and 3335657, which are not fixed,
+a station withdrew ranges that only a gateway held, and the node resent them more than 10 s after that gateway's outage.
+The suspected cause is a signal from the outage that waited in a mailbox.
+
 Two limits were reconsidered, and stay:
 
 - **Two losses and a clock step.** "V, wipe, X, restart" and "X, wipe and step, V, rollback" give the ground the same ids,

@@ -187,6 +187,19 @@ TEST_P(SimulatedForkTest, PrefetchedOrderNeedsNoGateway) {
   expect_all_visible();
 }
 
+TEST_P(SimulatedForkTest, LostPullStillAwaitsItsAuditAfterARestart) {
+  scenario.transfers = {{0s, kSatellite, Direction::kPull, "shards", 600'000}};
+  add_pass(kStation, 1s, 2s);
+  add_pass(kOtherStation, 2s, 3s);  // The audit waits for this station.
+  add_pass(kStation, 7s, 9s);
+  add_pass(kStation, 15s, 20s);
+  scenario.events = {{0s, kKill, kOtherStation},
+                     {4s, kWipe, kSatellite, 1s},
+                     {12s, kKill, kArchive},
+                     {13s, kKill, kSatellite, 1s}};
+  EXPECT_EQ(run_fleet().rows[0].state, RowState::kPending);
+}
+
 TEST_P(SimulatedForkTest, RollbackDoesNotReviveAnAbandonedPull) {
   scenario.transfers = {{0s, kSatellite, Direction::kPull, "shards", 1000}};
   add_pass(kStation, 3s, 5s);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kAuditRecordName = "incomplete_pull_audits";
 constexpr std::string_view kOrderRecordName = "last_pull_orders";
+constexpr std::string_view kLostPullRecordName = "lost_pull_ids";
 constexpr Duration kRequestInterval = 1s;
 
 }  // namespace
@@ -14,7 +15,8 @@ constexpr Duration kRequestInterval = 1s;
 PullRecovery::PullRecovery(CustodyAgent& agent)
     : agent_(agent),
       audits_(read_node_record<decltype(audits_)>(agent.context.store, kAuditRecordName)),
-      last_orders_(read_node_record<decltype(last_orders_)>(agent.context.store, kOrderRecordName)) {
+      last_orders_(read_node_record<decltype(last_orders_)>(agent.context.store, kOrderRecordName)),
+      lost_pull_ids_(read_node_record<decltype(lost_pull_ids_)>(agent.context.store, kLostPullRecordName)) {
   for (const auto& [name, audit] : audits_)
     streams_[name].nonce = agent_.context.random.draw_value<std::uint64_t>();
   agent_.router.add_handler<PullAuditReply>(std::bind_front(&PullRecovery::handle_reply, this));
@@ -42,7 +44,8 @@ void PullRecovery::add_new_pull(const CustodyEntry& entry) {
 
 void PullRecovery::add_lost_pull(const CustodyEntry& entry) {
   start_audit(entry);
-  streams_.at(entry.manifest->stream).has_lost_pull = true;
+  if (lost_pull_ids_.emplace(entry.manifest->stream, entry.id).second)
+    put_node_record(agent_.context.store, kLostPullRecordName, lost_pull_ids_);
 }
 
 bool PullRecovery::is_new(const CustodyEntry& entry) const {
@@ -91,7 +94,7 @@ void PullRecovery::handle_reply(const MessageOrigin& origin, const PullAuditRepl
 void PullRecovery::handle_change(const CustodyEntry& entry) {
   if (entry.direction != Direction::kPull) return;
   const std::string& stream = entry.manifest->stream;
-  if (!is_recovering(stream) || streams_.at(stream).has_lost_pull) return;
+  if (!is_recovering(stream) || lost_pull_ids_.contains(stream)) return;
   const PeerStatus* station = agent_.peers.find_status(agent_.peers.select_relay_station());
   if (agent_.ledger.has_whole_payload(entry) && station != nullptr && station->gateway == kNoNode)
     finish_audit(stream, /*is_complete=*/false);
@@ -102,6 +105,8 @@ void PullRecovery::finish_audit(const std::string& stream, bool is_complete) {
   audits_.at(stream).has_allowed_publication = true;
   if (is_complete) audits_.erase(stream);
   put_node_record(agent_.context.store, kAuditRecordName, audits_);
+  if (lost_pull_ids_.erase(stream) > 0)
+    put_node_record(agent_.context.store, kLostPullRecordName, lost_pull_ids_);
   recovery_observers.notify_observers(stream);
 }
 

@@ -34,7 +34,6 @@ class PullRecovery {
     std::optional<TransferId> first_new_id;
     std::uint64_t first_new_index = UINT64_MAX;
     std::uint64_t nonce = 0;
-    bool has_lost_pull = false;
   };
 
   struct LastOrder {
@@ -62,6 +61,7 @@ class PullRecovery {
   std::map<std::string, Stream> streams_;
   std::map<std::string, IncompleteAudit> audits_;                   // Stored.
   std::map<NodeId, std::map<std::string, LastOrder>> last_orders_;  // Stored. By gateway and stream.
+  std::map<std::string, TransferId> lost_pull_ids_;  // Stored. By stream: one that its open audit has found.
   Timer request_timer_{agent_.context.loop, [this] { send_requests(); }};
 };
 
