@@ -9,6 +9,7 @@ constexpr Duration kDueAuditInterval = 150ms;
 constexpr Duration kMinimumRoutineInterval = 500ms;
 constexpr Duration kMaximumRoutineInterval = 60s;
 constexpr Duration kUplinkIdleTime = 1s;
+constexpr Duration kMaximumQueryGap = 5s;
 constexpr int kIdleTimePerInterval = 4;
 // Each routine round covers the oldest entries, which block their streams, and a rotating selection.
 constexpr std::size_t kOldestEntryCount = 4;
@@ -125,8 +126,14 @@ void ClaimAuditor::send_queries(const QueryPlan& plan) {
   }
 }
 
+bool ClaimAuditor::is_query_recent(std::uint64_t nonce) const {
+  return nonce >= first_recent_nonce_ && context_.loop.get_time() - last_query_time_ <= kMaximumQueryGap;
+}
+
 void ClaimAuditor::send_query(NodeId custodian, std::span<const TransferId> ids) {
   ++last_nonce_;
+  if (!is_query_recent(last_nonce_)) first_recent_nonce_ = last_nonce_;
+  last_query_time_ = context_.loop.get_time();
   while (!ids.empty()) {
     const std::span batch = ids.first(std::min(ids.size(), kMaximumIdsPerMessage));
     router_.send_message(custodian, CustodyQuery{last_nonce_, {batch.begin(), batch.end()}});

@@ -12,6 +12,8 @@ class ClaimAuditor {
   ClaimAuditor(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger);
 
   void send_query(NodeId custodian, std::span<const TransferId> ids);
+  // False for a query that preceded a long gap in this node's queries, such as a pause of its process.
+  bool is_query_recent(std::uint64_t nonce) const;
 
  private:
   using QueryPlan = std::map<NodeId, std::vector<TransferId>>;
@@ -31,6 +33,8 @@ class ClaimAuditor {
   MessageRouter& router_;
   Ledger& ledger_;
   std::uint64_t last_nonce_ = 0;
+  std::uint64_t first_recent_nonce_ = 1;
+  MonotonicTime last_query_time_;
   std::set<TransferId> due_ids_;
   TransferId cursor_;  // The last entry of the previous routine round.
   MonotonicTime contact_time_;

@@ -60,6 +60,12 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     claim.boot_id = origin.boot_id;
     claim.version = signal.version;
     claim.ranges |= get_recently_implied_ranges(*entry, origin);
+    // A posted signal may date from a gateway outage that has ended, so only an audit may confirm a loss.
+    if (origin.path == MessagePath::kPosted && !(progress.claim.ranges - claim.ranges).empty()) {
+      claim.ranges |= progress.claim.ranges;
+      progress.is_audit_due = true;
+      ledger_.schedule_notification(*entry);
+    }
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));
   }
   if (signal.query_nonce == 0 || signal.query_nonce < progress.audit_nonce) return;

@@ -15,8 +15,6 @@ TransferStatus describe_manifest(const Manifest& manifest);
 // Adds or replaces the custodian. Empty ranges remove it.
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges);
 // Where a visible transfer is, on its orbital node or in the archive.
-// That path without STREAM/SEQUENCE/NAME.
-std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status);
 // That path without STREAM/SEQUENCE/NAME.
 std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);

@@ -200,6 +200,38 @@ TEST_P(SimulatedForkTest, LostPullStillAwaitsItsAuditAfterARestart) {
   EXPECT_EQ(run_fleet().rows[0].state, RowState::kPending);
 }
 
+TEST_P(SimulatedForkTest, HiddenPullIsRefusedBehindAVisiblePullWithALowerId) {
+  for (const Duration time : {6s, 8s, 14s})
+    scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", 1000});
+  add_pass(kStation, 8s, 10s);
+  for (const Duration start : {1s, 15s, 55s, 80s, 100s}) add_pass(kOtherStation, start, start + 4s);
+  scenario.events = {
+      {7s, kPartition, kStation, 65s},
+      {.time = 12s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 7s},
+      make_clock_step(12s),
+      {65s, kKill, kSatellite, 1s}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kRefused);
+  EXPECT_THAT(report.rows[2].path, EndsWith("/00000002/row-3.bin"));
+}
+
+TEST_P(SimulatedForkTest, BranchesOfTwoDiskLossesDoNotWaitForEachOther) {
+  for (const Duration time : {0s, 7s, 9s, 13s}) add_push(1000, time);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 6s, 10s);
+  scenario.contacts.back().uplink = {};
+  drop_packets({kSatellite, kStation}, 6s, 9s);
+  add_pass(kStation, 13s, 15s);
+  add_pass(kStation, 25s, 900s);
+  scenario.duration = 30s;
+  scenario.drain = 870s;
+  scenario.events = {
+      {0s, kKill, kArchive, 20s}, {11s, kWipe, kSatellite, 1s}, {17s, kRollback, kSatellite, 1s}};
+  scenario.events.back().snapshot_time = 5s;
+  simulation_case.must_drain = true;
+  for (const RowOutcome& row : run_fleet().rows) EXPECT_NE(row.state, RowState::kPending);
+}
+
 TEST_P(SimulatedForkTest, RollbackDoesNotReviveAnAbandonedPull) {
   scenario.transfers = {{0s, kSatellite, Direction::kPull, "shards", 1000}};
   add_pass(kStation, 3s, 5s);

@@ -50,8 +50,17 @@ bool ForkResolver::is_order_known(const Manifest& first_push) const {
   const bool is_newest = std::ranges::any_of(entries, [&](const CustodyEntry* other) {
     return have_same_process_tag(other->id, first_push.id) && sources_.is_submitted_since_boot(other->id);
   });
+  // A lost root goes before every push that the node knows, so it must not wait for their lost successors.
+  const bool is_lost_root = entry != nullptr && knowledge.is_orphaned && is_branch_root(*entry);
+  const auto follows_known_push = [&](const TransferId& id) {
+    return std::ranges::any_of(entries, [&](const CustodyEntry* earlier) {
+      return earlier->id < id && have_same_process_tag(earlier->id, id) && sources_.is_confirmed(*earlier) &&
+             !sources_.get_knowledge(earlier->id).is_orphaned;
+    });
+  };
   return std::ranges::all_of(entries, [&](const CustodyEntry* other) {
     if (have_same_process_tag(other->id, first_push.id) || !is_branch_root(*other)) return true;
+    if (is_lost_root && follows_known_push(other->id)) return true;
     const bool is_older =
         (is_newest || other->id < first_push.id) && sources_.get_knowledge(other->id).is_orphaned;
     return is_reported && sources_.is_confirmed(*other) && !is_older;

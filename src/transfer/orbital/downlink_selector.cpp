@@ -34,7 +34,7 @@ DownlinkSelector::DownlinkSelector(CustodyAgent& agent, TransferSchedule& schedu
   });
   agent_.claims.signal_observers.add_observer([this](NodeId custodian, const CustodySignal& signal) {
     if (!agent_.context.is_gateway(custodian) || signal.query_nonce == 0) return;
-    revoke_silent_custodians(signal);
+    if (agent_.auditor.is_query_recent(signal.query_nonce)) revoke_silent_custodians(signal);
     resend_missing_manifests(custodian, signal);
   });
 }

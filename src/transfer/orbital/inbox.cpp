@@ -96,15 +96,18 @@ std::optional<TransferId> Inbox::find_overtaking_pull(const CustodyEntry& lost_e
     entry = previous;
   }
   if (new_visible_ids_.contains(lost_request.stream)) return new_visible_ids_.at(lost_request.stream);
+  const bool is_unaudited = recovery_.may_have_published_unaudited(lost_request.stream);
   const CatalogPage page = catalog_.list_statuses({.direction = Direction::kPull,
                                                    .stream = lost_request.stream,
                                                    .states = {TransferState::kVisible},
-                                                   .limit = 1});
+                                                   .limit = is_unaudited ? SIZE_MAX : 1});
   if (page.statuses.empty()) return std::nullopt;
-  const TransferId& visible_id = page.statuses.front().id;
-  const bool is_in_doubt = recovery_.may_have_published_unaudited(lost_request.stream) &&
-                           lost_request.predecessor != find_predecessor(lost_entry).value_or(visible_id);
-  return is_in_doubt || visible_id > lost_request.id ? std::optional(visible_id) : std::nullopt;
+  if (page.statuses.back().id > lost_request.id) return page.statuses.back().id;
+  // After a clock step, the last visible pull need not have the highest id.
+  const TransferId& last_id = std::ranges::max_element(page.statuses, {}, &TransferStatus::sequence)->id;
+  const bool is_in_doubt =
+      is_unaudited && lost_request.predecessor != find_predecessor(lost_entry).value_or(last_id);
+  return is_in_doubt ? std::optional(last_id) : std::nullopt;
 }
 
 // Whether an earlier pull of the same branch may be neither pending nor decided.
