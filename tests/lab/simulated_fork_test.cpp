@@ -201,15 +201,16 @@ TEST_P(SimulatedForkTest, LostPullStillAwaitsItsAuditAfterARestart) {
 }
 
 TEST_P(SimulatedForkTest, HiddenPullIsRefusedBehindAVisiblePullWithALowerId) {
-  for (const Duration time : {6s, 8s, 14s})
+  for (const Duration time : {0s, 8s, 14s})
     scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", 1000});
+  add_pass(kOtherStation, 1s, 3s);
+  scenario.contacts.back().uplink = {};
   add_pass(kStation, 8s, 10s);
-  for (const Duration start : {1s, 15s, 55s, 80s, 100s}) add_pass(kOtherStation, start, start + 4s);
-  scenario.events = {
-      {7s, kPartition, kStation, 65s},
-      {.time = 12s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 7s},
-      make_clock_step(12s),
-      {65s, kKill, kSatellite, 1s}};
+  for (const Duration start : {15s, 55s, 80s, 100s}) add_pass(kOtherStation, start, start + 4s);
+  scenario.events = {{7s, kPartition, kStation, 65s},
+                     {12s, kWipe, kSatellite, 1s},
+                     make_clock_step(12s),
+                     {65s, kKill, kSatellite, 1s}};
   const Report report = run_fleet();
   EXPECT_EQ(report.rows[1].state, RowState::kRefused);
   EXPECT_THAT(report.rows[2].path, EndsWith("/00000002/row-3.bin"));
