@@ -233,6 +233,25 @@ TEST_P(SimulatedForkTest, BranchesOfTwoDiskLossesDoNotWaitForEachOther) {
   for (const RowOutcome& row : run_fleet().rows) EXPECT_NE(row.state, RowState::kPending);
 }
 
+TEST_P(SimulatedForkTest, ReturningGatewayAdoptsAbandonmentMadeWithoutTheManifest) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_push(3 * kBytesPerSecond);
+  add_pass(kStation, 1s, 2s);
+  add_pass(kStation, 6s, 7s);
+  scenario.contacts.back().uplink = {};
+  add_pass(kStation, 25s, 400s);
+  scenario.duration = 30s;
+  scenario.drain = 370s;
+  simulation_case.must_drain = true;
+  for (const auto& [first, second] : {NodePair(kArchive, kArchive + 1), NodePair(kArchive + 1, kArchive)}) {
+    scenario.events = {{0s, kKill, first, 20s},
+                       {4s, kKill, second, 260s},
+                       {4s, kWipe, kStation, 1s},
+                       {9s, kWipe, kSatellite, 1s}};
+    EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
+  }
+}
+
 TEST_P(SimulatedForkTest, RollbackDoesNotReviveAnAbandonedPull) {
   scenario.transfers = {{0s, kSatellite, Direction::kPull, "shards", 1000}};
   add_pass(kStation, 3s, 5s);

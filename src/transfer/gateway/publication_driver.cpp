@@ -159,6 +159,12 @@ void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const F
     statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
     release_transfer(notice.id);
   }
+  // The sender may have lacked the manifest. This gateway has it, so it can record the decision in the log.
+  CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+  if (is_from_gateway && notice.state == TransferState::kAbandoned && entry != nullptr) {
+    entry->is_abandonment_requested = true;
+    agent_.ledger.mark_changed(*entry);
+  }
 }
 
 // Change observers must not release an entry themselves.
