@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <boost/asio/read.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
@@ -16,7 +17,8 @@ namespace http = beast::http;
 constexpr std::size_t kBodyReadBytes = 128 * kKibibyte;
 constexpr std::uint32_t kMaximumHeaderBytes = 64 * kKibibyte;
 constexpr Duration kIdleTimeout = 60s;
-constexpr Duration kLingerTimeout = 2s;
+constexpr Duration kLingerTimeout = 2s;  // For each kLingerBytes, so that a trickle holds no connection.
+constexpr std::size_t kLingerBytes = 64 * kKibibyte;
 
 // Beast's SyncStream on a blocking socket. Asio's own synchronous calls have no timeout.
 class SocketStream {
@@ -62,9 +64,11 @@ class SocketStream {
   // Closing with unread input would reset the connection before the client has read the response.
   void discard_input() {
     shutdown(socket_, SHUT_WR);
-    set_read_timeout(kLingerTimeout);
-    Bytes scratch(kBodyReadBytes);
-    for (beast::error_code error; !error;) read_some(boost::asio::buffer(scratch), error);
+    Bytes scratch(kLingerBytes);
+    for (beast::error_code error; !error;) {
+      set_read_timeout(kLingerTimeout);
+      boost::asio::read(*this, boost::asio::buffer(scratch), error);
+    }
   }
 
  private:

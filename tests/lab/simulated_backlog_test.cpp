@@ -46,5 +46,25 @@ TEST_P(SimulatedBacklogTest, RefusalWithEtaBeforeDeadlineNamesTheMargin) {
   EXPECT_THAT(run_fleet().rows.front().reason, testing::HasSubstr("admission needs a margin"));
 }
 
+TEST_P(SimulatedBacklogTest, GatewayReportsItsStorageAfterHandingOverATransfer) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_push(3 * kBytesPerSecond);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 20s, 25s);
+  std::uint64_t used_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() < 29s) return;
+    for (const NodeId gateway : {kArchive, kArchive + 1}) {
+      for (const NodeSummary& summary : nodes.at(gateway).get_engine().get_snapshot().nodes)
+        used_bytes += summary.node >= kArchive ? summary.used_bytes : 0;
+    }
+  };
+  for (const NodeId gateway : {kArchive, kArchive + 1}) {
+    scenario.events = {{0s, EventAction::kKill, gateway, 10s}};
+    expect_all_visible();
+  }
+  EXPECT_EQ(used_bytes, 0);
+}
+
 }  // namespace
 }  // namespace obt

@@ -5,6 +5,7 @@ import re
 import resource
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -145,6 +146,20 @@ def test_metrics_and_alert_rules_pass_promtool(cluster, tmp_path):
         assert f"# TYPE {name} " in metrics
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/system/alerts_test.yml"], check=True)
+
+
+def test_slow_upload_receives_its_refusal(start_cluster):
+    cluster = start_cluster(node_settings={"sat-01": "storage_bytes = 1000000"})
+
+    def generate_body():
+        for _ in range(40):
+            time.sleep(0.1)
+            yield bytes(100_000)
+
+    headers = get_token_header(cluster, "sat-01") | {"Content-Length": "4000000"}
+    connection = open_connection(cluster, "sat-01")
+    _, body = send_request(connection, "POST", "/v1/pushes?stream=s&name=x", generate_body(), headers=headers)
+    assert json.loads(body)["state"] == "refused"
 
 
 def test_batch_keeps_order_ends_at_a_refusal_and_can_be_retried(start_cluster):

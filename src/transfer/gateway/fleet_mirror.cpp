@@ -22,6 +22,9 @@ FleetMirror::FleetMirror(const RoleServices& services, StatusPublisher& statuses
   for (const NodeId gateway : agent_.context.cluster.list_nodes(Role::kArchive)) record_backlog(gateway);
   statuses.update_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
   statuses.final_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
+  // Reports the freed storage, also for a transfer that another gateway owns.
+  agent_.ledger.release_observers.add_observer(
+      [this](const CustodyEntry&) { send_timer_.arm_after(kSendInterval); });
   agent_.router.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, this));
   agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState state) {
     if (agent_.context.is_gateway(peer)) handle_gateway_contact(peer, state);
