@@ -50,21 +50,36 @@ acknowledged symbols after a loss burst, so that their bundle was never delivere
 What still rises is the pass log, up to 8,192 passes on a gateway and 256 elsewhere. A station also remembered the
 last 50,000 released pushes, and now forgets them after 12 hours.
 
+## Audits of a backlog
+
+The first full run reached day 6 in 59 minutes, and was stopped 16 minutes into the recovery, at 20 GB. Its time then went to
+custody audits. Two guesses were wrong. A stall was suspected, but no later run showed one. And at 200 times the speed 1,458
+pulls stayed pending, which looked like a fault; but file sizes do not shrink with that factor, so those uplinks are overloaded
+before the outage starts.
+
+A count of messages by type showed two real costs:
+
+- The audit interval followed the node's most active transfer. While anything moved, each round asked about 64 transfers, or a
+  sixteenth of the backlog, twice a second.
+- Stations built up to 800 queries a second for orbital nodes that were out of contact. The router dropped them.
+
+| 300 idle pushes and one new push a second, without an archive | Feedback, of a 2 Mbit/s uplink |
+|---|---|
+| One interval for the node | 1.62% |
+| A transfer is skipped while all its custodians have replied recently | 1.00% |
+| Each custodian is skipped while it has replied recently, or is unreachable (chosen) | 0.93% |
+
+The second design failed in the fleet: a pull's orbital node is usually out of contact, so its transfer was always due. Recording the
+time of the query instead of the reply was rejected, because one lost query would then cost a minute. At 200 times the speed,
+with passes of 2 s, feedback fell only from 32% to 27%.
+
+The same count showed stations fetching 12 times the pulled bytes: see [pulls.md](pulls.md#prefetching).
+
 ## Result
 
-The full run has not been completed. It reached day 6 in 59 minutes, with orbital nodes at a mean of 33 of their 50 MB.
-It was stopped 16 minutes into the recovery, at 20 GB and before day 6.5, so it gave no count of refusals. Its time then
-went to custody audits and their replies. That build had the fault described above, and a stall is not ruled out.
+The full run finished at 23dc7ca and at 15b74ec, in 54 and 58 minutes, with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. Both had
+4,240 of 4,240 transfers visible, and the live records were back at their level by day 6.5.
+[The benchmark page](../docs/benchmarks.md#a-five-day-archive-outage) has the figures.
 
-A fleet of 6 x 3 x 3 with days three times shorter finished: 530 of 530 transfers visible, and no violation. KiB on day 1
-and on day 7:
-
-| | Heap without the catalog | Live records | Disk | Catalog |
-|---|---|---|---|---|
-| Orbital | 237, 272 | 0, 0 | 446, 1,214 | 5, 37 |
-| Station | 318, 385 | 0, 0 | 565, 770 | 0, 0 |
-| Archive | 246, 349 | 0, 0 | 462, 698 | 26, 178 |
-
-`outage_benchmark 200` finished on commit e5ace35, so the full fleet does recover. Nothing was refused, and the 2,612 MB of
-checkpoints crossed. But 1,458 transfers were still pending, by their count the pulls, so memory and records did not return. On its 0.2 Mbit/s
-uplinks, with passes of about 2 s, feedback took 32% and the efficiency was 0.23, the outage included. That share was not analysed.
+A gateway's heap seemed to double. In a faster run it levelled off exactly when the pass log reached its limit, so the benchmark now
+counts that log as history. The rest, 270 KiB on a gateway and 106 KiB on a station, was not profiled.

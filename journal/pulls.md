@@ -54,3 +54,17 @@ urgent pulls take more than 200 ms (at most 269), against 8 of 32 (at most 347);
 The remaining slow ones had lost the demand, or an earlier message of the ordered control channel. A downlink of 10 Mbit/s or more
 now repeats each small control chunk in the next report's packet. By itself that took 8 or more of 30 pulls above 200 ms to 1 of
 30, and the median from 134 to 121 ms.
+
+## Prefetching
+
+A station prefetched 1.5 times the volume of the node's next eight plan rows, or of those up to its own. When its pass had just
+ended, none of them was its own, so it fetched the most. Two generated fleets with overloaded uplinks:
+
+| A station prefetches more than 1 MiB | MB fetched for 130 delivered | Uplink | MB fetched for 310 delivered | Uplink |
+|---|---|---|---|---|
+| Always | 639 | 0.921 | 1,383 | 0.943 |
+| If one of those rows is its own (chosen) | 520 | 0.920 | 1,036 | 0.944 |
+| And at most one station comes first | 511 | 0.920 | 951 | 0.944 |
+| And no station comes first | 510 | 0.920 | 738 | 0.944 |
+
+The last two save more ground traffic, but leave less to send during an archive outage, which these runs did not have.

@@ -86,3 +86,9 @@ the next, and orbital storage would fill.
 
 The scheduler first took the link's receive rate as the uplink rate, which is near zero on an idle link. It now counts only
 after a second of backlog. This was found by reading; it changed the refusals in `deadlines` from 11 to 12.
+
+## The remaining missed deadline
+
+Of 11,759 deadlines admitted on 600 random plans, one is missed (plan 168). The file's first transmission ended 0.48 s before
+the end of its pass, with loss in bursts of five packets, and one fragment's repair did not fit. The margin is 0.43 s at that rate.
+No finite margin excludes this, so it was not tuned to that seed.

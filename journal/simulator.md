@@ -96,3 +96,33 @@ No checkpoint was refused, all became visible, and nothing was repaired. Means f
 
 The archive node's heap did not return to its earlier level. It keeps a bounded history of final transfers, which grew by
 about 2,200; how much of the 4 MiB that explains was not measured.
+
+## The last failures of large sweeps
+
+| Commit | Fresh seeds | Failures |
+|---|---|---|
+| fd54e06 | 800,000 | 7 |
+| Near 15b74ec | 400,000 | 3 |
+| 84afca5 | 400,000 | 4 |
+| 331ae35 | 403,200 | 2 |
+| b7e73e1 | 400,000 | 1 |
+
+[stream-forks.md](stream-forks.md) has most of the first ten. Each of these was reduced to a test that fails without its fix:
+
+| Seed | Cause |
+|---|---|
+| 4047597 | A station posted a signal while its gateway was down. It was delivered 17 s later, and withdrew ranges that the gateway had again. |
+| 4334398 | A node resumed from a pause, read a gateway's old report of a silent station, and revoked that station's claims. |
+| 4029316 | A hidden pull was compared with the highest visible id, which after a clock step was not the last visible pull. |
+| 4210985 | After a wipe and a rollback, a lost root waited for a lost push, whose known predecessor waited for that root. |
+| 6098960 | A push was abandoned without its manifest, so not in the log. A gateway that returned with the manifest ignored the notice. |
+
+No sweep had shown the first two before [audits backed off](long-outage.md#audits-of-a-backlog). The frequent audits probably
+corrected a stale message before it had an effect.
+
+Seed 6120684 still fails. A node refused a ground order and was wiped, and a partitioned station gave it the order again. Each inbox
+was in order, and the node had no way to know. Preventing it would forbid every prefetched order during an archive outage. It is
+now a documented limit, but the checker was not relaxed for it.
+
+Seed 9046032 fails at b7e73e1. A pull was lost with the disks of both its node and its gateway, and another gateway kept its mirrored
+status as `active`. Why that gateway's query did not erase it was not diagnosed.
