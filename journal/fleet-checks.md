@@ -99,6 +99,8 @@ and an S3 gateway were destroyed in turn, and each was replaced by an empty one 
 | 9101 | 331ae35 | S3 | 156 (74, 41, 41) | 2,807 | 63 s | 0, but finding 9 |
 | 9201 | b7e73e1 | Directory | 129 (76, 39, 14) | 3,416 | 22 s | 0 |
 | 9201 | b7e73e1 | S3 | 156 (76, 39, 41) | 3,284 | 35 s | 0 |
+| 9301 | 93df58b | Directory | 122 (70, 36, 16) | 3,468 | 12 s | 0 |
+| 9301 | 93df58b | S3 | 153 (70, 36, 47) | 3,403 | 23 s | 0 |
 
 - With seed 8201 the busy node's inbox, which the clients never empty, filled the share of its 200 MB that pulls may use. The
   first waiting pull gave that reason; those behind it gave misleading ones, such as `waiting for uplink capacity`. Later
@@ -108,20 +110,28 @@ and an S3 gateway were destroyed in turn, and each was replaced by an empty one 
 - The latencies include the outages of the replaced machines, so they cannot be compared with those of finding 4.
 - With seeds 9101 and 9201 the gateway was destroyed under load, and replaced 8 s after the load had ended. In each fleet
   of 9101, 12 pushes of the destroyed orbital node were `failed`, as documented. In 9201 no push failed.
+- Seed 9301 ran once. Its gateway was destroyed under load, and replaced 12 s after the load had ended. No push failed.
 
 A comparison with the promises before seed 9101 found four gaps in the checker, which are now closed. An accepted transfer
 could become `refused` without a cause. Orders from the ground had no check of their order of acceptance. An early report of
 `visible` showed only in a complete listing. An `infeasible` transfer could miss its deadline without becoming `late`. Two
 90 s runs on one machine (15b74ec; seed 9001 on a directory, 9002 on S3; nine lost disks each) raised no false alarm.
 
-Seed 9101 showed two faults that no check reports. Both are open at b7e73e1:
+Seed 9101 showed two faults that no check reports. Both were fixed in 93df58b:
 
-8. **A slow HTTP upload does not learn that it was refused.** The node refuses a push from its headers, discards the body
-   for 2 s, and closes the connection. A client that reads only after it has sent everything then gets a reset. One push of
-   78 MB was retried for 126 s, and left 57 refused transfers. On loopback, a body that takes 1 s gets the refusal, and one
-   that takes 3 s does not. The API's description recommends `Expect: 100-continue`, which these clients do not send.
+8. **A slow HTTP upload did not learn that it was refused.** The node refused a push from its headers, discarded the body
+   for 2 s, and closed the connection. A client that reads only after it has sent everything then got a reset. One push of
+   78 MB was retried for 126 s, and left 57 refused transfers. On loopback, a body that took 1 s got the refusal, and one
+   that took 3 s did not. The API's description recommends `Expect: 100-continue`, which these clients do not send.
+   The node now discards a refused body for as long as 64 KiB arrive each 2 s.
 9. **A gateway's view of another's storage was stale.** Over a minute after the last transfer, two gateways exported
-   `obt_storage_used_bytes` of 37 MB for the third, which itself reported 0. The cause was not investigated.
+   `obt_storage_used_bytes` of 37 MB for the third, which itself reported 0. A gateway reported its storage only with
+   statuses that it owned; it now also reports it after each release.
+
+Neither recurred with seed 9301. Every refused transfer that a node listed had reached its client as a reply, against 56
+that had not with seed 9101. The run does not show that a refused body took over 2 s: the only slower refusal (76 MB, 8 s)
+overlapped power losses of its node. In one sample, 20 s after the last transfer, each S3 gateway exported
+`obt_storage_used_bytes` of 0 for all three.
 
 The simulator ran beside seeds 8301 to 8501. Each commit got 200,000 fresh seeds, and three of them failed each time.
 
