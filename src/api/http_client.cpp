@@ -102,7 +102,7 @@ HttpClient::HttpClient(std::string server_name, std::string address, std::string
       address_(std::move(address)),
       token_(std::move(token)),
       upload_timeout_ms_(static_cast<int>(upload_timeout / 1ms)),
-      handle_(curl_easy_init(), curl_easy_cleanup) {}
+      handle_(create_curl_handle()) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
   CURL* handle = handle_.get();
