@@ -3,6 +3,7 @@ project(obt VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 if(NOT CMAKE_BUILD_TYPE)
@@ -26,7 +27,7 @@ add_custom_target(unit_tests)
 # LAYERS are earlier layers, PACKAGES are pkg-config modules, LIBRARIES are linker names.
 function(add_layer name)
   cmake_parse_arguments(LAYER "" "" "LAYERS;PACKAGES;LIBRARIES" ${ARGN})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   if(sources)
     add_library(obt_${name} STATIC ${sources})
     set(scope PUBLIC)
@@ -34,7 +35,7 @@ function(add_layer name)
     add_library(obt_${name} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(obt_${name} ${scope} src)
+  target_include_directories(obt_${name} ${scope} ${PROJECT_SOURCE_DIR}/src)
   list(TRANSFORM LAYER_LAYERS PREPEND obt_)
   target_link_libraries(obt_${name} ${scope} ${LAYER_LAYERS} ${LAYER_LIBRARIES})
   if(LAYER_PACKAGES)
@@ -42,10 +43,10 @@ function(add_layer name)
     target_link_libraries(obt_${name} ${scope} PkgConfig::${name}_packages)
   endif()
 
-  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(test_sources)
     add_executable(${name}_test EXCLUDE_FROM_ALL ${test_sources})
-    target_include_directories(${name}_test PRIVATE tests)
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE obt_${name} obt_simulation GTest::gmock GTest::gtest_main)
     add_dependencies(unit_tests ${name}_test)
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}. WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
@@ -53,59 +54,37 @@ function(add_layer name)
   endif()
 endfunction()
 
-add_layer(core PACKAGES fmt spdlog libisal LIBRARIES Threads::Threads)
-
-add_layer(simulation LAYERS core)
-
-add_layer(config LAYERS core PACKAGES tomlplusplus LIBRARIES csv)
-# After a failed parse, date::from_stream converts uninitialized seconds and negates minutes::min(), and then
-# discards both.
-set_source_files_properties(src/config/text_values.cpp PROPERTIES
-                            COMPILE_OPTIONS "-fwrapv;-ftrivial-auto-var-init=zero;$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>")
-
-add_layer(security LAYERS config PACKAGES libsodium)
-
-add_layer(manifest LAYERS security PACKAGES libcrypto)
-# Sha256Hasher reads and restores intermediate states, which only the deprecated SHA256_* functions allow.
-set_source_files_properties(src/manifest/hash_chain.cpp PROPERTIES COMPILE_DEFINITIONS OPENSSL_API_COMPAT=10101)
-
-add_layer(bundle LAYERS manifest PACKAGES libcbor)
-
-add_layer(plan LAYERS config)
-
-add_layer(link LAYERS bundle plan LIBRARIES IPSec_MB)
-
-add_layer(store LAYERS manifest)
-
-# The shared libarchive loads libxml2 and ICU into every process. Only its tar code is linked instead.
-add_layer(archive LAYERS store PACKAGES pugixml libzstd zlib LIBRARIES libarchive.a -Wl,--gc-sections)
-
-add_layer(custody LAYERS link store)
-
-add_layer(routing LAYERS plan manifest)
-
-add_layer(transfer LAYERS archive custody routing)
-
-add_layer(node LAYERS transfer)
-
-add_layer(api LAYERS node PACKAGES liburiparser LIBRARIES prometheus-cpp-core)
-# Turns each file that the API serves into embedded/NAME.inc, a C++ string literal.
-file(GLOB embedded_files CONFIGURE_DEPENDS src/api/web/* docs/openapi.yaml)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${embedded_files})
-foreach(path ${embedded_files})
-  cmake_path(GET path FILENAME name)
-  file(READ ${path} content)
-  file(CONFIGURE OUTPUT generated/embedded/${name}.inc CONTENT "R\"embedded(@content@)embedded\"" @ONLY)
-endforeach()
-target_include_directories(obt_api PRIVATE ${CMAKE_BINARY_DIR}/generated)
-
-add_layer(lab LAYERS api simulation)
-
-add_layer(cli LAYERS lab)
+# Each layer depends only on earlier ones.
+add_subdirectory(src/core)
+add_subdirectory(src/wire)
+add_subdirectory(src/simulation)
+add_subdirectory(src/config)
+add_subdirectory(src/platform)
+add_subdirectory(src/security)
+add_subdirectory(src/manifest)
+add_subdirectory(src/bundle)
+add_subdirectory(src/plan)
+add_subdirectory(src/routing)
+add_subdirectory(src/content)
+add_subdirectory(src/link)
+add_subdirectory(src/store)
+add_subdirectory(src/object_store)
+add_subdirectory(src/order)
+add_subdirectory(src/messaging)
+add_subdirectory(src/custody)
+add_subdirectory(src/shards)
+add_subdirectory(src/publication)
+add_subdirectory(src/status)
+add_subdirectory(src/transfer)
+add_subdirectory(src/push)
+add_subdirectory(src/pull)
+add_subdirectory(src/node)
+add_subdirectory(src/api)
+add_subdirectory(src/lab)
+add_subdirectory(src/cli)
 
 add_executable(obt src/main.cpp)
 target_link_libraries(obt PRIVATE obt_cli)
-set_source_files_properties(src/cli/command.cpp PROPERTIES COMPILE_DEFINITIONS OBT_VERSION="${PROJECT_VERSION}")
 
 # One program for each benchmarks/NAME.cpp. They may use the support code of the tests.
 file(GLOB benchmark_sources CONFIGURE_DEPENDS benchmarks/*.cpp)
@@ -116,7 +95,7 @@ foreach(source ${benchmark_sources})
   target_link_libraries(${name} PRIVATE obt_lab)
 endforeach()
 target_sources(link_sweep PRIVATE tests/link/test_network.cpp)
-target_sources(log_benchmark PRIVATE tests/archive/publisher_process.cpp)
+target_sources(log_benchmark PRIVATE tests/publication/publisher_process.cpp)
 
 if(FUZZ_SECONDS)
   add_subdirectory(tests/fuzz)

@@ -2,12 +2,12 @@
 // Fills a catalog's history with visible files, then measures the two steps of a restart that depend on it.
 #include <malloc.h>
 
-#include "core/posix_file_system.h"
 #include "core/temporary_directory.h"
-#include "node/process_settings.h"
-#include "node/system_event_loop.h"
-#include "transfer/catalog.h"
-#include "transfer/status_text.h"
+#include "platform/posix_file_system.h"
+#include "platform/process_settings.h"
+#include "platform/system_event_loop.h"
+#include "status/catalog.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {

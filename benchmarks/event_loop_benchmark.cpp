@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "node/system_event_loop.h"
-#include "node/udp_socket.h"
+#include "platform/system_event_loop.h"
+#include "platform/udp_socket.h"
 
 namespace obt {
 namespace {

@@ -3,10 +3,10 @@
 #include <thread>
 
 #include "link/link_layer.h"
-#include "node/process_settings.h"
-#include "node/system_event_loop.h"
-#include "node/system_random.h"
-#include "node/udp_socket.h"
+#include "platform/process_settings.h"
+#include "platform/system_event_loop.h"
+#include "platform/system_random.h"
+#include "platform/udp_socket.h"
 #include "security/node_key_ring.h"
 
 namespace obt {

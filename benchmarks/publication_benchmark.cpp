@@ -7,14 +7,14 @@
 //   mixed      One stream. Halfway, a 32 MiB file is added to another stream, and its latency is printed too.
 #include <ctime>
 
-#include "archive/archive.h"
-#include "archive/publisher.h"
-#include "archive/tar_packer.h"
-#include "core/posix_file_system.h"
+#include "content/tar_packer.h"
 #include "core/temporary_directory.h"
-#include "node/process_settings.h"
-#include "node/system_event_loop.h"
-#include "node/system_random.h"
+#include "platform/posix_file_system.h"
+#include "platform/process_settings.h"
+#include "platform/system_event_loop.h"
+#include "platform/system_random.h"
+#include "publication/archive.h"
+#include "publication/publisher.h"
 
 namespace obt {
 namespace {

@@ -2,11 +2,11 @@
 // Measures the custody store alone, with real threads, on the file system of DIRECTORY. Needs 3 GB there.
 #include <ctime>
 
-#include "core/posix_file_system.h"
 #include "core/temporary_directory.h"
 #include "manifest/random_payload.h"
-#include "node/process_settings.h"
-#include "node/system_event_loop.h"
+#include "platform/posix_file_system.h"
+#include "platform/process_settings.h"
+#include "platform/system_event_loop.h"
 #include "store/custody_store.h"
 
 namespace obt {

@@ -30,7 +30,7 @@ MUTATIONS = [
     Mutation(
         "signal_before_sync",
         "custody",
-        "src/store/file_storage.cpp",
+        "src/store/payload/file_storage.cpp",
         "session.data_file->sync_data();",
         "",
     ),
@@ -47,21 +47,21 @@ MUTATIONS = [
     Mutation(
         "publish_unverified",
         "integrity",
-        "src/archive/staging_task.cpp",
+        "src/publication/staging_task.cpp",
         "verifier_.verify_part(reader, part, [](ByteView) {});",
         "",
     ),
     Mutation(
         "publish_out_of_order",
         "stream_order",
-        "src/archive/stream_order.cpp",
+        "src/order/stream_order.cpp",
         "const bool is_ready = !predecessor ||",
         "const bool is_ready = true ||",
     ),
     Mutation(
         "resend_acknowledged_ranges",
         "bounded_resend",
-        "src/transfer/orbital/downlink_selector.cpp",
+        "src/push/source/downlink_selector.cpp",
         "ranges -= progress.claim.ranges |",
         "ranges -= (peer == station ? progress.claim.ranges : IntervalSet()) |",
     ),

@@ -4,7 +4,7 @@
 #include "api/http_client.h"
 #include "api/json.h"
 #include "plan/contact_plan.h"
-#include "transfer/submission.h"
+#include "status/submission.h"
 
 namespace obt {
 

@@ -1,8 +1,8 @@
 // Requests for visible files: pushes on an archive node, the inbox on an orbital node.
 #include "api/handlers.h"
-#include "archive/chain_verifier.h"
-#include "archive/tar_packer.h"
+#include "content/tar_packer.h"
 #include "manifest/hash_chain.h"
+#include "publication/chain_verifier.h"
 
 namespace obt {
 namespace {

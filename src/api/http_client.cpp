@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "archive/curl_library.h"
+#include "object_store/s3/curl_handle.h"
 
 namespace obt {
 namespace {

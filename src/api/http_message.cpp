@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "archive/curl_library.h"
+#include "object_store/s3/curl_handle.h"
 
 namespace obt {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "archive/bulk_file.h"
+#include "content/bulk_file.h"
 #include "core/error.h"
 
 namespace obt {

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "api/http_message.h"
-#include "node/file_descriptor.h"
-#include "node/system_event_loop.h"
-#include "node/worker_pool.h"
+#include "platform/file_descriptor.h"
+#include "platform/system_event_loop.h"
+#include "platform/worker_pool.h"
 
 namespace obt {
 

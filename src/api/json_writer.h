@@ -3,7 +3,7 @@
 #pragma once
 
 #include "api/json.h"
-#include "archive/bulk_file.h"
+#include "content/bulk_file.h"
 
 namespace obt {
 

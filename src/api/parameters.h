@@ -5,7 +5,7 @@
 
 #include "api/http_message.h"
 #include "config/text_values.h"
-#include "transfer/submission.h"
+#include "status/submission.h"
 
 namespace obt {
 

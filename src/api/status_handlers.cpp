@@ -1,7 +1,7 @@
 // Requests that read the catalog.
 
 #include "api/handlers.h"
-#include "transfer/status_text.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {

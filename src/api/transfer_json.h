@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/json_writer.h"
-#include "transfer/catalog.h"
+#include "status/catalog.h"
 
 namespace obt {
 

@@ -1,6 +1,6 @@
 #include "bundle/bundle_tag.h"
 
-#include "core/serialization.h"
+#include "wire/serialization.h"
 
 namespace obt {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <cstring>
 
-#include "archive/tar_unpacker.h"
 #include "cli/standard_output.h"
+#include "content/tar_unpacker.h"
 #include "core/parallel_jobs.h"
-#include "core/posix_file_system.h"
 #include "manifest/hash_chain.h"
-#include "node/signal_descriptor.h"
+#include "platform/posix_file_system.h"
+#include "platform/signal_descriptor.h"
 
 namespace obt {
 namespace {

@@ -7,7 +7,7 @@
 #include "lab/generator/scenario_generator.h"
 #include "lab/runner/scenario_run.h"
 #include "lab/scenario_file.h"
-#include "node/process_settings.h"
+#include "platform/process_settings.h"
 
 namespace obt {
 namespace {

@@ -4,8 +4,8 @@
 #include "api/router.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
-#include "node/logging.h"
-#include "node/process_settings.h"
+#include "platform/logging.h"
+#include "platform/process_settings.h"
 #include "security/key_generation.h"
 
 namespace obt {

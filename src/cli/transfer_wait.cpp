@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cli/transfer_text.h"
-#include "transfer/catalog.h"
+#include "status/catalog.h"
 
 namespace obt {
 namespace {

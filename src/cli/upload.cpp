@@ -6,9 +6,9 @@
 
 #include <future>
 
-#include "archive/tar_packer.h"
-#include "core/posix_file_system.h"
-#include "node/file_descriptor.h"
+#include "content/tar_packer.h"
+#include "platform/file_descriptor.h"
+#include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {

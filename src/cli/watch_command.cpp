@@ -11,8 +11,8 @@
 #include "cli/text_format.h"
 #include "config/text_file.h"
 #include "core/file_operations.h"
-#include "core/posix_file_system.h"
 #include "manifest/hash_chain.h"
+#include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {

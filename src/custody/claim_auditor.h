@@ -3,7 +3,7 @@
 #pragma once
 
 #include "custody/ledger.h"
-#include "custody/message_router.h"
+#include "messaging/message_router.h"
 
 namespace obt {
 

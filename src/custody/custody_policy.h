@@ -2,7 +2,7 @@
 #pragma once
 
 #include "custody/custody_entry.h"
-#include "custody/messages.h"
+#include "messaging/messages.h"
 
 namespace obt {
 

@@ -5,7 +5,7 @@
 
 #include "core/observer_list.h"
 #include "custody/custody_entry.h"
-#include "custody/node_context.h"
+#include "messaging/node_context.h"
 
 namespace obt {
 

@@ -1,8 +1,8 @@
 // Feeds the link to one peer within the peer's credit, and follows each bundle to its outcome.
 #pragma once
 
-#include "custody/message_router.h"
 #include "custody/send_queue.h"
+#include "messaging/message_router.h"
 
 namespace obt {
 

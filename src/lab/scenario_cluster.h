@@ -3,7 +3,7 @@
 
 #include "lab/scenario.h"
 #include "plan/contact_plan.h"
-#include "transfer/submission.h"
+#include "status/submission.h"
 
 namespace obt {
 

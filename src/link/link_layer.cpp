@@ -3,9 +3,9 @@
 
 #include <unordered_map>
 
-#include "link/contact_search.h"
 #include "link/ltp/plain_link_layer.h"
-#include "link/peer_link.h"
+#include "link/session/contact_search.h"
+#include "link/session/peer_link.h"
 
 namespace obt {
 namespace {

@@ -1,7 +1,7 @@
 // The identity of a transfer.
 #pragma once
 
-#include "core/serialization.h"
+#include "wire/serialization.h"
 
 namespace obt {
 

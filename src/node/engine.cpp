@@ -1,10 +1,10 @@
 #include "node/engine.h"
 
-#include "archive/gateway_store.h"
-#include "transfer/gateway/gateway_role.h"
-#include "transfer/heap_prefaulter.h"
-#include "transfer/orbital/orbital_role.h"
-#include "transfer/station/station_role.h"
+#include "node/gateway_role.h"
+#include "node/heap_prefaulter.h"
+#include "node/orbital_role.h"
+#include "node/station_role.h"
+#include "publication/gateway_store.h"
 
 namespace obt {
 namespace {

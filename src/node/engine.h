@@ -1,12 +1,12 @@
 // One node's protocol stack, on injected devices. `obt serve` and the simulator both run it.
 #pragma once
 
-#include "archive/archive.h"
-#include "custody/trace.h"
 #include "link/link_layer.h"
-#include "transfer/catalog.h"
-#include "transfer/fleet_records.h"
-#include "transfer/submission.h"
+#include "messaging/trace.h"
+#include "publication/archive.h"
+#include "status/catalog.h"
+#include "status/fleet_records.h"
+#include "status/submission.h"
 
 namespace obt {
 

@@ -3,13 +3,13 @@
 
 #include <future>
 
-#include "core/posix_file_system.h"
 #include "node/engine.h"
-#include "node/signal_descriptor.h"
-#include "node/system_event_loop.h"
-#include "node/system_random.h"
 #include "node/trace_file.h"
-#include "node/udp_socket.h"
+#include "platform/posix_file_system.h"
+#include "platform/signal_descriptor.h"
+#include "platform/system_event_loop.h"
+#include "platform/system_random.h"
+#include "platform/udp_socket.h"
 #include "security/key_files.h"
 
 namespace obt {

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "core/file_system.h"
-#include "custody/trace.h"
+#include "messaging/trace.h"
 
 namespace obt {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
-#include "core/serialization.h"
+#include "wire/serialization.h"
 
 namespace obt {
 

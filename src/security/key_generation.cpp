@@ -6,7 +6,7 @@
 
 #include "core/error.h"
 #include "core/file_operations.h"
-#include "core/posix_file_system.h"
+#include "platform/posix_file_system.h"
 #include "security/key_files.h"
 
 namespace obt {

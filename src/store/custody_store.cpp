@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "store/disk_space.h"
-#include "store/fragment_writer.h"
-#include "store/ingest_pipeline.h"
+#include "store/payload/fragment_writer.h"
+#include "store/payload/ingest_pipeline.h"
 
 namespace obt {
 namespace {

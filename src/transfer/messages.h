@@ -1,9 +1,9 @@
 // The control messages of pulls, fork resolution and fleet operation. docs/custody.md describes their use.
 #pragma once
 
-#include "custody/messages.h"
-#include "transfer/fleet_records.h"
-#include "transfer/transfer_status.h"
+#include "messaging/messages.h"
+#include "status/fleet_records.h"
+#include "status/transfer_status.h"
 
 namespace obt {
 

@@ -1,9 +1,9 @@
 // What the engine needs from each of the three roles, and what it gives them.
 #pragma once
 
+#include "status/status_publisher.h"
 #include "transfer/pass_log.h"
 #include "transfer/plan_distributor.h"
-#include "transfer/status_publisher.h"
 
 namespace obt {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "custody/custody_agent.h"
-#include "transfer/fleet_records.h"
+#include "status/fleet_records.h"
 
 namespace obt {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "transfer/node_records.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "link/convergence_layer.h"
-#include "transfer/node_records.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 // Turns a user's submission into the id and the manifest of a new transfer.
 #pragma once
 
-#include "custody/node_context.h"
-#include "transfer/submission.h"
+#include "messaging/node_context.h"
+#include "status/submission.h"
 
 namespace obt {
 

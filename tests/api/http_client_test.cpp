@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
-#include "node/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace obt {
 namespace {

@@ -1,10 +1,10 @@
 // A publication record in a directory store, which a gateway reads and, if it is an intent, completes.
-#include "archive/directory_store.h"
-#include "archive/publication_log.h"
-#include "archive/record_format.h"
 #include "core/file_operations.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/sample_manifest.h"
+#include "object_store/directory/directory_store.h"
+#include "object_store/record_format.h"
+#include "publication/publication_log.h"
 #include "simulation/seeded_random.h"
 #include "simulation/simulated_file_system.h"
 

@@ -5,7 +5,7 @@
 #include "simulation/simulated_event_loop.h"
 #include "simulation/simulated_file_system.h"
 #include "store/custody_store.h"
-#include "store/journal_format.h"
+#include "store/journal/journal_format.h"
 
 namespace obt {
 namespace {

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "archive/tar_packer.h"
-#include "archive/tar_unpacker.h"
+#include "content/tar_packer.h"
+#include "content/tar_unpacker.h"
 #include "core/file_operations.h"
 #include "fuzz/fuzz_target.h"
 #include "simulation/simulated_file_system.h"

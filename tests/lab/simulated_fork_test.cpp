@@ -1,6 +1,6 @@
 // Stream order after an orbital node loses its disk, while other faults hide the older transfers.
 #include "lab/simulated_fleet.h"
-#include "transfer/status_text.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "link/compact/erasure_code.h"
 #include "link/compact/reception_report.h"
-#include "link/packet_format.h"
+#include "link/session/packet_format.h"
 #include "simulation/seeded_random.h"
 
 namespace obt {

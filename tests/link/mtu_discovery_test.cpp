@@ -1,5 +1,5 @@
 // The search for the largest datagram of a path.
-#include "link/mtu_discovery.h"
+#include "link/session/mtu_discovery.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "core/file_operations.h"
-#include "core/posix_file_system.h"
 #include "core/temporary_directory.h"
+#include "platform/posix_file_system.h"
 #include "store/store_process.h"
 
 namespace obt {

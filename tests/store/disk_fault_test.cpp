@@ -1,8 +1,8 @@
 // Bit flips, failed syncs and full disks.
 #include <gmock/gmock.h>
 
+#include "store/payload/stored_extents.h"
 #include "store/store_process.h"
-#include "store/stored_extents.h"
 
 namespace obt {
 namespace {

@@ -2,9 +2,9 @@
 // Times are offsets from the scenario's start, on the observer's clock.
 #pragma once
 
-#include "custody/trace.h"
 #include "lab/scenario_network.h"
-#include "transfer/transfer_status.h"
+#include "messaging/trace.h"
+#include "status/transfer_status.h"
 
 namespace obt {
 

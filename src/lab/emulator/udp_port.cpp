@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "node/udp_offload.h"
+#include "platform/udp_offload.h"
 
 namespace obt {
 namespace {

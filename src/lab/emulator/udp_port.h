@@ -3,8 +3,8 @@
 
 #include "core/bytes.h"
 #include "core/units.h"
-#include "node/file_descriptor.h"
-#include "node/socket_address.h"
+#include "platform/file_descriptor.h"
+#include "platform/socket_address.h"
 
 namespace obt {
 

@@ -1,10 +1,10 @@
 #include "lab/runner/bucket_watcher.h"
 
-#include "archive/archive.h"
 #include "core/parallel_jobs.h"
 #include "lab/analysis/visible_path.h"
 #include "lab/scenario_cluster.h"
 #include "manifest/hash_chain.h"
+#include "publication/archive.h"
 
 namespace obt {
 namespace {

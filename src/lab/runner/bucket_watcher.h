@@ -3,11 +3,11 @@
 
 #include <set>
 
-#include "archive/object_store.h"
-#include "core/posix_file_system.h"
 #include "lab/analysis/observation.h"
 #include "lab/runner/run_clock.h"
-#include "node/system_random.h"
+#include "object_store/object_store.h"
+#include "platform/posix_file_system.h"
+#include "platform/system_random.h"
 
 namespace obt {
 

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <future>
 
-#include "node/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace obt {
 namespace {

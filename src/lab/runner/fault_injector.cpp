@@ -1,8 +1,8 @@
 #include "lab/runner/fault_injector.h"
 
-#include "core/posix_file_system.h"
 #include "lab/scenario_file.h"
-#include "store/stored_extents.h"
+#include "platform/posix_file_system.h"
+#include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {

@@ -1,7 +1,7 @@
 // Turns SIGINT and SIGTERM into a flag. Create it before any thread, which must inherit the signal mask.
 #pragma once
 
-#include "node/signal_descriptor.h"
+#include "platform/signal_descriptor.h"
 
 namespace obt {
 

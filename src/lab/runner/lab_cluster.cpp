@@ -1,14 +1,14 @@
 #include "lab/runner/lab_cluster.h"
 
 #include "api/client.h"
-#include "archive/archive.h"
 #include "core/parallel_jobs.h"
-#include "core/posix_file_system.h"
 #include "lab/content_generator.h"
 #include "lab/output_file.h"
 #include "lab/scenario_cluster.h"
-#include "node/system_random.h"
 #include "plan/plan_file.h"
+#include "platform/posix_file_system.h"
+#include "platform/system_random.h"
+#include "publication/archive.h"
 #include "security/key_generation.h"
 
 namespace obt {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/emulator/emulator.h"
-#include "node/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace obt {
 

@@ -4,12 +4,12 @@
 #include <sys/inotify.h>
 #include <sys/stat.h>
 
-#include "archive/bulk_file.h"
+#include "content/bulk_file.h"
 #include "core/parallel_jobs.h"
-#include "core/posix_file_system.h"
 #include "lab/analysis/visible_path.h"
 #include "lab/scenario_cluster.h"
 #include "manifest/hash_chain.h"
+#include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "lab/analysis/observation.h"
 #include "lab/runner/run_clock.h"
-#include "node/file_descriptor.h"
+#include "platform/file_descriptor.h"
 
 namespace obt {
 

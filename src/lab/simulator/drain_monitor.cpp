@@ -2,8 +2,8 @@
 
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
-#include "store/stored_extents.h"
-#include "transfer/status_text.h"
+#include "status/status_text.h"
+#include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {

@@ -1,8 +1,8 @@
 #include "lab/simulator/durability_audit.h"
 
-#include "archive/directory_store.h"
-#include "archive/gateway_store.h"
 #include "manifest/hash_chain.h"
+#include "object_store/directory/directory_store.h"
+#include "publication/gateway_store.h"
 
 namespace obt {
 namespace {

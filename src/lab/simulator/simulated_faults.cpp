@@ -4,7 +4,7 @@
 
 #include "lab/scenario_cluster.h"
 #include "lab/scenario_file.h"
-#include "store/stored_extents.h"
+#include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {

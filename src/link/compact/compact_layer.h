@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "link/convergence_layer.h"
-#include "link/replay_window.h"
+#include "link/session/replay_window.h"
 
 namespace obt {
 

@@ -3,7 +3,7 @@
 #include <bit>
 #include <numeric>
 
-#include "link/packet_format.h"
+#include "link/session/packet_format.h"
 
 namespace obt {
 namespace {

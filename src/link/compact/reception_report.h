@@ -3,7 +3,7 @@
 
 #include "link/compact/segment_format.h"
 #include "link/convergence_layer.h"
-#include "link/replay_window.h"
+#include "link/session/replay_window.h"
 
 namespace obt {
 

@@ -1,7 +1,7 @@
 // The wire format of the compact convergence layer's segments. docs/link.md describes it.
 #pragma once
 
-#include "core/serialization.h"
+#include "wire/serialization.h"
 
 namespace obt {
 

@@ -1,6 +1,6 @@
 #include "link/compact/symbol_assembler.h"
 
-#include "link/packet_format.h"
+#include "link/session/packet_format.h"
 
 namespace obt {
 namespace {

@@ -1,9 +1,9 @@
 // One peer's side of a plain-ltp link: unencrypted LTP segments, one in each datagram, at the planned rate.
 #pragma once
 
-#include "link/datagram_batch.h"
 #include "link/ltp/ltp_layer.h"
-#include "link/pacer.h"
+#include "link/rate/pacer.h"
+#include "link/session/datagram_batch.h"
 
 namespace obt {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/interval_set.h"
-#include "core/serialization.h"
+#include "wire/serialization.h"
 
 namespace obt::ltp {
 

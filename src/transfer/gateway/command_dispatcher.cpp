@@ -1,6 +1,6 @@
 #include "transfer/gateway/command_dispatcher.h"
 
-#include "transfer/status_text.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {

@@ -1,6 +1,6 @@
 #include "transfer/orbital/ground_reporter.h"
 
-#include "transfer/node_records.h"
+#include "store/node_records.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {

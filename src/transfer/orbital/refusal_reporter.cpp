@@ -1,7 +1,7 @@
 #include "transfer/orbital/refusal_reporter.h"
 
+#include "store/node_records.h"
 #include "transfer/messages.h"
-#include "transfer/node_records.h"
 
 namespace obt {
 namespace {

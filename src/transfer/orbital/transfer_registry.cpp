@@ -1,6 +1,6 @@
 #include "transfer/orbital/transfer_registry.h"
 
-#include "transfer/node_records.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {

@@ -1,0 +1,10 @@
+add_layer(api LAYERS node PACKAGES liburiparser LIBRARIES prometheus-cpp-core)
+# Turns each file that the API serves into embedded/NAME.inc, a C++ string literal.
+file(GLOB embedded_files CONFIGURE_DEPENDS web/* ${PROJECT_SOURCE_DIR}/docs/openapi.yaml)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${embedded_files})
+foreach(path ${embedded_files})
+  cmake_path(GET path FILENAME name)
+  file(READ ${path} content)
+  file(CONFIGURE OUTPUT generated/embedded/${name}.inc CONTENT "R\"embedded(@content@)embedded\"" @ONLY)
+endforeach()
+target_include_directories(obt_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

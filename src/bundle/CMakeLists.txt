@@ -1,0 +1,1 @@
+add_layer(bundle LAYERS manifest PACKAGES libcbor)

@@ -1,0 +1,1 @@
+add_layer(content LAYERS manifest PACKAGES libarchive libzstd)

@@ -1,0 +1,135 @@
+#include "content/tar_packer.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+
+#include <algorithm>
+
+#include "core/error.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kTarBlockBytes = 512;
+constexpr std::array<std::uint8_t, 2 * kTarBlockBytes> kTarTrailer{};
+
+// Only headers pass through libarchive, so the archive's size is known without reading any content.
+Bytes format_header(const TarEntry& entry) {
+  Bytes header(kMaximumTarPathBytes + 4 * kTarBlockBytes);
+  std::size_t header_bytes = 0;
+  const std::unique_ptr<archive, decltype(&archive_write_free)> writer(archive_write_new(),
+                                                                       archive_write_free);
+  archive_write_set_format_gnutar(writer.get());
+  archive_write_set_bytes_per_block(writer.get(), 0);
+  archive_write_open_memory(writer.get(), header.data(), header.size(), &header_bytes);
+
+  const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> fields(archive_entry_new(),
+                                                                             archive_entry_free);
+  archive_entry_set_pathname(fields.get(), entry.path.c_str());
+  archive_entry_set_filetype(fields.get(), entry.is_directory ? AE_IFDIR : AE_IFREG);
+  archive_entry_set_perm(fields.get(), entry.is_directory || entry.is_executable ? 0755 : 0644);
+  archive_entry_set_size(fields.get(), entry.size_bytes);
+  if (archive_write_header(writer.get(), fields.get()) != ARCHIVE_OK) {
+    throw Error(ErrorCode::kInvalidArgument, "cannot archive {}: {}", entry.path,
+                archive_error_string(writer.get()));
+  }
+  // A copy, because freeing the writer pads the entry into `header` until it is full.
+  return {header.begin(), header.begin() + header_bytes};
+}
+
+Error make_change_error(const Path& path) {
+  return Error(ErrorCode::kInvalidArgument, "{} changed while it was read", path.string());
+}
+
+}  // namespace
+
+TarPacker::TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode)
+    : file_system_(file_system), root_(std::move(root)), cache_mode_(cache_mode), entries_(list_entries()) {}
+
+std::uint64_t TarPacker::compute_size_bytes() const {
+  std::uint64_t size_bytes = kTarTrailer.size();
+  visit_layout([&](ByteView framing) { size_bytes += framing.size(); },
+               [&](const TarEntry& entry) { size_bytes += entry.size_bytes; });
+  return size_bytes;
+}
+
+void TarPacker::write_archive(const ByteSink& sink) const {
+  visit_layout(sink, [&](const TarEntry& entry) { write_content(entry, sink); });
+  const std::vector<TarEntry> current_entries = list_entries();
+  if (current_entries != entries_) {
+    const auto [listed, current] = std::ranges::mismatch(entries_, current_entries);
+    const bool is_added = current_entries.size() > entries_.size();
+    throw make_change_error(root_ / (is_added ? current->path : listed->path));
+  }
+  sink(kTarTrailer);
+}
+
+bool TarPacker::has_equal_framing(File& tar_file) const {
+  std::uint64_t offset = 0;
+  bool is_equal = true;
+  const auto compare_framing = [&](ByteView framing) {
+    Bytes stored(framing.size());
+    is_equal =
+        is_equal && tar_file.read_at(offset, stored) == stored.size() && std::ranges::equal(stored, framing);
+    offset += framing.size();
+  };
+  visit_layout(compare_framing, [&](const TarEntry& entry) { offset += entry.size_bytes; });
+  compare_framing(kTarTrailer);
+  return is_equal && offset == tar_file.get_size();
+}
+
+std::vector<TarEntry> TarPacker::list_entries() const {
+  std::vector<TarEntry> entries;
+  append_entries({}, entries);
+  return entries;
+}
+
+void TarPacker::append_entries(const Path& relative_directory, std::vector<TarEntry>& entries) const {
+  for (const std::string& name : file_system_.list_directory(root_ / relative_directory)) {
+    const std::string relative_path = relative_directory / name;
+    const std::string path = root_ / relative_path;
+    if (relative_path.size() > kMaximumTarPathBytes) {
+      throw Error(ErrorCode::kInvalidArgument, "{} has a relative path of {} bytes; the limit is {}", path,
+                  relative_path.size(), kMaximumTarPathBytes);
+    }
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    if (!status)
+      throw Error(ErrorCode::kInvalidArgument, "{} is a dangling symbolic link, or was removed", path);
+    if (status->is_special) {
+      throw Error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a directory", path);
+    }
+    if (status->is_directory) {
+      entries.push_back({.path = relative_path, .is_directory = true});
+      append_entries(relative_path, entries);
+    } else {
+      entries.push_back(
+          {relative_path, false, status->size_bytes, status->modification_stamp, status->is_executable});
+    }
+  }
+}
+
+void TarPacker::write_content(const TarEntry& entry, const ByteSink& sink) const {
+  const Path path = root_ / entry.path;
+  if (!file_system_.get_status(path)) throw make_change_error(path);
+  std::uint64_t remaining_bytes = entry.size_bytes;
+  BulkReader(file_system_, path, cache_mode_).read_to_end([&](ByteView chunk) {
+    if (chunk.size() > remaining_bytes) throw make_change_error(path);
+    remaining_bytes -= chunk.size();
+    sink(chunk);
+  });
+  if (remaining_bytes > 0) throw make_change_error(path);
+}
+
+void TarPacker::visit_layout(const ByteSink& framing_sink,
+                             const std::function<void(const TarEntry&)>& content_visitor) const {
+  for (const TarEntry& entry : entries_) {
+    framing_sink(format_header(entry));
+    if (entry.is_directory) continue;
+    content_visitor(entry);
+    if (const std::size_t remainder = entry.size_bytes % kTarBlockBytes; remainder > 0) {
+      framing_sink(ByteView(kTarTrailer).first(kTarBlockBytes - remainder));
+    }
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,51 @@
+// Streams a directory as one canonical tar archive: equal trees give equal bytes.
+//
+// The archive is in GNU format, sorted by name, and holds only regular files and directories, with paths
+// relative to the root. Symbolic links are followed. A file has mode 755 if its owner may execute it, and
+// otherwise 644. Owners and times are not recorded.
+#pragma once
+
+#include "content/bulk_file.h"
+
+namespace obt {
+
+inline constexpr std::size_t kMaximumTarPathBytes = 2048;
+
+struct TarEntry {
+  std::string path;
+  bool is_directory = false;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t modification_stamp = 0;
+  bool is_executable = false;
+
+  bool operator==(const TarEntry&) const = default;
+};
+
+class TarPacker {
+ public:
+  // Lists `root`. Throws kInvalidArgument for a special file, a dangling link or a path that is too long.
+  TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode = CacheMode::kBuffered);
+
+  const std::vector<TarEntry>& get_entries() const { return entries_; }
+  std::uint64_t compute_size_bytes() const;
+  // Passes exactly compute_size_bytes() bytes to `sink`. If the directory has changed since it was listed, it
+  // throws kInvalidArgument before the last byte.
+  void write_archive(const ByteSink& sink) const;
+  // Whether `tar_file` equals this archive outside the contents of its files.
+  bool has_equal_framing(File& tar_file) const;
+
+ private:
+  std::vector<TarEntry> list_entries() const;
+  void append_entries(const Path& relative_directory, std::vector<TarEntry>& entries) const;
+  void write_content(const TarEntry& entry, const ByteSink& sink) const;
+  // Visits the archive in order, except for its trailer.
+  void visit_layout(const ByteSink& framing_sink,
+                    const std::function<void(const TarEntry&)>& content_visitor) const;
+
+  FileSystem& file_system_;
+  Path root_;
+  CacheMode cache_mode_;
+  std::vector<TarEntry> entries_;
+};
+
+}  // namespace obt

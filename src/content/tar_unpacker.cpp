@@ -1,0 +1,180 @@
+#include "content/tar_unpacker.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+
+#include <climits>
+#include <set>
+#include <utility>
+
+#include "content/tar_packer.h"
+#include "core/error.h"
+#include "core/rounding.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kJobBytes = 16 * kMebibyte;
+constexpr std::size_t kMaximumExtentsPerJob = 32;
+
+Error make_entry_error(std::string_view name, std::string_view cause) {
+  return Error(ErrorCode::kInvalidArgument, "tar entry \"{}\" {}", escape_text(name), cause);
+}
+
+// Drops "." and empty components, so the root becomes the empty path.
+Path parse_entry_path(std::string_view name) {
+  if (name.starts_with('/')) throw make_entry_error(name, "has an absolute path");
+  Path path;
+  for (const Path& component : Path(name)) {
+    if (component == "..") throw make_entry_error(name, "has a '..' component");
+    if (component.native().size() > NAME_MAX)
+      throw make_entry_error(name, "has a component that is too long");
+    if (!component.empty() && component != ".") path /= component;
+  }
+  if (path.native().size() > kMaximumTarPathBytes)
+    throw make_entry_error(name, "has a path that is too long");
+  return path;
+}
+
+// A range of one file's content.
+struct Extent {
+  Path path;
+  Range file_range;
+  std::uint64_t tar_offset = 0;  // Of the file's first byte.
+};
+
+void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents) {
+  const auto tar_file = file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kDirect);
+  const Buffer buffer = Buffer::allocate_aligned(kBulkChunkBytes + kDirectIoAlignment);
+  for (const auto& [path, range, tar_offset] : extents) {
+    BulkWriter writer(file_system, path);
+    for (std::uint64_t offset = range.begin; offset < range.end; offset += kBulkChunkBytes) {
+      const std::size_t size = std::min(kBulkChunkBytes, range.end - offset);
+      const std::size_t misalignment = (tar_offset + offset) % kDirectIoAlignment;
+      const MutableByteView blocks =
+          buffer.get_view().first(round_up_to_multiple(misalignment + size, kDirectIoAlignment));
+      if (tar_file->read_at(tar_offset + offset - misalignment, blocks) < misalignment + size) {
+        throw Error(ErrorCode::kIo, "{} was truncated while it was unpacked", tar_path.string());
+      }
+      writer.write_at(offset, blocks.subspan(misalignment, size));
+    }
+    writer.sync_data();
+  }
+}
+
+// Reads an archive's headers, and skips its contents.
+class TreeBuilder {
+ public:
+  TreeBuilder(FileSystem& file_system, const Path& tar_path, Path destination)
+      : file_system_(file_system),
+        destination_(std::move(destination)),
+        input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
+        input_size_(input_->get_size()) {}
+
+  // Returns one extent for each file.
+  std::vector<Extent> create_tree() {
+    archive_read_support_format_tar(reader_.get());
+    check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
+    file_system_.create_directory(destination_);
+    archive_entry* entry = nullptr;
+    while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) create_entry(entry);
+    for (const Path& directory : directories_) file_system_.sync_directory(destination_ / directory);
+    file_system_.sync_directory(destination_);
+    return std::move(files_);
+  }
+
+ private:
+  // An exception must not unwind through libarchive, so check_result() rethrows it.
+  static la_ssize_t read_input(archive* /*reader*/, void* context, const void** data) {
+    auto& builder = *static_cast<TreeBuilder*>(context);
+    try {
+      const std::size_t size = builder.input_->read_at(builder.input_offset_, builder.input_buffer_);
+      builder.input_offset_ += size;
+      *data = builder.input_buffer_.data();
+      return size;
+    } catch (const Error&) {
+      builder.input_error_ = std::current_exception();
+      return ARCHIVE_FATAL;
+    }
+  }
+
+  static la_int64_t skip_input(archive* /*reader*/, void* context, la_int64_t size) {
+    static_cast<TreeBuilder*>(context)->input_offset_ += size;
+    return size;
+  }
+
+  // ARCHIVE_WARN reports a name that the locale cannot represent. Such a name is used byte for byte.
+  int check_result(int result) const {
+    if (input_error_) std::rethrow_exception(input_error_);
+    if (result >= ARCHIVE_OK || result == ARCHIVE_WARN) return result;
+    const char* cause = archive_error_string(reader_.get());
+    throw Error(ErrorCode::kInvalidArgument, "invalid tar archive: {}", cause ? cause : "truncated input");
+  }
+
+  void create_entry(archive_entry* entry) {
+    const std::string name = archive_entry_pathname(entry) ? archive_entry_pathname(entry) : "";
+    const Path path = parse_entry_path(name);
+    if (archive_entry_filetype(entry) == AE_IFDIR) return create_directories(path);
+    if (archive_entry_filetype(entry) != AE_IFREG || archive_entry_hardlink(entry)) {
+      throw make_entry_error(name, "is neither a regular file nor a directory");
+    }
+    if (archive_entry_sparse_count(entry) > 0) throw make_entry_error(name, "is a sparse file");
+    const auto size_bytes = static_cast<std::uint64_t>(archive_entry_size(entry));
+    const auto tar_offset = static_cast<std::uint64_t>(archive_filter_bytes(reader_.get(), 0));
+    if (size_bytes > input_size_ - tar_offset) throw make_entry_error(name, "extends beyond the archive");
+    create_directories(path.parent_path());
+    if (file_system_.get_status(destination_ / path)) throw make_entry_error(name, "is a duplicate");
+    const bool is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0;
+    file_system_.open_file(destination_ / path,
+                           is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
+                           CacheMode::kBuffered);
+    files_.push_back({destination_ / path, {0, size_bytes}, tar_offset});
+  }
+
+  void create_directories(const Path& path) {
+    if (path.empty() || directories_.contains(path)) return;
+    create_directories(path.parent_path());
+    if (!file_system_.create_directory(destination_ / path)) {
+      throw make_entry_error(path.native(), "is both a file and a directory");
+    }
+    directories_.insert(path);
+  }
+
+  FileSystem& file_system_;
+  Path destination_;
+  std::unique_ptr<File> input_;
+  std::uint64_t input_size_;
+  std::uint64_t input_offset_ = 0;
+  std::array<std::uint8_t, kDirectIoAlignment> input_buffer_{};
+  std::exception_ptr input_error_;
+  std::vector<Extent> files_;
+  std::set<Path> directories_;  // Relative to destination_.
+  std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(), archive_read_free};
+};
+
+}  // namespace
+
+std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& tar_path,
+                                         const Path& destination) {
+  std::vector<BlockingJob> jobs;
+  std::vector<Extent> extents;
+  std::uint64_t job_bytes = 0;
+  const auto add_job = [&] {
+    jobs.emplace_back(
+        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {})));
+    job_bytes = 0;
+  };
+  for (const Extent& file : TreeBuilder(file_system, tar_path, destination).create_tree()) {
+    // An empty file gets an extent too, so that it is synced.
+    for (std::uint64_t offset = 0; offset == 0 || offset < file.file_range.end; offset += kJobBytes) {
+      extents.push_back(
+          {file.path, {offset, std::min(offset + kJobBytes, file.file_range.end)}, file.tar_offset});
+      job_bytes += extents.back().file_range.size();
+      if (job_bytes >= kJobBytes || extents.size() == kMaximumExtentsPerJob) add_job();
+    }
+  }
+  if (!extents.empty()) add_job();
+  return jobs;
+}
+
+}  // namespace obt

@@ -1,0 +1,1 @@
+add_layer(core PACKAGES fmt spdlog libisal LIBRARIES Threads::Threads)

@@ -1,0 +1,1 @@
+add_layer(lab LAYERS api simulation)

@@ -1,0 +1,1 @@
+add_layer(link LAYERS bundle plan LIBRARIES IPSec_MB)

@@ -1,0 +1,1 @@
+add_layer(messaging LAYERS link store)

@@ -1,0 +1,161 @@
+#include "messaging/message_router.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kPathTimeout = 3s;
+constexpr std::size_t kMaximumBacklogMessages = 64;
+constexpr std::size_t kMaximumMailboxBytes = 32 * kMebibyte;
+constexpr std::size_t kEnvelopeBatchBytes = 16 * kKibibyte;
+constexpr std::size_t kNextContactCount = 8;
+constexpr std::size_t kNextStationCount = 4;
+
+}  // namespace
+
+MessageRouter::MessageRouter(NodeContext& context, LinkLayer& link, PeerTable& peers)
+    : context_(context), link_(link), peers_(peers) {
+  add_handler<Envelope>(std::bind_front(&MessageRouter::handle_envelope, this));
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
+    if (state == ContactState::kOpen) handle_contact_open(peer);
+  });
+}
+
+void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView messages) {
+  try {
+    for (Decoder decoder(messages); !decoder.get_remaining().empty();) {
+      const auto handler = handlers_.find(decoder.read_value<MessageType>());
+      // A beacon can be replayed, so it may only ask for data.
+      if (handler == handlers_.end() ||
+          (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand)) {
+        throw Error(ErrorCode::kMalformedData, "unexpected message type");
+      }
+      handler->second(origin, decoder);
+    }
+  } catch (const Error&) {
+    ++context_.counters.invalid_messages;
+  }
+}
+
+bool MessageRouter::has_path(NodeId destination) const {
+  return peers_.is_open(destination) || is_ground_path(destination) || find_relay(destination) != kNoNode;
+}
+
+bool MessageRouter::is_ground_path(NodeId destination) const {
+  return !context_.is_orbital(context_.self) && !context_.is_orbital(destination);
+}
+
+std::set<NodeId> MessageRouter::list_next_stations(NodeId orbital_node) const {
+  std::set<NodeId> stations;
+  const WallTime now = context_.loop.get_wall_time();
+  for (const Contact& contact : context_.plan->list_upcoming_contacts(orbital_node, now, kNextContactCount)) {
+    if (stations.size() < kNextStationCount) stations.insert(contact.station);
+  }
+  return stations;
+}
+
+void MessageRouter::send_encoded(NodeId destination, Bytes message, Duration maximum_delay) {
+  if (message.size() > kMaximumControlMessageBytes || context_.cluster.find_node(destination) == nullptr ||
+      destination == context_.self) {
+    return;
+  }
+  if (peers_.is_open(destination)) {
+    link_.send_control_message(destination, std::move(message), maximum_delay);
+  } else if (is_ground_path(destination)) {
+    enqueue_until_open(destination, std::move(message));
+  } else {
+    if (unsealed_messages_[destination].size() + message.size() > kEnvelopeBatchBytes) flush_envelopes();
+    Bytes& batch = unsealed_messages_[destination];
+    batch.insert(batch.end(), message.begin(), message.end());
+    envelope_timer_.arm_after(maximum_delay);
+  }
+}
+
+void MessageRouter::post_encoded(NodeId orbital_node, Bytes message) {
+  const Envelope envelope = seal_envelope(orbital_node, std::move(message), /*is_posted=*/true);
+  if (context_.is_station(context_.self)) relay_envelope(envelope);
+  for (const NodeId station : list_next_stations(orbital_node)) send_message(station, envelope);
+}
+
+void MessageRouter::enqueue_until_open(NodeId destination, Bytes message) {
+  Backlog& backlog = backlogs_[destination];
+  if (backlog.messages.size() == kMaximumBacklogMessages) backlog.messages.erase(backlog.messages.begin());
+  backlog.messages.push_back(std::move(message));
+  backlog.expiry = context_.loop.get_time() + kPathTimeout;
+  expiry_timer_.arm_at(backlog.expiry);
+  link_.request_contact(destination, backlog.expiry);
+}
+
+void MessageRouter::expire_backlogs() {
+  std::erase_if(backlogs_, [&](const auto& item) { return item.second.expiry <= context_.loop.get_time(); });
+  if (!backlogs_.empty()) expiry_timer_.arm_after(kPathTimeout);
+}
+
+void MessageRouter::flush_envelopes() {
+  for (auto& [destination, messages] : std::exchange(unsealed_messages_, {})) {
+    const NodeId relay = find_relay(destination);
+    if (relay == kNoNode || messages.empty()) continue;
+    send_message(relay, seal_envelope(destination, std::move(messages), /*is_posted=*/false));
+  }
+}
+
+NodeId MessageRouter::find_relay(NodeId destination) const {
+  if (context_.is_orbital(context_.self)) return peers_.select_relay_station();
+  const auto relay = relays_.find(destination);
+  return relay != relays_.end() && relay->second.expiry > context_.loop.get_time() ? relay->second.station
+                                                                                   : kNoNode;
+}
+
+Envelope MessageRouter::seal_envelope(NodeId destination, Bytes message, bool is_posted) const {
+  Envelope envelope{context_.self, destination, context_.boot_id, is_posted, std::move(message)};
+  envelope.tag = compute_message_tag(context_.keys, destination, encode_value(envelope));
+  return envelope;
+}
+
+void MessageRouter::handle_envelope(const MessageOrigin& sender, const Envelope& envelope) {
+  const bool is_valid = sender.path == MessagePath::kDirect && !envelope.message.empty() &&
+                        context_.is_orbital(envelope.origin) != context_.is_orbital(envelope.destination);
+  if (is_valid && envelope.destination == context_.self && context_.is_station(sender.node)) {
+    open_envelope(sender.node, envelope);
+  } else if (is_valid && envelope.origin == sender.node && context_.is_station(context_.self)) {
+    relay_envelope(envelope);
+  } else {
+    ++context_.counters.invalid_messages;
+  }
+}
+
+void MessageRouter::open_envelope(NodeId station, Envelope envelope) {
+  const MessageTag tag = std::exchange(envelope.tag, {});
+  if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag)) {
+    ++context_.counters.invalid_messages;
+    return;
+  }
+  if (context_.is_orbital(envelope.origin)) {
+    relays_[envelope.origin] = {station, context_.loop.get_time() + kPathTimeout};
+  }
+  const MessagePath path = envelope.is_posted ? MessagePath::kPosted : MessagePath::kRelayed;
+  dispatch_messages({envelope.origin, envelope.origin_boot_id, path}, envelope.message);
+}
+
+void MessageRouter::relay_envelope(const Envelope& envelope) {
+  if (peers_.is_open(envelope.destination) || !context_.is_orbital(envelope.destination)) {
+    send_message(envelope.destination, envelope);
+  } else if (envelope.is_posted && mailbox_bytes_ < kMaximumMailboxBytes) {
+    Bytes& slot = mailbox_[{envelope.destination, envelope.origin, envelope.message.front()}];
+    mailbox_bytes_ -= slot.size();
+    slot = encode_message(envelope);
+    mailbox_bytes_ += slot.size();
+  }
+}
+
+void MessageRouter::handle_contact_open(NodeId peer) {
+  if (auto backlog = backlogs_.extract(peer)) {
+    for (Bytes& message : backlog.mapped().messages) send_encoded(peer, std::move(message), 0s);
+  }
+  for (auto slot = mailbox_.lower_bound({peer, kNoNode, 0});
+       slot != mailbox_.end() && std::get<0>(slot->first) == peer; slot = mailbox_.erase(slot)) {
+    mailbox_bytes_ -= slot->second.size();
+    send_encoded(peer, std::move(slot->second), 0s);
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,82 @@
+// Explains pending transfers to operators on the ground.
+#include "node/gateway_role.h"
+
+namespace obt {
+
+void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
+  const SourceKnowledge& source = sources_.get_knowledge(entry.id);
+  status.remote_update_time = source.update_time;
+  const bool is_in_contact = sources_.is_in_contact(entry.orbital_node);
+  status.reason = (is_in_contact ? "waiting for a report from " : "waiting for a contact with ") +
+                  agent_.context.get_name(entry.orbital_node);
+  if (const std::optional<SourceStatus>& source_status = source.source_status) {
+    status.custody_bytes = source_status->custody_bytes;
+    status.single_copy_bytes = source_status->single_copy_bytes;
+    status.eta = source_status->eta;
+    status.deadline_status = source_status->deadline_status;
+    for (const CustodianStatus& custodian : source_status->custodians) {
+      // What a ground node has told this gateway itself is newer.
+      const bool is_known =
+          custodian.node == agent_.context.self || entry.get_progress(custodian.node).claim.version != 0;
+      if (!is_known || custodian.node == entry.orbital_node)
+        set_custodian(status, custodian.node, custodian.ranges);
+    }
+    if (is_in_contact || source_status->deadline_status == DeadlineStatus::kInfeasible ||
+        source_status->reason.starts_with(kStorageReason)) {
+      status.state =
+          source_status->state == TransferState::kActive ? TransferState::kActive : TransferState::kQueued;
+      status.reason = source_status->reason;
+    }
+  }
+  if (entry.direction == Direction::kPush) {
+    describe_push(entry, status);
+  } else {
+    describe_pull(entry, status);
+  }
+}
+
+void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {
+  const std::uint64_t held_bytes = agent_.ledger.get_held_ranges(entry).count_bytes();
+  const std::uint64_t size_bytes = entry.get_payload_range().size();
+  status.custody_bytes = std::max(status.custody_bytes, held_bytes);
+  status.single_copy_bytes = std::min(status.single_copy_bytes, size_bytes - held_bytes);
+  status.blocking_predecessor = publication_.find_blocker(entry.id);
+  if (const std::optional<std::string> failure = failures_.find_failure(entry.id)) {
+    status.state = TransferState::kFailed;
+    status.reason = *failure;
+    if (!entry.manifest) status.stream = publication_.find_stream(entry);
+  } else if (entry.is_abandonment_requested) {
+    status.reason = kAbandonmentReason;
+  } else if (!entry.manifest) {
+    status.reason = "waiting for its manifest";
+  } else if (agent_.ledger.has_whole_payload(entry)) {
+    describe_complete_payload(status, "verifying");
+  } else if (status.custody_bytes == size_bytes) {
+    status.state = TransferState::kActive;
+    status.reason = "in custody at stations, on its way to the archive";
+  }
+}
+
+void GatewayRole::describe_pull(const CustodyEntry& entry, TransferStatus& status) const {
+  if (const std::optional<SourceStatus>& source_status = sources_.get_knowledge(entry.id).source_status) {
+    const std::optional<TransferId>& predecessor = source_status->blocking_predecessor;
+    if (predecessor && !catalog_.has_final_status(*predecessor)) status.blocking_predecessor = predecessor;
+  } else {
+    const Booking booking = commands_.get_estimated_booking(entry.id);
+    status.eta = booking.eta;
+    status.deadline_status = booking.deadline_status;
+  }
+  if (entry.is_abandonment_requested) {
+    status.state = TransferState::kQueued;
+    status.reason = fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason);
+  } else if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
+    status.state = TransferState::kFailed;
+    status.reason = *reason;
+  } else if (status.blocking_predecessor && status.state == TransferState::kQueued) {
+    const std::optional<TransferStatus> predecessor = catalog_.find_status(*status.blocking_predecessor);
+    if (predecessor && predecessor->state == TransferState::kFailed)
+      status.reason = explain_blocking(predecessor->id);
+  }
+}
+
+}  // namespace obt

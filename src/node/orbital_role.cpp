@@ -1,0 +1,124 @@
+#include "node/orbital_role.h"
+
+namespace obt {
+
+OrbitalRole::OrbitalRole(const RoleServices& services)
+    : agent_(services.agent),
+      catalog_(services.catalog),
+      schedule_(services, statuses_),
+      inbox_space_(services),
+      inbox_(services, statuses_, schedule_, registry_, inbox_space_),
+      refusals_(services, statuses_) {
+  agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
+  agent_.router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList& list) {
+    if (!agent_.context.is_gateway(origin.node)) return;
+    for (const auto& [id, reason] : std::exchange(push_failures_, {})) statuses_.schedule_update(id);
+    for (const TransferCommand& command : list.commands) handle_command(command);
+  });
+  agent_.claims.signal_observers.add_observer(
+      [this](NodeId, const CustodySignal&) { last_signal_time_ = agent_.get_wall_time(); });
+  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) {
+    for (const auto& [id, entry] : agent_.ledger.get_entries()) statuses_.schedule_update(id);
+  });
+}
+
+void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {
+  if (orbital_node != agent_.context.self) {
+    throw Error(ErrorCode::kInvalidArgument, "only an archive node can order a pull for node {}",
+                agent_.context.get_name(orbital_node));
+  }
+  inbox_.submit_pull(submission, callback);
+}
+
+void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback) {
+  CustodyEntry* entry = agent_.ledger.find_entry(id);
+  const bool is_open = entry != nullptr && !entry->is_closed();
+  if (is_open && entry->direction == Direction::kPull) {
+    inbox_.abandon_pull(*entry);
+    statuses_.reply_when_final(id, std::move(callback));
+    return;
+  }
+  if (is_open) abandon_push(*entry);
+  statuses_.reply_when_durable(id, std::move(callback));
+}
+
+void OrbitalRole::abandon_push(CustodyEntry& entry) {
+  registry_.revise_manifest(entry, [](Manifest& manifest) { manifest.state = TransferState::kAbandoned; });
+  // If every range has left this node, the archive may have published the file, and it alone can decide.
+  if (entry.never_sent.empty()) return;
+  statuses_.publish_outcome(
+      {.manifest = *entry.manifest, .state = TransferState::kAbandoned, .time = agent_.get_wall_time()});
+  agent_.ledger.release_payload(entry);
+}
+
+void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) {
+  CustodyEntry* entry = agent_.ledger.find_entry(id);
+  if (entry != nullptr && !entry->is_closed()) {
+    registry_.revise_manifest(*entry, [&](Manifest& manifest) { manifest.priority = priority; });
+    schedule_.add_entry(*entry);
+  }
+  statuses_.reply_when_durable(id, std::move(callback));
+}
+
+std::vector<NodeSummary> OrbitalRole::list_summaries() const {
+  NodeSummary summary = summarize_storage(agent_);
+  summary.push_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPush);
+  summary.pull_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPull);
+  return {summary};
+}
+
+bool OrbitalRole::admit_manifest(const Manifest& manifest) {
+  return agent_.ledger.find_entry(manifest.id) != nullptr;
+}
+
+bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) {
+  const CustodyEntry* entry = agent_.ledger.find_entry(descriptor.id);
+  return entry != nullptr && inbox_.admit_fragment(*entry, descriptor);
+}
+
+IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
+  if (entry.direction != Direction::kPush) return {};
+  return agent_.ledger.get_held_ranges(entry) & entry.unite_ranges([](NodeId, const PeerProgress& progress) {
+    return progress.is_claim_outdated ? IntervalSet() : progress.claim.replicated;
+  });
+}
+
+NodeId OrbitalRole::get_gateway(NodeId) const {
+  const PeerStatus* status = agent_.peers.find_status(agent_.peers.select_relay_station());
+  return status != nullptr && agent_.context.is_gateway(status->gateway) ? status->gateway : kNoNode;
+}
+
+void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
+  if (!agent_.context.is_gateway(origin.node) || !is_final(notice.state)) return;
+  refusals_.acknowledge_refusal(notice.id);
+  CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+  if (entry == nullptr) return;
+  if (entry->direction == Direction::kPush) {
+    statuses_.finalize_status(describe_manifest(*entry->manifest), notice.state, notice.sequence,
+                              notice.time);
+    push_failures_.erase(notice.id);
+  }
+  if (entry->direction == Direction::kPush || entry->is_closed()) agent_.ledger.release_entry(*entry);
+}
+
+void OrbitalRole::handle_command(const TransferCommand& command) {
+  const Manifest& manifest = command.manifest;
+  validate_manifest(manifest);
+  if (manifest.orbital_node != agent_.context.self || is_released(manifest.id) || is_final(manifest.state))
+    return;
+  if (agent_.ledger.find_entry(manifest.id) == nullptr && manifest.direction == Direction::kPull) {
+    inbox_.adopt_pull(manifest, /*is_predecessor_unknown=*/!command.failure.empty());
+  }
+  CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
+  if (entry == nullptr || entry->is_closed()) return;
+  if (entry->direction == Direction::kPush && !command.failure.empty())
+    push_failures_[entry->id] = command.failure;
+  statuses_.schedule_update(entry->id);
+  // A command that waited in a mailbox must not undo a later change.
+  if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {
+    set_priority(entry->id, *command.requested_priority, [](const TransferStatus&) {});
+  }
+  if (command.is_abandonment_requested && entry->direction == Direction::kPull) inbox_.abandon_pull(*entry);
+}
+
+}  // namespace obt

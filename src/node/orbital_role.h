@@ -1,0 +1,67 @@
+// An orbital node: the source of pushes and the destination of pulls.
+#pragma once
+
+#include "pull/sink/pull_planner.h"
+#include "push/source/downlink_selector.h"
+#include "push/source/push_intake.h"
+#include "transfer/orbital/ground_reporter.h"
+
+namespace obt {
+
+class OrbitalRole final : public TransferEndpoint {
+ public:
+  explicit OrbitalRole(const RoleServices& services);
+
+  PushIntake& get_push_intake() { return intake_; }
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override;
+  void abandon_transfer(const TransferId& id, StatusCallback callback) override;
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
+  std::vector<NodeSummary> list_summaries() const override;
+
+ private:
+  bool admit_manifest(const Manifest& manifest) override;
+  bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
+  bool is_released(const TransferId& id) const override { return catalog_.has_final_status(id); }
+  std::uint64_t get_credit_bytes(NodeId) const override { return UINT64_MAX; }  // Pulls have reservations.
+  IntervalSet select_evictable_ranges(const CustodyEntry& entry) const override;
+  const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override {
+    return downlink_.select_manifest(entry, peer);
+  }
+  IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override {
+    return downlink_.select_ranges(entry, peer);
+  }
+  IntervalSet select_fallback_ranges(const CustodyEntry& entry, NodeId peer) const override {
+    return downlink_.select_fallback_ranges(entry, peer);
+  }
+  std::int64_t get_rank(const CustodyEntry& entry, NodeId) const override {
+    return schedule_.get_rank(entry);
+  }
+  NodeId get_gateway(NodeId orbital_node) const override;
+
+  void abandon_push(CustodyEntry& entry);
+  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+  void handle_command(const TransferCommand& command);
+
+  // In orbital_status.cpp.
+  void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
+  void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
+  void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
+  std::string explain_queueing(const TransferStatus& status) const;
+
+  CustodyAgent& agent_;
+  Catalog& catalog_;
+  StatusPublisher statuses_{agent_, catalog_, std::bind_front(&OrbitalRole::describe_transfer, this)};
+  TransferSchedule schedule_;
+  TransferRegistry registry_{agent_, statuses_, schedule_};
+  InboxSpace inbox_space_;
+  Inbox inbox_;
+  PushIntake intake_{agent_, statuses_, schedule_, registry_, inbox_space_};
+  DownlinkSelector downlink_{agent_, schedule_};
+  PullPlanner pull_planner_{agent_, statuses_, schedule_, inbox_, inbox_space_};
+  RefusalReporter refusals_;
+  GroundReporter reporter_{agent_, statuses_, refusals_, *this};
+  std::map<TransferId, std::string> push_failures_;  // As the gateway last reported them.
+  std::optional<WallTime> last_signal_time_;
+};
+
+}  // namespace obt

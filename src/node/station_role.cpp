@@ -1,0 +1,150 @@
+#include "node/station_role.h"
+
+#include "transfer/manifest_queries.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumReleasedIds = 50'000;
+constexpr Duration kReleasedIdLifetime = 12h;  // Later, the source learns the outcome from a gateway.
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kBacklogStatusInterval = 200ms;
+// With less backlog than this, the rate to the gateway shows the demand and not the backhaul.
+constexpr Duration kSaturatedBacklogTime = 300ms;
+
+}  // namespace
+
+StationRole::StationRole(const RoleServices& services)
+    : agent_(services.agent), catalog_(services.catalog), passes_(services.passes) {
+  serve_manifest_queries(agent_);
+  agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
+  agent_.router.add_handler<FinalNotice>(std::bind_front(&StationRole::handle_final_notice, this));
+  forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
+  agent_.ledger.change_observers.add_observer(
+      [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
+  agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
+    catalog_.erase_status(entry.id);
+    report_timer_.arm_after(kReportInterval);
+  });
+  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) {
+    status_timer_.arm_after(kBacklogStatusInterval);
+    report_timer_.arm_after(kReportInterval);
+  });
+}
+
+std::vector<NodeSummary> StationRole::list_summaries() const {
+  NodeSummary summary = summarize_storage(agent_);
+  summary.push_backlog_bytes = forwarder_.get_backlog_bytes();
+  return {summary};
+}
+
+std::uint64_t StationRole::get_acceptable_bytes(NodeId peer) const {
+  if (forwarder_.is_draining() && !agent_.context.is_gateway(peer)) return 0;
+  const std::uint64_t obtainable_bytes = agent_.storage.get_obtainable_bytes();
+  if (!agent_.context.is_station(peer)) return obtainable_bytes;
+  return std::min(obtainable_bytes, subtract_saturating(forwarder_.get_pinnable_bytes(),
+                                                        agent_.context.store.get_pending_bytes()));
+}
+
+bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor&, Range range) {
+  return range.size() <= get_acceptable_bytes(peer) && agent_.storage.evict_until_free(range.size());
+}
+
+std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
+  const std::uint64_t acceptable_bytes = get_acceptable_bytes(peer);
+  return std::max(acceptable_bytes / agent_.receiver.count_active_senders(peer),
+                  std::min<std::uint64_t>(acceptable_bytes, kMaximumSegmentBytes));
+}
+
+void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
+  status.gateway = get_gateway(peer);
+  status.backlog_units = forwarder_.get_backlog_bytes() / kLoadUnitBytes;
+  status.free_units = get_acceptable_bytes(peer) / kLoadUnitBytes;
+  BitRate rate;
+  for (const NodeId gateway : agent_.peers.get_open_gateways()) {
+    if (agent_.get_flow(gateway).is_sending())
+      rate.bits_per_second += agent_.link->get_status(gateway).send_rate.bits_per_second;
+  }
+  const bool is_saturated = rate > BitRate{} && forwarder_.get_backlog_bytes() >
+                                                    compute_capacity_bytes(rate, kSaturatedBacklogTime);
+  if (is_saturated || status.gateway == kNoNode) status.backhaul = rate;
+}
+
+void StationRole::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {
+  if (entry.direction == Direction::kPush) forwarder_.complete_claim(entry, recipient, claim);
+}
+
+IntervalSet StationRole::select_evictable_ranges(const CustodyEntry& entry) const {
+  return entry.direction == Direction::kPush ? forwarder_.select_evictable_ranges(entry)
+                                             : shard_cache_.select_evictable_ranges(entry);
+}
+
+const Manifest* StationRole::select_manifest(const CustodyEntry& entry, NodeId peer) const {
+  return agent_.context.is_orbital(peer) ? demands_.select_reply(entry, peer)
+                                         : forwarder_.select_manifest(entry, peer);
+}
+
+IntervalSet StationRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
+  if (entry.direction == Direction::kPush) return forwarder_.select_ranges(entry, peer);
+  return demands_.get_demanded_ranges(entry, peer) & agent_.ledger.get_held_ranges(entry);
+}
+
+void StationRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
+  CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+  if (entry == nullptr || !agent_.context.is_gateway(origin.node)) return;
+  if (entry->direction == Direction::kPush && released_ids_.insert(notice.id).second)
+    release_order_.emplace_back(agent_.get_time(), notice.id);
+  while (
+      release_order_.size() > kMaximumReleasedIds ||
+      (!release_order_.empty() && agent_.get_time() - release_order_.front().first > kReleasedIdLifetime)) {
+    released_ids_.erase(release_order_.front().second);
+    release_order_.pop_front();
+  }
+  agent_.ledger.release_entry(*entry);
+}
+
+// No final notice will come for a push of which neither this station nor its gateway has anything left.
+void StationRole::release_empty_pushes(NodeId peer, const CustodySignal& signal) {
+  for (const Holding& holding : signal.holdings) {
+    if (holding.is_released || holding.manifest_revision != 0 || !holding.segments.empty()) continue;
+    CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
+    if (entry != nullptr && entry->direction == Direction::kPush &&
+        peer == get_gateway(entry->orbital_node) && agent_.ledger.is_empty(*entry)) {
+      agent_.ledger.release_entry(*entry);
+    }
+  }
+}
+
+void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
+  status.custody_bytes = entry.get_claimed_ranges().count_bytes();
+  const NodeId next_hop =
+      entry.direction == Direction::kPush ? get_gateway(entry.orbital_node) : entry.orbital_node;
+  if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
+    status.state = TransferState::kFailed;
+    status.reason = *reason;
+  } else if (agent_.peers.is_open(next_hop)) {
+    status.state = TransferState::kActive;
+    status.reason = "forwarding to " + agent_.context.get_name(next_hop);
+  } else {
+    status.reason = next_hop == kNoNode ? "waiting for a contact with an archive node"
+                                        : "waiting for a contact with " + agent_.context.get_name(next_hop);
+  }
+}
+
+void StationRole::send_statuses() {
+  for (const NodeId peer : agent_.peers.get_open_peers()) {
+    if (!agent_.context.is_orbital(peer)) continue;
+    agent_.signals.send_status(peer);
+    PeerStatus status;
+    complete_status(peer, status);
+    status_timer_.arm_after(status.backhaul > BitRate{} ? kBacklogStatusInterval : kReportInterval);
+  }
+}
+
+void StationRole::send_report() {
+  if (!forwarder_.has_gateway()) return;
+  const NodeReport report{list_summaries().front(), passes_.take_updates()};
+  for (const NodeId gateway : agent_.peers.get_open_gateways()) agent_.router.send_message(gateway, report);
+}
+
+}  // namespace obt

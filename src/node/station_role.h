@@ -1,0 +1,57 @@
+// A ground station: the custodian between orbit and the archive, in both directions.
+#pragma once
+
+#include <deque>
+
+#include "pull/cache/shard_cache.h"
+#include "push/relay/push_forwarder.h"
+#include "push/relay/signal_merger.h"
+#include "transfer/node_role.h"
+
+namespace obt {
+
+class StationRole final : public NodeRole {
+ public:
+  explicit StationRole(const RoleServices& services);
+
+  void set_draining(bool is_draining) { forwarder_.set_draining(is_draining); }
+  std::vector<NodeSummary> list_summaries() const override;
+
+ private:
+  bool admit_manifest(const Manifest&) override { return true; }
+  bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
+  bool is_released(const TransferId& id) const override { return released_ids_.contains(id); }
+  std::uint64_t get_credit_bytes(NodeId peer) const override;
+  void complete_status(NodeId peer, PeerStatus& status) const override;
+  void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override;
+  IntervalSet select_evictable_ranges(const CustodyEntry& entry) const override;
+  const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
+  IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
+  std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const override {
+    return demands_.get_rank(entry, peer);
+  }
+  NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
+
+  std::uint64_t get_acceptable_bytes(NodeId peer) const;
+  void release_empty_pushes(NodeId peer, const CustodySignal& signal);
+  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+  void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
+  void send_statuses();
+  void send_report();
+
+  CustodyAgent& agent_;
+  Catalog& catalog_;
+  PassLog& passes_;
+  StatusPublisher statuses_{agent_, catalog_, std::bind_front(&StationRole::describe_transfer, this)};
+  PushForwarder forwarder_{agent_};
+  DemandTable demands_{agent_};
+  ShardCache shard_cache_{agent_, demands_};
+  SignalMerger merger_{agent_};
+  // Recently released pushes, so that their source does not take the release for a loss.
+  std::set<TransferId> released_ids_;
+  std::deque<std::pair<MonotonicTime, TransferId>> release_order_;
+  Timer status_timer_{agent_.context.loop, [this] { send_statuses(); }};
+  Timer report_timer_{agent_.context.loop, [this] { send_report(); }};
+};
+
+}  // namespace obt

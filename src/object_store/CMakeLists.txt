@@ -1,0 +1,1 @@
+add_layer(object_store LAYERS content PACKAGES libcurl libssl pugixml zlib)

@@ -1,0 +1,346 @@
+// An object is staged as staging/STAGING_NAME/NAME. Exposing it renames staging/STAGING_NAME to the parent of
+// its key, so that parent never appears empty.
+#include "object_store/directory/directory_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <set>
+
+#include "content/tar_packer.h"
+#include "content/tar_unpacker.h"
+#include "core/file_operations.h"
+#include "manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+// Keys and staging names also come from records, which must not reach paths outside the store.
+void validate_key(const std::string& key) {
+  const auto is_name = [](const Path& part) { return part.has_filename() && part != "." && part != ".."; };
+  if (key.empty() || key.find("//") != std::string::npos || key.find('\0') != std::string::npos ||
+      !std::ranges::all_of(Path(key), is_name)) {
+    throw Error(ErrorCode::kMalformedData, "\"{}\" is not a valid key", escape_text(key));
+  }
+}
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  DirectoryStore(const DirectoryStoreOptions& options, FileSystem& file_system, RandomSource& random)
+      : ObjectStore(options.owner_name, random), options_(options), file_system_(file_system) {}
+
+  bool create_record(const std::string& key, ByteView bytes) override {
+    return write_record(key, bytes, RenameMode::kNoReplace);
+  }
+
+  void replace_record(const std::string& key, ByteView bytes) override {
+    write_record(key, bytes, RenameMode::kReplace);
+  }
+
+  std::optional<Bytes> read_record(const std::string& key) override {
+    const Path path = get_path(key);
+    if (!file_system_.get_status(path)) return std::nullopt;
+    return read_whole_file(file_system_, path);
+  }
+
+  void sync_records(const std::string& key) override { file_system_.sync_directory(get_path(key)); }
+  void remove_record(const std::string& key) override { file_system_.remove_path(get_path(key)); }
+
+  std::vector<std::string> list_children(const std::string& key) override {
+    if (!file_system_.get_status(get_path(key))) return {};
+    return file_system_.list_directory(get_path(key));
+  }
+
+  std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
+                                             const ObjectDescriptor& descriptor) override;
+
+  bool expose_object(const StagedObject& object, StagingOrigin origin) override {
+    const Path path = get_path(object.descriptor.key);
+    const Path directory = path.parent_path();
+    if (is_staging_intact(object, origin)) {
+      ensure_directory(directory.parent_path());
+      try {
+        file_system_.rename_path(get_staging_path(object.staging_name), directory, RenameMode::kNoReplace);
+        file_system_.sync_directory(directory.parent_path());
+        return true;
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kAlreadyExists) throw;
+      }
+    }
+    remove_staging_directory(object.staging_name);
+    if (!file_system_.get_status(directory)) return false;
+    if (!is_exposed_in(directory, object)) {
+      spdlog::error("cannot publish {}: its directory exists with other content", path.string());
+      return false;
+    }
+    file_system_.sync_directory(directory.parent_path());
+    return true;
+  }
+
+  void discard_staging(const std::string& staging_name) override {
+    remove_staging_directory(staging_name);
+    file_system_.remove_path(get_staged_tar_path(staging_name));
+  }
+
+  void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
+    read_path(get_path(descriptor.key), descriptor, sink);
+  }
+
+  void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
+    const auto file = file_system_.open_file(get_path(key), OpenMode::kRead, CacheMode::kBuffered);
+    if (file->read_at(offset, bytes) != bytes.size()) {
+      throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
+                  offset + bytes.size());
+    }
+  }
+
+  void remove_object(const std::string& key) override {
+    const Path path = get_path(key);
+    if (!file_system_.get_status(path)) return;
+    file_system_.remove_path(path);
+    if (file_system_.list_directory(path.parent_path()).empty()) file_system_.remove_path(path.parent_path());
+  }
+  std::string format_location(const std::string& key) const override { return get_path(key); }
+  bool is_remote() const override { return false; }
+
+ private:
+  class Writer;
+
+  Path get_path(const std::string& key) const {
+    validate_key(key);
+    return options_.root / key;
+  }
+  Path get_staging_path(const std::string& name) const {
+    return get_path(fmt::format("{}/{}", kStagingKey, name));
+  }
+  Path get_staged_tar_path(const std::string& name) const { return get_staging_path(name + ".tar"); }
+  Path get_staged_path(const StagedObject& object) const {
+    return get_staging_path(object.staging_name) / Path(object.descriptor.key).filename();
+  }
+  Path get_retained_tar_path(const ObjectDescriptor& descriptor) const {
+    return get_path("tars") / format_hex(descriptor.sha256);
+  }
+
+  // Syncs each directory once, unless a user deletes it.
+  void ensure_directory(const Path& path) {
+    const std::scoped_lock lock(mutex_);
+    if (durable_directories_.contains(path) && file_system_.get_status(path)) return;
+    durable_directories_.erase(path);
+    create_directories_durably(file_system_, path);
+    durable_directories_.insert(path);
+  }
+
+  bool write_record(const std::string& key, ByteView bytes, RenameMode mode) {
+    const Path path = get_path(key);
+    const Path temporary_path = get_staging_path(create_staging_name());
+    ensure_directory(temporary_path.parent_path());
+    ensure_directory(path.parent_path());
+    // The record may name staged objects. This one sync makes the entries of them all durable.
+    file_system_.sync_directory(temporary_path.parent_path());
+    try {
+      const auto file =
+          file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+      file->write_at(0, bytes);
+      file->sync_data();
+      file_system_.rename_path(temporary_path, path, mode);
+    } catch (const Error& error) {
+      file_system_.remove_path(temporary_path);
+      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
+      return false;
+    }
+    file_system_.sync_directory(path.parent_path());
+    return true;
+  }
+
+  // Renames first, so that a concurrent expose_object() cannot expose a directory that is partly removed.
+  void remove_staging_directory(const std::string& staging_name) {
+    if (!file_system_.get_status(get_staging_path(staging_name))) return;  // A rename would lock staging/.
+    const Path discarded_path = get_staging_path(create_staging_name());
+    try {
+      file_system_.rename_path(get_staging_path(staging_name), discarded_path, RenameMode::kNoReplace);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+    file_system_.remove_path(discarded_path);
+  }
+
+  void read_path(const Path& path, const ObjectDescriptor& descriptor, const ByteSink& sink) {
+    if (!file_system_.get_status(path)) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+    const Path file_path = descriptor.is_directory ? get_retained_tar_path(descriptor) : path;
+    if (descriptor.is_directory && !file_system_.get_status(file_path)) {
+      return TarPacker(file_system_, path, CacheMode::kDirect).write_archive(sink);
+    }
+    BulkReader(file_system_, file_path, CacheMode::kDirect).read_to_end(sink);
+  }
+
+  // A digest of the names, sizes and modification stamps of the files at or below `path`.
+  Bytes compute_fingerprint(const Path& path) {
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    if (!status) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+    if (!status->is_directory)
+      return encode_value(std::vector{status->size_bytes, status->modification_stamp});
+    Encoder encoder;
+    const TarPacker packer(file_system_, path);
+    for (const TarEntry& entry : packer.get_entries()) {
+      encoder.write(entry.path);
+      encoder.write(entry.size_bytes);
+      encoder.write(entry.modification_stamp);
+    }
+    return encode_value(compute_sha256(encoder.take_bytes()));
+  }
+
+  // Returns false if files that `predicate` reads vanish or change, as when another gateway renames them.
+  static bool evaluate_on_files(const std::function<bool()>& predicate) {
+    try {
+      return predicate();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kInvalidArgument) throw;
+      return false;
+    }
+  }
+
+  bool has_content(const Path& path, const ObjectDescriptor& descriptor) {
+    return evaluate_on_files([&] {
+      Sha256Hasher hasher;
+      read_path(path, descriptor, [&](ByteView chunk) {
+        if (!file_system_.get_status(path))
+          throw Error(ErrorCode::kNotFound, "{} was renamed", path.string());
+        hasher.append_bytes(chunk);
+      });
+      return hasher.get_digest() == descriptor.sha256;
+    });
+  }
+
+  bool has_fingerprint(const Path& path, const StagedObject& object) {
+    return evaluate_on_files([&] { return compute_fingerprint(path) == object.receipt; });
+  }
+
+  // A staged file may be a hard link into a data directory, so it can change after its verification.
+  bool is_staging_intact(const StagedObject& object, StagingOrigin origin) {
+    const Path path = get_staged_path(object);
+    if (origin == StagingOrigin::kThisProcess) return has_fingerprint(path, object);
+    // The receipt is no evidence here: modification stamps need not survive a power loss.
+    return evaluate_on_files([&] {
+      const Bytes fingerprint = compute_fingerprint(path);
+      return has_content(path, object.descriptor) && compute_fingerprint(path) == fingerprint;
+    });
+  }
+
+  // `directory` exists. It is empty if a user has deleted the file since it was exposed.
+  bool is_exposed_in(const Path& directory, const StagedObject& object) {
+    const Path path = get_path(object.descriptor.key);
+    return has_fingerprint(path, object) || has_content(path, object.descriptor) ||
+           file_system_.list_directory(directory).empty();
+  }
+
+  DirectoryStoreOptions options_;
+  FileSystem& file_system_;
+  std::mutex mutex_;
+  std::set<Path> durable_directories_;
+};
+
+class DirectoryStore::Writer final : public ObjectWriter {
+ public:
+  Writer(DirectoryStore& store, StagedObject object)
+      : store_(store),
+        file_system_(store.file_system_),
+        object_(std::move(object)),
+        staged_path_(store.get_staged_path(object_)),
+        file_path_(object_.descriptor.is_directory ? store.get_staged_tar_path(object_.staging_name)
+                                                   : staged_path_) {
+    store.ensure_directory(store.get_path(kStagingKey));
+    file_system_.create_directory(staged_path_.parent_path());
+  }
+
+  bool link_file(FileSystem& file_system, const Path& path) override {
+    if (&file_system != &file_system_ || !file_system_.create_hard_link(path, file_path_)) return false;
+    file_fingerprint_ = store_.compute_fingerprint(file_path_);
+    return true;
+  }
+
+  void write_part(std::size_t /*part_index*/, std::uint64_t offset, ByteView bytes) override {
+    open_writer().write_at(offset, bytes);
+  }
+
+  std::vector<BlockingJob> begin_unpacking() override {
+    if (!object_.descriptor.is_directory) return {};
+    sync_file();
+    try {
+      return obt::begin_unpacking(file_system_, file_path_, staged_path_);
+    } catch (const Error&) {
+      check_file_fingerprint();  // Corruption is retried, whereas an invalid archive fails the transfer.
+      throw;
+    }
+  }
+
+  StagedObject finish_object() override {
+    if (!object_.descriptor.is_directory) sync_file();
+    check_file_fingerprint();
+    object_.receipt = object_.descriptor.is_directory ? finish_directory() : file_fingerprint_;
+    file_system_.sync_directory(staged_path_.parent_path());
+    return object_;
+  }
+
+ private:
+  BulkWriter& open_writer() {
+    const std::scoped_lock lock(mutex_);
+    if (!writer_) writer_.emplace(file_system_, file_path_);
+    return *writer_;
+  }
+
+  void sync_file() {
+    if (file_fingerprint_.empty()) {
+      open_writer().sync_data();
+      file_fingerprint_ = store_.compute_fingerprint(file_path_);
+    } else {
+      // Without a journal, a file system writes the new link count only with the file's own metadata.
+      file_system_.open_file(file_path_, OpenMode::kRead, CacheMode::kBuffered)->sync_data();
+    }
+  }
+
+  void check_file_fingerprint() {
+    if (store_.compute_fingerprint(file_path_) != file_fingerprint_) {
+      throw Error(ErrorCode::kUnavailable, "{} was modified during its verification", file_path_.string());
+    }
+  }
+
+  // Removes or retains the tar archive. Returns the directory's fingerprint.
+  Bytes finish_directory() {
+    if (store_.options_.retains_noncanonical_tars && !is_tar_canonical()) {
+      const Path retained_path = store_.get_retained_tar_path(object_.descriptor);
+      store_.ensure_directory(retained_path.parent_path());
+      file_system_.rename_path(file_path_, retained_path, RenameMode::kReplace);
+      file_system_.sync_directory(retained_path.parent_path());
+    }
+    file_system_.remove_path(file_path_);
+    return store_.compute_fingerprint(staged_path_);
+  }
+
+  bool is_tar_canonical() {
+    const auto tar_file = file_system_.open_file(file_path_, OpenMode::kRead, CacheMode::kBuffered);
+    return TarPacker(file_system_, staged_path_).has_equal_framing(*tar_file);
+  }
+
+  DirectoryStore& store_;
+  FileSystem& file_system_;
+  StagedObject object_;
+  Path staged_path_;
+  Path file_path_;  // Receives the object's bytes.
+  Bytes file_fingerprint_;
+  std::mutex mutex_;
+  std::optional<BulkWriter> writer_;
+};
+
+std::unique_ptr<ObjectWriter> DirectoryStore::begin_object(const std::string& staging_name,
+                                                           const ObjectDescriptor& descriptor) {
+  return std::make_unique<Writer>(*this, StagedObject{descriptor, staging_name});
+}
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_directory_store(const DirectoryStoreOptions& options,
+                                                    FileSystem& file_system, RandomSource& random) {
+  return std::make_unique<DirectoryStore>(options, file_system, random);
+}
+
+}  // namespace obt

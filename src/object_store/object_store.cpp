@@ -1,0 +1,20 @@
+#include "object_store/object_store.h"
+
+namespace obt {
+
+ObjectStore::ObjectStore(const std::string& owner_name, RandomSource& random)
+    : owner_prefix_(owner_name + "+"),
+      process_prefix_(fmt::format("{}{:016x}-", owner_prefix_, random.draw_value<std::uint64_t>())) {}
+
+void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
+  for (const BlockingJob& job : jobs) job();
+}
+
+std::string ObjectStore::create_staging_name() { return process_prefix_ + std::to_string(staging_count_++); }
+
+std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
+                              std::string_view name) {
+  return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, Path(name).filename().native());
+}
+
+}  // namespace obt

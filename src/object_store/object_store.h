@@ -1,0 +1,103 @@
+// The operations that publication and shards need from a store, with a directory or S3 behind them.
+#pragma once
+
+#include <atomic>
+
+#include "content/bulk_file.h"
+#include "core/random.h"
+#include "manifest/fragment.h"
+
+namespace obt {
+
+// A key is path components joined by '/'. An object is the only child of its key's parent.
+struct ObjectDescriptor {
+  std::string key;
+  Sha256Digest sha256{};      // Zero if the key is unique and the content is not known in advance.
+  bool is_directory = false;  // The bytes are a tar archive, which a directory store unpacks.
+
+  bool operator==(const ObjectDescriptor&) const = default;
+  OBT_FIELDS(key, sha256, is_directory)
+};
+
+// An object that is complete and durable but not visible. Any gateway can expose it.
+struct StagedObject {
+  ObjectDescriptor descriptor;
+  std::string staging_name;
+  Bytes receipt;  // Specific to the back end.
+
+  OBT_FIELDS(descriptor, staging_name, receipt)
+};
+
+// S3's limits on a multipart upload are 5 MiB for all parts but the last, and 10,000 parts.
+inline constexpr std::uint64_t kMinimumPartBytes = 8 * kMebibyte;
+inline constexpr std::uint64_t kMaximumPartCount = 10'000;
+
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+  // Makes the file the object's bytes without a copy, instead of any parts. Returns false if it cannot.
+  virtual bool link_file(FileSystem& file_system, const Path& path) = 0;
+  // Thread-safe, in any order. All parts but the last are multiples of kMinimumPartBytes.
+  virtual void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) = 0;
+  // Call it after the last part, and run its jobs before finish_object(). Throws kInvalidArgument for a tar
+  // archive that cannot be unpacked.
+  virtual std::vector<BlockingJob> begin_unpacking() { return {}; }
+  // Throws kUnavailable if the linked file was written after link_file().
+  virtual StagedObject finish_object() = 0;
+};
+
+// Who staged and verified the object that is to be exposed.
+enum class StagingOrigin { kThisProcess, kUnknown };
+
+// Methods block, are thread-safe and throw Error. A method that throws may have taken effect.
+class ObjectStore {
+ public:
+  ObjectStore(const std::string& owner_name, RandomSource& random);
+  virtual ~ObjectStore() = default;
+
+  // Records are small and appear atomically. A write is durable on return.
+  virtual bool create_record(const std::string& key, ByteView bytes) = 0;  // False if the key exists.
+  virtual void replace_record(const std::string& key, ByteView bytes) = 0;
+  virtual std::optional<Bytes> read_record(const std::string& key) = 0;
+  // Makes the records that are children of `key` durable, in case their writers were interrupted.
+  virtual void sync_records(const std::string& key) = 0;
+  virtual void remove_record(const std::string& key) = 0;
+  virtual std::vector<std::string> list_children(const std::string& key) = 0;  // Sorted last components.
+
+  virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
+                                                     const ObjectDescriptor& descriptor) = 0;
+  // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
+  // not visible and no caller can expose `object` any more. It never replaces an object.
+  virtual bool expose_object(const StagedObject& object, StagingOrigin origin) = 0;
+  // Atomic with respect to expose_object(), and harmless after it.
+  virtual void discard_staging(const std::string& staging_name) = 0;
+
+  // Both throw kNotFound for a missing key. read_range() throws kMalformedData if the object is too short.
+  virtual void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) = 0;
+  virtual void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) = 0;
+  virtual void remove_object(const std::string& key) = 0;
+
+  // Runs jobs that call this store, concurrently if their time is mostly latency. If jobs throw, it throws
+  // one of their errors once none is running.
+  virtual void run_jobs(std::span<const BlockingJob> jobs);
+
+  // The remaining methods do not block.
+  virtual std::string format_location(const std::string& key) const = 0;  // An absolute path or s3:// URL.
+  virtual bool is_remote() const = 0;  // Whether to write parts before the payload is complete.
+  std::string create_staging_name();   // Unique among all owners and processes.
+  bool is_staged_by_owner(std::string_view name) const { return name.starts_with(owner_prefix_); }
+  bool is_staged_by_process(std::string_view name) const { return name.starts_with(process_prefix_); }
+
+ private:
+  std::string owner_prefix_;
+  std::string process_prefix_;
+  std::atomic<std::uint64_t> staging_count_ = 0;
+};
+
+inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.
+
+// The key of a visible file. `prefix` is "objects/NODE" or "inbox".
+std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
+                              std::string_view name);
+
+}  // namespace obt

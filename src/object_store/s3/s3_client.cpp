@@ -1,0 +1,188 @@
+#include "object_store/s3/s3_client.h"
+
+#include <endian.h>
+#include <sodium/utils.h>
+
+#include <pugixml.hpp>
+#include <thread>
+#include <utility>
+
+#include "config/text_values.h"
+#include "object_store/s3/curl_handle.h"
+
+namespace obt {
+namespace {
+
+constexpr std::string_view kScheme = "s3://";
+constexpr int kMaximumAttemptCount = 6;
+constexpr Duration kInitialRetryDelay = 100ms;
+constexpr Duration kRetryPeriod = 10s;
+constexpr long kConnectTimeoutSeconds = 5;
+constexpr long kUploadBufferBytes = 256 * kKibibyte;
+// A key has at most 1,024 bytes, and the rest is for objects/NODE/STREAM/SEQUENCE/NAME.
+constexpr std::size_t kMaximumPrefixBytes = 360;
+
+std::string get_environment_variable(const char* name, const std::string& default_value = "") {
+  const char* value = std::getenv(name);
+  return value && *value ? value : default_value;
+}
+
+CurlHeaderList make_header_list(const std::map<std::string, std::string>& headers) {
+  CurlHeaderList list(nullptr, curl_slist_free_all);
+  for (const auto& [name, value] : headers) {
+    list.reset(curl_slist_append(list.release(), fmt::format("{}: {}", name, value).c_str()));
+  }
+  return list;
+}
+
+std::size_t append_body(char* data, std::size_t /*element_size*/, std::size_t size, void* body) {
+  static_cast<std::string*>(body)->append(data, size);
+  return size;
+}
+
+void set_method_options(CURL* handle, const S3Request& request) {
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+  if (request.method == "HEAD") curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
+  if (request.method != "PUT" && request.method != "POST") return;
+  // With a null pointer, libcurl would read the body from standard input.
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDS,
+                   request.body.empty() ? "" : static_cast<const void*>(request.body.data()));
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+}
+
+void parse_response(CURL* handle, const S3Request& request, S3Response& response) {
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header));) {
+    response.headers[to_lower_case(header->name)] = header->value;
+  }
+  // CompleteMultipartUpload, a POST, may report an error in the body of a 200 response.
+  const bool has_success_status = response.status / 100 == 2;
+  if (has_success_status && request.method != "POST") return;
+  pugi::xml_document document;
+  document.load_string(response.body.c_str());
+  const pugi::xml_node error = document.child("Error");
+  if (has_success_status && document.document_element() && !error) return;
+  response.error_code =
+      error.child("Code").text().as_string(has_success_status ? "InternalError" : "UnknownError");
+  response.error_message = fmt::format("HTTP {} {}", response.status, error.child_value("Message"));
+}
+
+bool is_transient(const S3Response& response) {
+  return response.status == 0 || response.status == 429 ||
+         (response.status >= 500 && response.status != 501) || response.error_code == "InternalError" ||
+         response.error_code == "SlowDown" || response.error_code == "RequestTimeout";
+}
+
+}  // namespace
+
+void S3Response::check_success() const {
+  if (error_code.empty()) return;
+  ErrorCode code = is_transient(*this) || status == 409 ? ErrorCode::kUnavailable : ErrorCode::kIo;
+  if (is_missing()) code = ErrorCode::kNotFound;
+  if (status == 403) code = ErrorCode::kUnauthorized;
+  throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);
+}
+
+S3Client::S3Client(const ArchiveConfig& config)
+    : endpoint_(config.endpoint.substr(0, config.endpoint.find_last_not_of('/') + 1)),
+      access_key_id_(get_environment_variable("AWS_ACCESS_KEY_ID")),
+      secret_access_key_(get_environment_variable("AWS_SECRET_ACCESS_KEY")),
+      session_token_(get_environment_variable("AWS_SESSION_TOKEN")) {
+  const std::string location = config.store.substr(kScheme.size());
+  bucket_ = location.substr(0, location.find('/'));
+  for (const Path& component : Path(location.substr(bucket_.size())).lexically_normal().relative_path()) {
+    if (!component.empty()) prefix_ += component.native() + "/";
+  }
+  if (bucket_.empty()) throw Error(ErrorCode::kInvalidArgument, "store {} names no bucket", config.store);
+  if (prefix_.size() > kMaximumPrefixBytes) {
+    throw Error(ErrorCode::kInvalidArgument, "the prefix of store {} exceeds {} bytes", config.store,
+                kMaximumPrefixBytes);
+  }
+  if (!endpoint_.starts_with("http://") && !endpoint_.starts_with("https://")) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "store {} needs an endpoint that starts with https:// or http://, not \"{}\"", config.store,
+                config.endpoint);
+  }
+  if (access_key_id_.empty() || secret_access_key_.empty()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "store {} needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+                config.store);
+  }
+  const std::string default_region = get_environment_variable("AWS_DEFAULT_REGION", "us-east-1");
+  signature_options_ = fmt::format("aws:amz:{}:s3", get_environment_variable("AWS_REGION", default_region));
+  if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
+}
+
+S3Response S3Client::send_request(const S3Request& request) {
+  const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
+  for (int attempt_count = 1;; ++attempt_count) {
+    S3Response response = send_once(request);
+    const bool is_last_attempt =
+        attempt_count == kMaximumAttemptCount || std::chrono::steady_clock::now() > deadline;
+    if (!is_transient(response) || is_last_attempt) return response;
+    std::this_thread::sleep_for(kInitialRetryDelay * (1 << (attempt_count - 1)));
+  }
+}
+
+std::string S3Client::format_location(const std::string& key) const {
+  return fmt::format("{}{}/{}{}", kScheme, bucket_, prefix_, key);
+}
+
+// libcurl 7 signs the URL as it is, so it must be canonical: encoded, sorted, and with '=' in each parameter.
+std::string S3Client::format_url(const S3Request& request) const {
+  std::string url = endpoint_ + "/" + encode_url_component(bucket_);
+  if (!request.key.empty()) {
+    for (const Path& component : Path(prefix_ + request.key)) url += "/" + encode_url_component(component);
+  }
+  char separator = '?';
+  for (const auto& [name, value] : request.query) {
+    url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_url_component(value));
+  }
+  return url;
+}
+
+S3Response S3Client::send_once(const S3Request& request) {
+  std::map<std::string, std::string> headers = request.headers;
+  headers.emplace("content-type", "application/octet-stream");
+  headers.emplace("x-amz-content-sha256", "UNSIGNED-PAYLOAD");  // Uploads carry a signed CRC32C instead.
+  if (!session_token_.empty()) headers.emplace("x-amz-security-token", session_token_);
+  const CurlHeaderList header_list = make_header_list(headers);
+  S3Response response{.request_line = request.method + " " + format_location(request.key)};
+
+  CurlHandle connection = handles_.acquire_handle();
+  CURL* handle = connection.get();
+  curl_easy_setopt(handle, CURLOPT_URL, format_url(request).c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
+  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, signature_options_.c_str());
+  curl_easy_setopt(handle, CURLOPT_USERNAME, access_key_id_.c_str());
+  curl_easy_setopt(handle, CURLOPT_PASSWORD, secret_access_key_.c_str());
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
+  curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);  // Saves a round trip for each part.
+  curl_easy_setopt(handle, CURLOPT_DNS_SHUFFLE_ADDRESSES, 1L);  // Spreads connections over the servers.
+  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kUploadBufferBytes);
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  if (certificates_) certificates_->configure_handle(handle);
+  set_method_options(handle, request);
+  if (const CURLcode result = curl_easy_perform(handle); result == CURLE_OK) {
+    parse_response(handle, request, response);
+  } else {
+    response.error_code = "NetworkError";
+    response.error_message = fmt::format("{} (endpoint {})", curl_easy_strerror(result), endpoint_);
+  }
+  curl_easy_reset(handle);
+  handles_.release_handle(std::move(connection));
+  return response;
+}
+
+std::string format_s3_checksum(ByteView bytes) {
+  const std::uint32_t crc = htobe32(compute_crc32c(bytes));
+  std::array<char, sodium_base64_ENCODED_LEN(sizeof crc, sodium_base64_VARIANT_ORIGINAL)> text{};
+  return sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const std::uint8_t*>(&crc), sizeof crc,
+                           sodium_base64_VARIANT_ORIGINAL);
+}
+
+}  // namespace obt

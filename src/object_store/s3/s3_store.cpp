@@ -1,0 +1,306 @@
+// An object is staged as a multipart upload to its final key, and exposed by completing that upload. The
+// record staging/STAGING_NAME names the upload, because ListMultipartUploads does not say which gateway owns
+// an upload, and MinIO answers it only for an exact key.
+#include "object_store/s3/s3_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <pugixml.hpp>
+#include <semaphore>
+#include <set>
+#include <sstream>
+
+#include "core/parallel_jobs.h"
+#include "object_store/record_format.h"
+#include "object_store/s3/s3_client.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
+constexpr const char* kSha256Header = "x-amz-meta-sha256";
+constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
+constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
+constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
+constexpr long kPreconditionFailed = 412;
+constexpr long kRangeNotSatisfiable = 416;
+
+using ThreadPermit = std::unique_ptr<std::counting_semaphore<>, void (*)(std::counting_semaphore<>*)>;
+
+struct Upload {
+  std::string key;
+  std::string upload_id;
+
+  OBT_FIELDS(key, upload_id)
+};
+
+struct UploadedPart {
+  std::string etag;
+  std::string checksum;
+
+  OBT_FIELDS(etag, checksum)
+};
+
+struct Receipt {
+  Upload upload;
+  std::map<std::size_t, UploadedPart> parts;  // By part number.
+
+  OBT_FIELDS(upload, parts)
+};
+
+pugi::xml_document parse_result(const S3Response& response, const char* root_name) {
+  response.check_success();
+  pugi::xml_document document;
+  if (!document.load_string(response.body.c_str()) || !document.child(root_name)) {
+    throw Error(ErrorCode::kIo, "the response to {} is not a {}", response.request_line, root_name);
+  }
+  return document;
+}
+
+std::string format_completion_body(const Receipt& receipt) {
+  pugi::xml_document document;
+  pugi::xml_node root = document.append_child("CompleteMultipartUpload");
+  root.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
+  for (const auto& [part_number, part] : receipt.parts) {
+    pugi::xml_node element = root.append_child("Part");
+    element.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
+    element.append_child("ETag").text() = part.etag.c_str();
+    element.append_child("PartNumber").text() = part_number;
+  }
+  std::ostringstream body;
+  document.save(body, "", pugi::format_raw);
+  return body.str();
+}
+
+// S3 may take minutes to complete a large upload, and meanwhile sends only an occasional space.
+std::chrono::seconds compute_completion_timeout(const Receipt& receipt) {
+  return kDefaultS3StallTimeout +
+         std::chrono::seconds(receipt.parts.size() / kMinimumCompletedPartsPerSecond);
+}
+
+// Whether repeating this CompleteMultipartUpload cannot succeed.
+bool is_completion_rejected(const S3Response& response) {
+  return response.status == kPreconditionFailed || response.error_code == "PreconditionFailed" ||
+         response.error_code == "NoSuchUpload" || response.error_code == "InvalidPart" ||
+         response.error_code == "ConditionalRequestConflict";
+}
+
+class MultipartWriter final : public ObjectWriter {
+ public:
+  MultipartWriter(S3Client& client, StagedObject object, Upload upload)
+      : client_(client), object_(std::move(object)), receipt_{std::move(upload)} {}
+
+  bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
+
+  void write_part(std::size_t part_index, std::uint64_t /*offset*/, ByteView bytes) override {
+    const std::size_t part_number = part_index + 1;
+    const std::string checksum = format_s3_checksum(bytes);
+    S3Response response = client_.send_request(
+        {.method = "PUT",
+         .key = receipt_.upload.key,
+         .query = {{"partNumber", std::to_string(part_number)}, {"uploadId", receipt_.upload.upload_id}},
+         .headers = {{kChecksumHeader, checksum}},
+         .body = bytes});
+    response.check_success();
+    const std::scoped_lock lock(mutex_);
+    receipt_.parts[part_number] = {response.headers["etag"], checksum};
+  }
+
+  StagedObject finish_object() override {
+    if (receipt_.parts.empty()) write_part(0, 0, {});  // An upload needs a part.
+    object_.receipt = encode_value(receipt_);
+    return object_;
+  }
+
+ private:
+  S3Client& client_;
+  StagedObject object_;
+  std::mutex mutex_;
+  Receipt receipt_;
+};
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(const ArchiveConfig& config, const std::string& owner_name, RandomSource& random)
+      : ObjectStore(owner_name, random), client_(config) {}
+
+  bool create_record(const std::string& key, ByteView bytes) override {
+    const S3Response response = put_object(key, bytes, {{"if-none-match", "*"}});
+    if (response.status == kPreconditionFailed) return false;
+    response.check_success();
+    return true;
+  }
+
+  void replace_record(const std::string& key, ByteView bytes) override {
+    put_object(key, bytes, {}).check_success();
+  }
+
+  std::optional<Bytes> read_record(const std::string& key) override {
+    const S3Response response = client_.send_request({"GET", key});
+    if (response.is_missing()) return std::nullopt;
+    response.check_success();
+    return Bytes(response.body.begin(), response.body.end());
+  }
+
+  void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
+
+  void remove_record(const std::string& key) override {
+    client_.send_request({"DELETE", key}).check_success();
+  }
+
+  std::vector<std::string> list_children(const std::string& key) override {
+    const std::string prefix = client_.get_prefix() + key + "/";
+    S3Request request{.method = "GET", .query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
+    std::vector<std::string> names;
+    for (bool is_truncated = true; is_truncated;) {
+      const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");
+      const pugi::xml_node page = document.document_element();
+      for (const pugi::xpath_node& match : page.select_nodes("Contents/Key | CommonPrefixes/Prefix")) {
+        const std::string_view child = match.node().child_value();
+        if (child.size() <= prefix.size()) continue;  // A console's marker object for the prefix itself.
+        names.emplace_back(child.substr(prefix.size(), child.find('/', prefix.size()) - prefix.size()));
+      }
+      is_truncated = page.child("IsTruncated").text().as_bool();
+      request.query["continuation-token"] = page.child_value("NextContinuationToken");
+      if (is_truncated && request.query["continuation-token"].empty())
+        throw Error(ErrorCode::kIo, "the truncated listing of {} has no NextContinuationToken",
+                    format_location(key));
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
+                                             const ObjectDescriptor& descriptor) override {
+    const S3Response response =
+        client_.send_request({.method = "POST",
+                              .key = descriptor.key,
+                              .query = {{"uploads", ""}},
+                              .headers = {{"x-amz-checksum-algorithm", "CRC32C"},
+                                          {kSha256Header, format_hex(descriptor.sha256)}}});
+    const pugi::xml_document document = parse_result(response, "InitiateMultipartUploadResult");
+    const Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
+    replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
+    return std::make_unique<MultipartWriter>(client_, StagedObject{descriptor, staging_name}, upload);
+  }
+
+  // No origin needs another verification: the server checks each part against the receipt, and parts cannot
+  // change.
+  bool expose_object(const StagedObject& object, StagingOrigin origin) override {
+    const auto receipt = decode_value<Receipt>(object.receipt);
+    const S3Response response =
+        client_.send_request({.method = "POST",
+                              .key = receipt.upload.key,
+                              .query = {{"uploadId", receipt.upload.upload_id}},
+                              .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
+                              .body = as_bytes(format_completion_body(receipt)),
+                              .stall_timeout = compute_completion_timeout(receipt)});
+    if (!is_completion_rejected(response)) {
+      response.check_success();
+      const std::scoped_lock lock(mutex_);
+      if (origin == StagingOrigin::kThisProcess) completed_staging_names_.insert(object.staging_name);
+      return true;
+    }
+    abort_upload(receipt.upload);
+    return is_exposed(object.descriptor);
+  }
+
+  void discard_staging(const std::string& staging_name) override {
+    const std::string key = format_staging_key(staging_name);
+    if (!take_completed_name(staging_name)) {
+      const std::optional<Upload> upload = load_record<Upload>(*this, key);
+      if (!upload) return;
+      abort_upload(*upload);
+    }
+    remove_record(key);
+  }
+
+  void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
+    for (std::uint64_t offset = 0;; offset += kMinimumPartBytes) {
+      const std::string chunk = download_range(descriptor.key, {offset, offset + kMinimumPartBytes});
+      if (!chunk.empty()) sink(as_bytes(chunk));
+      if (chunk.size() < kMinimumPartBytes) return;
+    }
+  }
+
+  void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
+    const std::string chunk = download_range(key, {offset, offset + bytes.size()});
+    if (chunk.size() < bytes.size()) {
+      throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
+                  offset + bytes.size());
+    }
+    std::ranges::copy(as_bytes(chunk), bytes.begin());
+  }
+
+  void remove_object(const std::string& key) override { remove_record(key); }
+
+  void run_jobs(std::span<const BlockingJob> jobs) override {
+    std::vector<ThreadPermit> permits;  // The calling thread needs none.
+    while (permits.size() + 1 < std::min(jobs.size(), kMaximumConcurrentJobs) &&
+           thread_permits_.try_acquire())
+      permits.emplace_back(&thread_permits_,
+                           [](std::counting_semaphore<>* semaphore) { semaphore->release(); });
+    run_parallel_jobs(
+        jobs.size(), [&](std::size_t index) { jobs[index](); }, static_cast<int>(permits.size()) + 1);
+  }
+
+  std::string format_location(const std::string& key) const override { return client_.format_location(key); }
+  bool is_remote() const override { return true; }
+
+ private:
+  static std::string format_staging_key(const std::string& name) {
+    return fmt::format("{}/{}", kStagingKey, name);
+  }
+
+  S3Response put_object(const std::string& key, ByteView bytes, std::map<std::string, std::string> headers) {
+    headers.emplace(kChecksumHeader, format_s3_checksum(bytes));
+    return client_.send_request({.method = "PUT", .key = key, .headers = std::move(headers), .body = bytes});
+  }
+
+  // Short at the end of the object.
+  std::string download_range(const std::string& key, Range range) {
+    S3Response response = client_.send_request(
+        {.method = "GET",
+         .key = key,
+         .headers = {{"range", fmt::format("bytes={}-{}", range.begin, range.end - 1)}}});
+    if (response.status == kRangeNotSatisfiable) return {};
+    response.check_success();
+    if (response.body.size() > range.size())
+      throw Error(ErrorCode::kIo, "{} ignored the Range header", response.request_line);
+    return std::move(response.body);
+  }
+
+  bool take_completed_name(const std::string& staging_name) {
+    const std::scoped_lock lock(mutex_);
+    return completed_staging_names_.erase(staging_name) > 0;
+  }
+
+  void abort_upload(const Upload& upload) {
+    const S3Response response =
+        client_.send_request({"DELETE", upload.key, {{"uploadId", upload.upload_id}}});
+    if (!response.is_missing()) response.check_success();
+  }
+
+  bool is_exposed(const ObjectDescriptor& descriptor) {
+    S3Response response = client_.send_request({"HEAD", descriptor.key});
+    if (response.is_missing()) return false;
+    response.check_success();
+    if (response.headers[kSha256Header] == format_hex(descriptor.sha256)) return true;
+    spdlog::error("cannot publish {}: it exists with other content", format_location(descriptor.key));
+    return false;
+  }
+
+  S3Client client_;
+  std::counting_semaphore<> thread_permits_{kMaximumJobThreads};
+  std::mutex mutex_;
+  std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_s3_store(const ArchiveConfig& config, const std::string& owner_name,
+                                             RandomSource& random) {
+  return std::make_unique<S3Store>(config, owner_name, random);
+}
+
+}  // namespace obt

@@ -1,0 +1,1 @@
+add_layer(publication LAYERS order shards store)

@@ -1,0 +1,39 @@
+// A gateway's handle on the shared object store: shards for pulls, and visible pushes.
+#pragma once
+
+#include "config/cluster_config.h"
+#include "core/random.h"
+#include "object_store/object_store.h"
+#include "shards/shard_store.h"
+
+namespace obt {
+
+struct VisibleFile {
+  std::string node;
+  std::string stream;
+  std::uint64_t sequence = 0;
+  std::string name;
+  Content content;
+};
+
+// Methods block, are thread-safe and throw Error.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+  // Stores the shard with its hash chain, compressed if that pays. Putting an object again replaces it for
+  // later pulls; pulls under way keep their content.
+  virtual std::unique_ptr<ShardWriter> begin_shard(const std::string& object, bool is_directory) = 0;
+  virtual std::optional<Content> find_shard(const std::string& object) = 0;
+  // Supports every valid descriptor.segment_bytes, whatever find_shard() returned.
+  virtual Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
+                                       Range range) = 0;
+  // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
+  virtual void read_visible_file(const VisibleFile& file, const ByteSink& sink) = 0;
+  virtual std::shared_ptr<ObjectStore> get_object_store() = 0;
+};
+
+// Throws if the store is unusable, as is one that ignores If-None-Match.
+std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
+                                      FileSystem& file_system, RandomSource& random);
+
+}  // namespace obt

@@ -1,0 +1,76 @@
+#include "publication/chain_verifier.h"
+
+#include "manifest/hash_chain.h"
+
+namespace obt {
+
+ChainVerifier::ChainVerifier(const Content& content)
+    : payload_bytes_(content.payload_bytes),
+      unmatched_claims_{{0, {kInitialChainState}}, {payload_bytes_, {content.payload_sha256}}} {}
+
+bool ChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSink& sink) {
+  bool is_valid = true;
+  for (std::uint64_t offset = part.begin; offset < part.end; offset += kMaximumFragmentBytes) {
+    const Range range{offset, std::min(offset + kMaximumFragmentBytes, part.end)};
+    const std::optional<Fragment> fragment = read_valid_fragment(reader, range);
+    if (!fragment) record_corrupt_segments(reader, range);
+    is_valid &= fragment && match_boundaries(*fragment);
+    if (is_valid) sink(fragment->data.get_view());
+  }
+  return is_valid;
+}
+
+std::optional<Buffer> ChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
+  if (const std::optional<Fragment> fragment = read_valid_fragment(reader, part))
+    return match_boundaries(*fragment) ? std::optional(fragment->data) : std::nullopt;
+  if (!verify_part(reader, part, [](ByteView) {}))
+    return std::nullopt;  // Shorter reads locate the corruption.
+  throw Error(ErrorCode::kUnavailable, "two reads of payload range [{}, {}) differ", part.begin, part.end);
+}
+
+IntervalSet ChainVerifier::get_corrupt_ranges() const {
+  const std::scoped_lock lock(mutex_);
+  return corrupt_ranges_;
+}
+
+std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader, Range range) const {
+  try {
+    Fragment fragment = reader.read_fragment(range);
+    if (fragment.descriptor.size_bytes == payload_bytes_ && verify_fragment(fragment)) return fragment;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kNotFound) throw;
+  }
+  return std::nullopt;
+}
+
+void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
+  IntervalSet segments;
+  for (std::uint64_t offset = range.begin; offset < range.end; offset += kMaximumSegmentBytes) {
+    const Range segment{offset, std::min(offset + kMaximumSegmentBytes, range.end)};
+    if (!read_valid_fragment(reader, segment)) segments.add_range(segment);
+  }
+  const std::scoped_lock lock(mutex_);
+  corrupt_ranges_ |= segments.empty() ? IntervalSet(range) : segments;
+}
+
+bool ChainVerifier::match_boundaries(const Fragment& fragment) {
+  const Range range = fragment.get_range();
+  const std::uint64_t side_bytes = std::min(range.size(), kMaximumFragmentBytes);
+  const bool is_begin_match =
+      match_claim(range.begin, {fragment.begin_state, {range.begin, range.begin + side_bytes}});
+  const bool is_end_match = match_claim(range.end, {fragment.end_state, {range.end - side_bytes, range.end}});
+  return is_begin_match && is_end_match;
+}
+
+// Either side of a break in the chain may be the wrong one, so both are corrupt.
+bool ChainVerifier::match_claim(std::uint64_t boundary, const Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  const auto [other, is_first] = unmatched_claims_.emplace(boundary, claim);
+  if (is_first) return true;
+  const bool is_match = other->second.state == claim.state;
+  if (!is_match) corrupt_ranges_ |= IntervalSet{claim.range, other->second.range};
+  unmatched_claims_.erase(other);
+  return is_match;
+}
+
+}  // namespace obt

@@ -1,0 +1,41 @@
+// Proves that the stored bytes of a payload have its manifest's SHA-256, from parts read in any order.
+#pragma once
+
+#include <mutex>
+
+#include "content/bulk_file.h"
+#include "manifest/manifest.h"
+#include "store/custody_store.h"
+
+namespace obt {
+
+// Thread-safe. The proof holds once the reads have covered the payload and no range is corrupt.
+class ChainVerifier {
+ public:
+  explicit ChainVerifier(const Content& content);
+
+  // Blocks. Passes the part's bytes to `sink` in order, and returns true, unless it finds corruption.
+  bool verify_part(PayloadReader& reader, Range part, const ByteSink& sink);
+  // The same with a single read. Returns nullopt if it finds corruption.
+  std::optional<Buffer> read_verified_part(PayloadReader& reader, Range part);
+  IntervalSet get_corrupt_ranges() const;
+
+ private:
+  // The state that one side of a boundary claims for it.
+  struct Claim {
+    ChainState state;
+    Range range;
+  };
+
+  std::optional<Fragment> read_valid_fragment(PayloadReader& reader, Range range) const;
+  void record_corrupt_segments(PayloadReader& reader, Range range);
+  bool match_boundaries(const Fragment& fragment);
+  bool match_claim(std::uint64_t boundary, const Claim& claim);
+
+  std::uint64_t payload_bytes_;
+  mutable std::mutex mutex_;
+  std::map<std::uint64_t, Claim> unmatched_claims_;
+  IntervalSet corrupt_ranges_;
+};
+
+}  // namespace obt

@@ -1,0 +1,104 @@
+#include "publication/gateway_store.h"
+
+#include "publication/spill_area.h"
+#include "store/byte_total.h"
+
+namespace obt {
+namespace {
+
+class GatewayStore final : public CustodyStore {
+ public:
+  GatewayStore(std::unique_ptr<CustodyStore> local_store, std::shared_ptr<ObjectStore> object_store,
+               const NodeConfig& gateway, EventLoop& loop)
+      : local_(std::move(local_store)),
+        object_store_(std::move(object_store)),
+        spill_(loop, *local_, *object_store_, gateway.name),
+        storage_bytes_(gateway.storage_bytes.value_or(UINT64_MAX)) {
+    for (const PayloadDescriptor& descriptor : local_->list_payloads())
+      reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
+  }
+
+  void put_record(RecordTable table, Bytes key, Bytes value) override {
+    local_->put_record(table, std::move(key), std::move(value));
+  }
+  void erase_record(RecordTable table, const Bytes& key) override { local_->erase_record(table, key); }
+  void visit_records(RecordTable table, const std::function<void(ByteView, ByteView)>& visitor) override {
+    local_->visit_records(table, visitor);
+  }
+  void request_commit(std::function<void()> callback) override {
+    spill_.wait_for_writes(
+        [this, callback = std::move(callback)]() mutable { local_->request_commit(std::move(callback)); });
+  }
+
+  void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) override {
+    if (reserve_payload(fragment.descriptor))
+      return local_->write_fragment(std::move(fragment), std::move(callback));
+    spill_.write_fragment(std::move(fragment), std::move(callback));
+  }
+  void read_fragment(const TransferId& id, Range range,
+                     std::function<void(std::optional<Fragment>)> callback) override {
+    if (spill_.has_payload(id)) return spill_.read_fragment(id, range, std::move(callback));
+    local_->read_fragment(id, range, std::move(callback));
+  }
+  std::shared_ptr<PayloadReader> open_reader(const TransferId& id) override {
+    return spill_.has_payload(id) ? spill_.open_reader(id) : local_->open_reader(id);
+  }
+
+  std::shared_ptr<IngestWriter> begin_ingest(const PayloadDescriptor& descriptor) override {
+    return local_->begin_ingest(descriptor);
+  }
+  void adopt_payload(const std::shared_ptr<IngestWriter>& writer) override { local_->adopt_payload(writer); }
+
+  void release_ranges(const TransferId& id, const IntervalSet& ranges) override {
+    if (spill_.has_payload(id)) return spill_.release_ranges(id, ranges);
+    local_->release_ranges(id, ranges);
+  }
+  void remove_payload(const TransferId& id) override {
+    if (spill_.has_payload(id)) return spill_.remove_payload(id);
+    reservations_.set_bytes(id, 0);
+    local_->remove_payload(id);
+  }
+
+  std::vector<PayloadDescriptor> list_payloads() const override {
+    std::vector<PayloadDescriptor> descriptors = local_->list_payloads();
+    std::ranges::copy(spill_.list_payloads(), std::back_inserter(descriptors));
+    return descriptors;
+  }
+  const IntervalSet& get_durable_ranges(const TransferId& id) const override {
+    return spill_.has_payload(id) ? spill_.get_durable_ranges(id) : local_->get_durable_ranges(id);
+  }
+  std::uint64_t get_used_bytes() const override { return local_->get_used_bytes(); }
+  std::uint64_t get_pending_bytes() const override {
+    return local_->get_pending_bytes() + spill_.get_pending_bytes();
+  }
+  std::uint64_t get_available_disk_bytes() const override { return local_->get_available_disk_bytes(); }
+
+ private:
+  // Returns whether the payload has, or now gets, a reservation.
+  bool reserve_payload(const PayloadDescriptor& descriptor) {
+    if (reservations_.get_bytes(descriptor.id) > 0) return true;
+    const std::uint64_t capacity_bytes =
+        std::min(storage_bytes_, get_used_bytes() + get_available_disk_bytes());
+    if (spill_.has_payload(descriptor.id) ||
+        reservations_.get_total() + descriptor.size_bytes > capacity_bytes)
+      return false;
+    reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
+    return true;
+  }
+
+  const std::unique_ptr<CustodyStore> local_;
+  const std::shared_ptr<ObjectStore> object_store_;
+  SpillArea spill_;
+  const std::uint64_t storage_bytes_;
+  ByteTotal reservations_;
+};
+
+}  // namespace
+
+std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
+                                                 std::shared_ptr<ObjectStore> object_store,
+                                                 const NodeConfig& gateway, EventLoop& loop) {
+  return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop);
+}
+
+}  // namespace obt

@@ -1,0 +1,17 @@
+// A gateway's custody store. See journal/gateway-overload.md.
+#pragma once
+
+#include "config/cluster_config.h"
+#include "object_store/object_store.h"
+#include "store/custody_store.h"
+
+namespace obt {
+
+// Reserves space in local_store for whole payloads, up to gateway.storage_bytes or the size of the disk. A
+// payload that does not fit goes to object_store. Refusing it could deadlock, because the reserved payloads
+// may wait for it: as their predecessor, or because it fills a station. Blocks while it lists those payloads.
+std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
+                                                 std::shared_ptr<ObjectStore> object_store,
+                                                 const NodeConfig& gateway, EventLoop& loop);
+
+}  // namespace obt

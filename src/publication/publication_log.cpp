@@ -1,0 +1,182 @@
+#include "publication/publication_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "object_store/record_format.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumBatchesPerRead = 128;
+constexpr int kMaximumSnapshotAttempts = 8;
+constexpr std::string_view kIntent = "intent";
+constexpr std::string_view kCommit = "commit";
+constexpr std::string_view kSnapshot = "snapshot";
+
+// Returns how many of one stream's proposals took effect. Each object is visible before the next is exposed.
+std::size_t expose_stream(ObjectStore& store, std::span<const Proposal* const> proposals,
+                          StagingOrigin origin) {
+  const auto lost = std::ranges::find_if(proposals, [&](const Proposal* proposal) {
+    return proposal->object && !store.expose_object(*proposal->object, origin);
+  });
+  // Otherwise a paused gateway could expose a later one after its sequence number has gone to another
+  // transfer.
+  for (const Proposal* proposal : std::span(lost, proposals.end()) | std::views::drop(1)) {
+    if (proposal->object) store.discard_staging(proposal->object->staging_name);
+  }
+  return static_cast<std::size_t>(lost - proposals.begin());
+}
+
+// The first index in [begin, end) that fails `predicate`, or `end`. Every later index must fail it too.
+std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
+                             const std::function<bool(std::uint64_t)>& predicate) {
+  const auto indices = std::views::iota(begin, end);
+  const auto index = std::ranges::partition_point(indices, predicate);
+  return index == indices.end() ? end : *index;
+}
+
+}  // namespace
+
+PublicationLog::PublicationLog(ObjectStore& store, const std::string& name, NodeId self)
+    : store_(store), key_(fmt::format("{}/{}", kRecordsKey, name)), self_(self) {}
+
+LogSegment PublicationLog::read_batches(std::uint64_t index, Takeover takeover) const {
+  LogSegment segment{.commits = read_commits(index)};
+  index += segment.commits.size();
+  if (segment.commits.size() < kMaximumBatchesPerRead) {
+    const auto intent = load_record<IntentRecord>(store_, format_key(index, kIntent));
+    const bool may_take_over = takeover == Takeover::kAnyBatch && segment.commits.empty();
+    if (intent && (intent->author == self_ || may_take_over)) {
+      store_.sync_records(key_);
+      segment.commits.push_back(finish_batch(index, *intent, StagingOrigin::kUnknown));
+    } else {
+      segment.is_at_end = true;
+      segment.has_open_batch = intent.has_value();
+    }
+  }
+  if (!segment.commits.empty()) store_.sync_records(key_);
+  return segment;
+}
+
+LogSegment PublicationLog::append_batch(std::uint64_t index, const IntentRecord& intent) const {
+  if (!store_.create_record(format_key(index, kIntent), encode_record(intent))) return read_batches(index);
+  return {.commits = {finish_batch(index, intent, StagingOrigin::kThisProcess)}, .is_at_end = true};
+}
+
+std::vector<Decision> PublicationLog::find_decisions(std::uint64_t end_index,
+                                                     std::set<TransferId> ids) const {
+  std::vector<Decision> decisions;
+  if (ids.empty()) return decisions;
+  std::uint64_t index = bisect_indices(0, end_index, [&](std::uint64_t candidate) {
+    const std::optional<CommitRecord> commit = read_commit(candidate);
+    return !commit || commit->maximum_id < *ids.begin();
+  });
+  while (index < end_index && !ids.empty()) {
+    const std::vector<CommitRecord> commits = read_commits(index);
+    for (const CommitRecord& commit : commits | std::views::take(end_index - index)) {
+      for (const Decision& decision : commit.decisions) {
+        if (decision.sequence > 0 && ids.erase(decision.manifest.id) > 0) decisions.push_back(decision);
+      }
+    }
+    index += std::max<std::size_t>(commits.size(), 1);  // remove_batches() may have removed this batch.
+  }
+  return decisions;
+}
+
+void PublicationLog::write_snapshot(const SnapshotRecord& snapshot) const {
+  store_.create_record(format_key(snapshot.position.next_index, kSnapshot), encode_record(snapshot));
+}
+
+// It probes keys, because the time to list a log grows with its length.
+std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
+                                                            std::uint64_t history_batch_count) const {
+  const auto is_skippable = [&](std::uint64_t distance) {
+    return read_commit(index + distance + history_batch_count).has_value();
+  };
+  if (!is_skippable(0)) return std::nullopt;
+  std::uint64_t distance = kSnapshotInterval;
+  while (is_skippable(distance)) distance *= 2;
+  std::uint64_t candidate =
+      (index + bisect_indices(0, distance, is_skippable)) / kSnapshotInterval * kSnapshotInterval;
+  for (int count = 0; count < kMaximumSnapshotAttempts && candidate > index;
+       ++count, candidate -= kSnapshotInterval) {
+    try {
+      if (auto snapshot = load_record<SnapshotRecord>(store_, format_key(candidate, kSnapshot)))
+        return snapshot;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kMalformedData) throw;
+      spdlog::warn("ignoring a snapshot: {}", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+void PublicationLog::remove_batches(std::uint64_t end_index) const {
+  for (const std::string& name : store_.list_children(key_)) {
+    const std::string key = fmt::format("{}/{}", key_, name);
+    if (key < format_key(end_index, "")) store_.remove_record(key);
+  }
+}
+
+std::string PublicationLog::format_key(std::uint64_t index, std::string_view kind) const {
+  return fmt::format("{}/{:012}.{}", key_, index, kind);
+}
+
+std::optional<CommitRecord> PublicationLog::read_commit(std::uint64_t index) const {
+  return load_record<CommitRecord>(store_, format_key(index, kCommit));
+}
+
+// The number of concurrent requests doubles, because a reader usually lacks at most one batch.
+std::vector<CommitRecord> PublicationLog::read_commits(std::uint64_t index) const {
+  std::vector<CommitRecord> commits;
+  while (commits.size() < kMaximumBatchesPerRead) {
+    std::vector<std::optional<CommitRecord>> records(std::max<std::size_t>(commits.size(), 1));
+    std::vector<BlockingJob> jobs;
+    jobs.reserve(records.size());
+    for (auto& record : records)
+      jobs.emplace_back([this, &record, record_index = index++] { record = read_commit(record_index); });
+    store_.run_jobs(jobs);
+    for (auto& record : records) {
+      if (!record) return commits;
+      commits.push_back(std::move(*record));
+    }
+  }
+  return commits;
+}
+
+CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingOrigin origin) const {
+  struct Stream {
+    std::vector<const Proposal*> proposals;
+    std::size_t decided_count = 0;
+  };
+  std::map<std::string, Stream> streams;
+  for (const Proposal& proposal : intent.proposals)
+    streams[proposal.decision.manifest.stream].proposals.push_back(&proposal);
+  std::vector<BlockingJob> jobs;
+  for (Stream& stream : std::views::values(streams))
+    jobs.emplace_back([&] { stream.decided_count = expose_stream(store_, stream.proposals, origin); });
+  store_.run_jobs(jobs);
+
+  CommitRecord commit{.maximum_id = intent.maximum_id};
+  for (const auto& [proposals, decided_count] : std::views::values(streams)) {
+    for (const Proposal* proposal : std::span(proposals).first(decided_count))
+      commit.decisions.push_back(proposal->decision);
+    if (decided_count < proposals.size())
+      commit.lost_ids.push_back(proposals[decided_count]->decision.manifest.id);
+  }
+  return commit;
+}
+
+CommitRecord PublicationLog::finish_batch(std::uint64_t index, const IntentRecord& intent,
+                                          StagingOrigin origin) const {
+  CommitRecord commit = expose_objects(intent, origin);
+  const std::string key = format_key(index, kCommit);
+  if (store_.create_record(key, encode_record(commit))) return commit;
+  store_.sync_records(key_);
+  if (auto existing_commit = load_record<CommitRecord>(store_, key)) return std::move(*existing_commit);
+  throw Error(ErrorCode::kUnavailable, "record {} exists but cannot be read", store_.format_location(key));
+}
+
+}  // namespace obt

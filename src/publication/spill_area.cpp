@@ -1,0 +1,193 @@
+#include "publication/spill_area.h"
+
+#include <spdlog/spdlog.h>
+
+namespace obt {
+namespace {
+
+constexpr Duration kBatchInterval = 25ms;
+constexpr Duration kRemovalRetryDelay = 2s;
+
+bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
+  return next.descriptor == chunk.descriptor && next.offset == chunk.get_range().end &&
+         next.begin_state == last.end_state && chunk.size_bytes + next.data.size() <= kMaximumFragmentBytes;
+}
+
+std::optional<SpillChunk> parse_chunk_name(const std::string& name) {
+  try {
+    const auto chunk = decode_value<SpillChunk>(parse_hex(name));
+    if (is_valid_fragment_range(chunk.descriptor, chunk.get_range())) return chunk;
+  } catch (const Error& error) {
+    spdlog::warn("ignoring the spill record {}: {}", escape_text(name), error.what());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+SpillArea::SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& object_store,
+                     const std::string& gateway_name)
+    : loop_(loop), local_store_(local_store), object_store_(object_store), key_("spill/" + gateway_name) {
+  local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
+    add_payload(decode_value<PayloadDescriptor>(value));
+  });
+  restore_chunks();
+}
+
+void SpillArea::add_payload(const PayloadDescriptor& descriptor) {
+  payloads_[descriptor.id].storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
+}
+
+void SpillArea::restore_chunks() {
+  const std::vector<std::string> names = object_store_.list_children(key_);
+  if (!names.empty()) object_store_.sync_records(key_);
+  std::vector<SpillChunk> orphans;
+  for (const std::string& name : names) {
+    const std::optional<SpillChunk> chunk = parse_chunk_name(name);
+    if (!chunk) continue;
+    next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
+    const auto entry = payloads_.find(chunk->descriptor.id);
+    if (entry == payloads_.end() || entry->second.storage->get_descriptor() != chunk->descriptor) {
+      orphans.push_back(*chunk);
+    } else {
+      entry->second.add_chunk(*chunk);
+    }
+  }
+  remove_chunks(orphans);
+}
+
+std::vector<PayloadDescriptor> SpillArea::list_payloads() const {
+  std::vector<PayloadDescriptor> descriptors;
+  descriptors.reserve(payloads_.size());
+  for (const auto& [id, payload] : payloads_) descriptors.push_back(payload.storage->get_descriptor());
+  return descriptors;
+}
+
+SpillArea::Payload* SpillArea::find_payload(const SpilledPayload& storage) {
+  const auto entry = payloads_.find(storage.get_descriptor().id);
+  return entry != payloads_.end() && entry->second.storage.get() == &storage ? &entry->second : nullptr;
+}
+
+void SpillArea::write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) {
+  const PayloadDescriptor descriptor = fragment.descriptor;
+  if (!has_payload(descriptor.id)) {
+    add_payload(descriptor);
+    local_store_.put_record(RecordTable::kSpill, encode_value(descriptor.id), encode_value(descriptor));
+  }
+  auto position = std::ranges::find_if(queued_writes_, [&](const SharedWrite& write) {
+    return can_append_fragment(write->chunk, write->fragments.back(), fragment);
+  });
+  if (position == queued_writes_.end()) {
+    const SpillChunk chunk{
+        .descriptor = descriptor, .offset = fragment.offset, .serial_number = next_serial_number_++};
+    unfinished_serial_numbers_.insert(chunk.serial_number);
+    position = queued_writes_.insert(
+        position, std::make_shared<ChunkWrite>(ChunkWrite{payloads_.at(descriptor.id).storage, chunk}));
+  }
+  ChunkWrite& write = **position;
+  pending_bytes_ += fragment.data.size();
+  write.chunk.size_bytes += fragment.data.size();
+  write.fragments.push_back(std::move(fragment));
+  write.callbacks.push_back(std::move(callback));
+  write_timer_.arm_after(kBatchInterval);
+}
+
+void SpillArea::start_writes() {
+  for (const SharedWrite& write : std::exchange(queued_writes_, {})) {
+    if (is_store_unavailable_ || write->chunk.descriptor != write->storage->get_descriptor()) {
+      finish_write(*write);
+      continue;
+    }
+    const auto write_chunk = [write] {
+      const bool is_valid = write->storage->write_chunk(write->chunk, write->fragments);
+      write->outcome = is_valid ? WriteOutcome::kDurable : WriteOutcome::kCorrupt;
+    };
+    loop_.submit_work(WorkLane::kRequest, write_chunk,
+                      std::bind_front(&SpillArea::commit_write, this, write));
+  }
+}
+
+void SpillArea::commit_write(const SharedWrite& write, const std::optional<Error>& error) {
+  if (error) {
+    spdlog::warn("fragments were not stored below {}: {}", key_, error->what());
+    is_store_unavailable_ = true;
+    remove_chunks({write->chunk});  // The write may have taken effect.
+  }
+  local_store_.request_commit([this, write] { finish_write(*write); });  // For the payload's record.
+}
+
+void SpillArea::finish_write(ChunkWrite& write) {
+  pending_bytes_ -= write.chunk.size_bytes;
+  if (write.outcome == WriteOutcome::kDurable) {
+    if (Payload* payload = find_payload(*write.storage)) {
+      payload->add_chunk(write.chunk);
+    } else {
+      remove_chunks({write.chunk});
+      write.outcome = WriteOutcome::kFailed;
+    }
+  }
+  for (const auto& callback : write.callbacks) callback(write.outcome);
+  unfinished_serial_numbers_.erase(write.chunk.serial_number);
+  notify_waiters();
+}
+
+void SpillArea::wait_for_writes(std::function<void()> callback) {
+  waiters_.push_back({next_serial_number_, std::move(callback)});
+  notify_waiters();
+}
+
+void SpillArea::notify_waiters() {
+  while (!waiters_.empty() && (unfinished_serial_numbers_.empty() ||
+                               *unfinished_serial_numbers_.begin() >= waiters_.front().end_serial_number)) {
+    const Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    waiter.callback();
+  }
+}
+
+void SpillArea::read_fragment(const TransferId& id, Range range,
+                              std::function<void(std::optional<Fragment>)> callback) {
+  const std::shared_ptr<SpilledPayload> storage = payloads_.at(id).storage;
+  const auto fragment = std::make_shared<std::optional<Fragment>>();
+  loop_.submit_work(
+      WorkLane::kRequest, [storage, fragment, range] { *fragment = storage->read_fragment(range); },
+      [this, storage, fragment, range, callback = std::move(callback)](const std::optional<Error>& error) {
+        Payload* payload = find_payload(*storage);
+        if (!payload || !payload->durable_ranges.contains_range(range)) return callback(std::nullopt);
+        if (error) spdlog::warn("payload read failed: {}", error->what());
+        if (error && error->get_code() == ErrorCode::kMalformedData)
+          payload->durable_ranges.remove_range(range);
+        callback(std::move(*fragment));
+      });
+}
+
+void SpillArea::remove_payload(const TransferId& id) {
+  const std::vector<SpillChunk> chunks = payloads_.at(id).storage->list_chunks({0, kMaximumPayloadBytes});
+  local_store_.erase_record(RecordTable::kSpill, encode_value(id));
+  local_store_.request_commit([this, chunks] { remove_chunks(chunks); });
+  payloads_.erase(id);
+}
+
+void SpillArea::remove_chunks(const std::vector<SpillChunk>& chunks) {
+  obsolete_chunks_.insert(obsolete_chunks_.end(), chunks.begin(), chunks.end());
+  removal_timer_.arm_after(0s);
+}
+
+void SpillArea::start_removal() {
+  if (obsolete_chunks_.empty() || std::exchange(is_removing_, true)) return;
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(obsolete_chunks_.size());
+  for (const SpillChunk& chunk : obsolete_chunks_)
+    jobs.emplace_back([this, chunk] { object_store_.remove_record(chunk.format_key(key_)); });
+  loop_.submit_work(
+      WorkLane::kRequest, [this, jobs = std::move(jobs)] { object_store_.run_jobs(jobs); },
+      [this, chunk_count = std::ssize(obsolete_chunks_)](const std::optional<Error>& error) {
+        is_removing_ = false;
+        is_store_unavailable_ = error.has_value();
+        removal_timer_.arm_after(error ? kRemovalRetryDelay : 0s);
+        if (error) return spdlog::warn("removing records below {} will be retried: {}", key_, error->what());
+        obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
+      });
+}
+
+}  // namespace obt

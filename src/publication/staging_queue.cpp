@@ -1,0 +1,33 @@
+#include "publication/staging_queue.h"
+
+namespace obt {
+namespace {
+
+constexpr BitRate kNominalStagingRate = BitRate::from_mbps(100);
+
+}  // namespace
+
+StagingRank compute_staging_rank(const Manifest& manifest, MonotonicTime start_time) {
+  return {-std::int64_t{manifest.priority},
+          start_time + *compute_transmission_time(manifest.content->size_bytes, kNominalStagingRate)};
+}
+
+void StagingQueue::submit_work(const StagingRank& rank, std::function<void()> work,
+                               EventLoop::Completion completion) {
+  waiting_jobs_.emplace(rank, Job{std::move(work), std::move(completion)});
+  start_jobs();
+}
+
+void StagingQueue::start_jobs() {
+  for (; running_job_count_ < maximum_running_job_count_ && !waiting_jobs_.empty(); ++running_job_count_) {
+    Job job = std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped());
+    loop_.submit_work(lane_, std::move(job.work),
+                      [this, completion = std::move(job.completion)](const std::optional<Error>& error) {
+                        completion(error);  // First, so that the task's next job competes for this thread.
+                        --running_job_count_;
+                        start_jobs();
+                      });
+  }
+}
+
+}  // namespace obt

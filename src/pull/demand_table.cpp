@@ -1,0 +1,113 @@
+#include "pull/demand_table.h"
+
+namespace obt {
+
+IntervalSet clip_to_segments(const IntervalSet& ranges, const PayloadDescriptor& descriptor) {
+  return convert_to_ranges(convert_to_segments(ranges & Range{0, descriptor.size_bytes}, descriptor),
+                           descriptor);
+}
+
+DemandTable::DemandTable(CustodyAgent& agent) : agent_(agent) {
+  agent_.ledger.change_observers.add_observer(std::bind_front(&DemandTable::handle_change, this));
+  agent_.claims.signal_observers.add_observer(std::bind_front(&DemandTable::handle_signal, this));
+  agent_.peers.contact_observers.add_observer(std::bind_front(&DemandTable::handle_contact_state, this));
+}
+
+void DemandTable::set_demand(NodeId peer, const Demand& demand) {
+  if (demand.items.size() > kMaximumDemandItems || !agent_.context.is_orbital(demand.orbital_node)) return;
+  const Key key{demand.orbital_node, peer};
+  std::map<TransferId, std::size_t> affected = std::exchange(demands_[key], {demand}).indices;
+  bool has_new_ranks = false;
+  for (std::size_t index = 0; index < demand.items.size(); ++index) {
+    demands_[key].indices[demand.items[index].id] = index;
+    has_new_ranks |= affected.try_emplace(demand.items[index].id, index).first->second != index;
+  }
+  if (demand.items.empty()) demands_.erase(key);
+
+  if (has_new_ranks) agent_.get_flow(peer).update_ranks();
+  for (const auto& [id, index] : affected) {
+    CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry == nullptr || entry->direction != Direction::kPull) continue;
+    if (select_reply(*entry, peer) != nullptr) renew_reply(*entry);
+    entry->peers[peer].in_flight &= get_demanded_ranges(*entry, peer);
+    agent_.ledger.schedule_notification(*entry);
+  }
+}
+
+// Receivers reject a reply whose key was retired. A gateway signs it again, and a station demands it again.
+void DemandTable::renew_reply(CustodyEntry& entry) {
+  const NodeContext& context = agent_.context;
+  const std::uint64_t generation = context.keys.get_generation();
+  if (std::exchange(entry.reply_key_generation, generation) == generation ||
+      verify_manifest_signature(*entry.reply, context.keys)) {
+    return;
+  }
+  if (context.is_gateway(context.self)) {
+    sign_manifest(*entry.reply, context.self, context.keys);
+  } else {
+    entry.reply.reset();
+  }
+  for (auto& [peer, progress] : entry.peers) progress.sent_manifest_revision = 0;
+  agent_.ledger.mark_changed(entry);
+}
+
+std::vector<DemandItem> DemandTable::list_items(NodeId peer, NodeId orbital_node) const {
+  const auto indexed = demands_.find({orbital_node, peer});
+  return indexed == demands_.end() ? std::vector<DemandItem>() : indexed->second.demand.items;
+}
+
+const DemandItem* DemandTable::find_item(const CustodyEntry& entry, NodeId peer) const {
+  const auto indexed = demands_.find({entry.orbital_node, peer});
+  if (indexed == demands_.end() || entry.direction != Direction::kPull) return nullptr;
+  const auto index = indexed->second.indices.find(entry.id);
+  return index == indexed->second.indices.end() ? nullptr : &indexed->second.demand.items[index->second];
+}
+
+const Manifest* DemandTable::select_reply(const CustodyEntry& entry, NodeId peer) const {
+  const DemandItem* item = find_item(entry, peer);
+  return item != nullptr && item->is_reply_demanded && entry.reply ? &*entry.reply : nullptr;
+}
+
+IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId peer) const {
+  const DemandItem* item = find_item(entry, peer);
+  if (item == nullptr || !entry.descriptor) return {};
+  const std::vector<DigestPrefix>& held_digests = demands_.at({entry.orbital_node, peer}).demand.held_digests;
+  if (item->is_reply_demanded && !held_digests.empty()) {
+    const Content* content = entry.find_content();
+    if (content == nullptr || std::ranges::count(held_digests, get_digest_prefix(content->sha256)) > 0)
+      return {};
+  }
+  return clip_to_segments(item->ranges, *entry.descriptor);
+}
+
+std::int64_t DemandTable::get_rank(const CustodyEntry& entry, NodeId peer) const {
+  if (entry.direction == Direction::kPush && entry.manifest) {
+    return -2 * std::int64_t{entry.manifest->priority} - (entry.manifest->deadline ? 1 : 0);
+  }
+  const DemandItem* item = find_item(entry, peer);
+  return item == nullptr ? 0 : item - demands_.at({entry.orbital_node, peer}).demand.items.data();
+}
+
+void DemandTable::handle_change(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull) return;
+  for (auto indexed = demands_.lower_bound({entry.orbital_node, kNoNode});
+       indexed != demands_.end() && indexed->first.first == entry.orbital_node; ++indexed) {
+    if (indexed->second.indices.contains(entry.id)) agent_.get_flow(indexed->first.second).offer_entry(entry);
+  }
+}
+
+void DemandTable::handle_signal(NodeId peer, const CustodySignal& signal) {
+  for (const Holding& holding : signal.holdings) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
+    if (entry == nullptr || find_item(*entry, peer) == nullptr) continue;
+    IndexedDemand& indexed = demands_.at({entry->orbital_node, peer});
+    indexed.demand.items[indexed.indices.at(entry->id)].ranges -= entry->get_progress(peer).claim.ranges;
+  }
+}
+
+void DemandTable::handle_contact_state(NodeId peer, ContactState state) {
+  if (state == ContactState::kOpen) return;
+  std::erase_if(demands_, [&](const auto& item) { return item.first.second == peer; });
+}
+
+}  // namespace obt

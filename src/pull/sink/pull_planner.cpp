@@ -1,0 +1,191 @@
+#include "pull/sink/pull_planner.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kMinimumUpdateInterval = 20ms;
+constexpr Duration kUpdateIntervalPerPull = 20us;
+constexpr Duration kRefreshInterval = 1s;
+// A grant covers the repair rounds of its oldest fragment and the round trip of the next demand.
+constexpr Duration kWindowTime = 600ms;
+constexpr int kWindowRoundTrips = 6;
+constexpr std::uint64_t kMinimumWindowBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+constexpr std::size_t kMaximumHeldDigests = 48;
+constexpr std::uint64_t kLinkBytesPerDemandByte =
+    1000;  // Demands take 0.1% of the downlink, if the window allows.
+
+}  // namespace
+
+PullPlanner::PullPlanner(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule,
+                         Inbox& inbox, InboxSpace& space)
+    : agent_(agent), statuses_(statuses), inbox_(inbox), space_(space) {
+  schedule.order_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
+  agent_.ledger.change_observers.add_observer([this](const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPull) schedule_update(/*is_urgent=*/entry.find_content() == nullptr);
+  });
+  agent_.peers.status_observers.add_observer([this](NodeId station, const PeerStatus&) {
+    if (!is_stalled(station)) schedule_update(/*is_urgent=*/false);
+  });
+  agent_.peers.contact_observers.add_observer(std::bind_front(&PullPlanner::handle_contact_state, this));
+}
+
+bool PullPlanner::lacks_gateway(NodeId station) const {
+  const PeerStatus* status = agent_.peers.find_status(station);
+  return status != nullptr && status->gateway == kNoNode;
+}
+
+// The station has nothing to send until it reaches a gateway, so repeating the demand is useless.
+bool PullPlanner::is_stalled(NodeId station) const {
+  const auto grant = grants_.find(station);
+  return grant != grants_.end() && grant->second.is_without_gateway && grant->second.ranges.empty() &&
+         lacks_gateway(station);
+}
+
+void PullPlanner::schedule_update(bool is_urgent) {
+  update_timer_.arm_at(
+      std::max({agent_.get_time(), next_update_time_, is_urgent ? MonotonicTime() : next_routine_time_}));
+}
+
+void PullPlanner::handle_contact_state(NodeId station, ContactState state) {
+  if (state == ContactState::kOpen) {
+    grants_[station].send_time.reset();
+    grants_[station].sent_prefetch_items.clear();
+    next_prefetch_time_ = agent_.get_time();
+  }
+  update_demands();
+}
+
+void PullPlanner::update_demands() {
+  // Before a planned station is heard, the demand travels in beacons, so that the uplink starts at once.
+  const std::set<NodeId>& stations =
+      agent_.peers.get_open_peers().empty() ? agent_.peers.get_blind_peers() : agent_.peers.get_open_peers();
+  for (auto grant = grants_.begin(); grant != grants_.end();) {
+    if (stations.contains(grant->first)) {
+      ++grant;
+      continue;
+    }
+    for (const auto& [id, ranges] : grant->second.ranges) statuses_.schedule_update(id);
+    agent_.link->set_beacon_payload(grant->first, {});
+    grant = grants_.erase(grant);
+  }
+  std::uint64_t lookahead_bytes = kMinimumWindowBytes;
+  for (const NodeId station : stations) lookahead_bytes += compute_window_bytes(station);
+  const std::vector<CustodyEntry*> pulls = inbox_.select_pulls(lookahead_bytes);
+  next_update_time_ =
+      agent_.get_time() + std::max(kMinimumUpdateInterval, kUpdateIntervalPerPull * std::ssize(pulls));
+  for (const NodeId station : stations) send_demand(station, compute_demand(station, pulls));
+  send_prefetch_list(pulls);
+
+  const bool can_progress = !std::ranges::all_of(stations, std::bind_front(&PullPlanner::is_stalled, this));
+  if (inbox_.has_unreserved_pulls() || (!pulls.empty() && can_progress))
+    update_timer_.arm_after(kRefreshInterval);
+}
+
+std::uint64_t PullPlanner::compute_window_bytes(NodeId station) const {
+  const LinkStatus link = agent_.link->get_status(station);
+  const BitRate rate = std::max(link.receive_rate,
+                                estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPull));
+  return std::max(kMinimumWindowBytes,
+                  compute_capacity_bytes(rate, kWindowTime + kWindowRoundTrips * link.round_trip_time));
+}
+
+IntervalSet PullPlanner::get_missing_ranges(const CustodyEntry& entry) const {
+  const Range payload = entry.descriptor ? entry.get_payload_range() : Range{0, kMaximumPayloadBytes};
+  return payload - agent_.ledger.get_held_ranges(entry) - entry.receiving;
+}
+
+IntervalSet PullPlanner::get_grantable_ranges(const CustodyEntry& entry, NodeId station) const {
+  IntervalSet ranges = get_missing_ranges(entry) - unite_grants(entry.id, station);
+  // A station that reaches no gateway can send only what it has prefetched.
+  if (lacks_gateway(station)) ranges &= entry.get_progress(station).claim.ranges;
+  return ranges;
+}
+
+IntervalSet PullPlanner::unite_grants(const TransferId& id, NodeId excluded_station) const {
+  IntervalSet ranges;
+  for (const auto& [station, grant] : grants_) {
+    const auto granted = grant.ranges.find(id);
+    if (station != excluded_station && granted != grant.ranges.end()) ranges |= granted->second;
+  }
+  return ranges;
+}
+
+Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls) {
+  std::map<TransferId, IntervalSet> previous_grants = std::exchange(grants_[station].ranges, {});
+  grants_[station].is_without_gateway = lacks_gateway(station);
+  Demand demand{.orbital_node = agent_.context.self};
+  const auto held_digests = space_.list_digest_prefixes(kMaximumHeldDigests);
+  std::uint64_t window_bytes = compute_window_bytes(station);
+  std::vector<DemandItem> reply_items;
+  for (const CustodyEntry* entry : pulls) {
+    DemandItem item{.id = entry->id, .is_reply_demanded = !entry->manifest->content};
+    // Only the first pull is granted before its size is known: its reservation can displace no other.
+    const bool may_grant = item.is_reply_demanded ? entry == pulls.front() && !entry->reply && held_digests &&
+                                                        !inbox_.has_unreserved_pulls()
+                                                  : space_.is_reserved(entry->id);
+    if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
+      const IntervalSet grantable = get_grantable_ranges(*entry, station);
+      item.ranges = previous_grants[entry->id] & grantable;
+      const std::uint64_t extra_bytes = subtract_saturating(window_bytes, item.ranges.count_bytes());
+      item.ranges |= (grantable - item.ranges).get_prefix(round_up_to_segments(extra_bytes));
+      window_bytes = subtract_saturating(window_bytes, item.ranges.count_bytes());
+    }
+    if (!item.ranges.empty()) {
+      if (previous_grants[entry->id].empty()) statuses_.schedule_update(entry->id);
+      grants_[station].ranges[entry->id] = item.ranges;
+      demand.items.push_back(std::move(item));
+      if (demand.items.back().is_reply_demanded) demand.held_digests = *held_digests;
+    } else if (item.is_reply_demanded && reply_items.size() < kMaximumItemsPerMessage) {
+      reply_items.push_back(std::move(item));
+    }
+    if (demand.items.size() == kMaximumItemsPerMessage) break;
+  }
+  demand.items.insert(demand.items.end(), reply_items.begin(), reply_items.end());
+  return demand;
+}
+
+void PullPlanner::send_demand(NodeId station, Demand demand) {
+  if (!agent_.peers.is_open(station)) {
+    while (encode_message(demand).size() > kMaximumBeaconPayloadBytes)
+      demand.items.resize(demand.items.size() / 2);
+    agent_.link->set_beacon_payload(station, demand.items.empty() ? Bytes() : encode_message(demand));
+    grants_[station].sent_demand = std::move(demand);
+    return;
+  }
+  StationGrant& grant = grants_[station];
+  const bool is_refresh_due = !grant.send_time || agent_.get_time() - *grant.send_time >= kRefreshInterval;
+  if (demand == grant.sent_demand && (demand.items.empty() || !is_refresh_due)) return;
+  repeat_new_request(station, demand);
+  agent_.router.send_message(station, demand);
+  const std::optional<Duration> interval = compute_transmission_time(
+      encode_value(demand).size() * kLinkBytesPerDemandByte, agent_.link->get_status(station).send_rate);
+  next_routine_time_ = std::max(
+      next_routine_time_,
+      agent_.get_time() + std::clamp(interval.value_or(kWindowTime), kWindowTime / 4, kWindowTime / 2));
+  grant.sent_demand = std::move(demand);
+  grant.send_time = agent_.get_time();
+}
+
+// The first pull waits for both its request and the demand. A copy of the request in the demand's packet
+// saves a repair round when the request's own bundle is lost.
+void PullPlanner::repeat_new_request(NodeId station, const Demand& demand) {
+  if (demand.items.empty() || !demand.items.front().is_reply_demanded) return;
+  const TransferId& id = demand.items.front().id;
+  if (std::ranges::count(grants_[station].sent_demand.items, id, &DemandItem::id) > 0) return;
+  agent_.router.send_message(station, ManifestList{.manifests = {*agent_.ledger.find_entry(id)->manifest}});
+}
+
+void PullPlanner::send_prefetch_list(const std::vector<CustodyEntry*>& pulls) {
+  if (pulls.empty() || agent_.get_time() < next_prefetch_time_) return;
+  next_prefetch_time_ = agent_.get_time() + kRefreshInterval;
+  PrefetchList list{.orbital_node = agent_.context.self};
+  for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumItemsPerMessage))) {
+    list.items.push_back({entry->id, !entry->manifest->content, get_missing_ranges(*entry)});
+  }
+  for (const NodeId station : agent_.peers.get_open_peers()) {
+    if (std::exchange(grants_[station].sent_prefetch_items, list.items) != list.items)
+      agent_.router.send_message(station, list);
+  }
+}
+
+}  // namespace obt

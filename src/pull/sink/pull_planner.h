@@ -1,0 +1,49 @@
+// Grants disjoint missing ranges of an orbital node's pulls to the stations that it is in contact with.
+#pragma once
+
+#include "pull/sink/inbox.h"
+
+namespace obt {
+
+class PullPlanner {
+ public:
+  PullPlanner(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule, Inbox& inbox,
+              InboxSpace& space);
+
+  bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
+
+ private:
+  struct StationGrant {
+    std::map<TransferId, IntervalSet> ranges;
+    Demand sent_demand;
+    std::optional<MonotonicTime> send_time;
+    std::vector<DemandItem> sent_prefetch_items;
+    bool is_without_gateway = false;  // When `ranges` was computed.
+  };
+
+  void handle_contact_state(NodeId station, ContactState state);
+  bool lacks_gateway(NodeId station) const;
+  bool is_stalled(NodeId station) const;
+  void schedule_update(bool is_urgent);
+  void update_demands();
+  Demand compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls);
+  std::uint64_t compute_window_bytes(NodeId station) const;
+  IntervalSet get_missing_ranges(const CustodyEntry& entry) const;
+  IntervalSet get_grantable_ranges(const CustodyEntry& entry, NodeId station) const;
+  IntervalSet unite_grants(const TransferId& id, NodeId excluded_station) const;
+  void send_demand(NodeId station, Demand demand);
+  void repeat_new_request(NodeId station, const Demand& demand);
+  void send_prefetch_list(const std::vector<CustodyEntry*>& pulls);
+
+  CustodyAgent& agent_;
+  StatusPublisher& statuses_;
+  Inbox& inbox_;
+  InboxSpace& space_;
+  std::map<NodeId, StationGrant> grants_;
+  MonotonicTime next_update_time_;   // Bounds the CPU time.
+  MonotonicTime next_routine_time_;  // Bounds the share of the downlink.
+  MonotonicTime next_prefetch_time_;
+  Timer update_timer_{agent_.context.loop, [this] { update_demands(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,1 @@
+add_layer(push LAYERS transfer)

@@ -1,0 +1,1 @@
+add_layer(routing LAYERS plan manifest)

@@ -1,0 +1,1 @@
+add_layer(security LAYERS platform PACKAGES libsodium)

@@ -1,0 +1,1 @@
+add_layer(shards LAYERS object_store)

@@ -1,0 +1,1 @@
+add_layer(status LAYERS custody publication routing)

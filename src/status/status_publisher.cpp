@@ -1,0 +1,198 @@
+#include "status/status_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+namespace obt {
+namespace {
+
+constexpr Duration kUpdateDelay = 100ms;
+constexpr Duration kFinalReplyTimeout = 3s;
+constexpr Duration kBacklogUpdateInterval = 20ms;
+constexpr std::size_t kUpdatesPerCallback = 128;  // Keeps each callback far shorter than a pacing burst.
+constexpr Duration kMaximumDeadlineSleep = 60s;   // The wall clock may step.
+
+// Resets the fields that describe a pending transfer.
+void clear_progress(TransferStatus& status) {
+  status.reason.clear();
+  status.single_copy_bytes = 0;
+  status.custodians.clear();
+  status.blocking_predecessor.reset();
+  status.eta.reset();
+  status.deadline_status = DeadlineStatus::kNone;
+  status.remote_update_time.reset();
+}
+
+}  // namespace
+
+NodeSummary summarize_storage(const CustodyAgent& agent) {
+  return {.node = agent.context.self,
+          .update_time = agent.get_wall_time(),
+          .plan_version = agent.context.plan->get_version(),
+          .capacity_bytes = agent.storage.get_capacity_bytes(),
+          .used_bytes = agent.storage.get_used_bytes(),
+          .evictable_bytes = agent.storage.get_evictable_bytes()};
+}
+
+StatusPublisher::StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describer describer)
+    : agent_(agent), catalog_(catalog), describer_(std::move(describer)) {
+  agent_.ledger.change_observers.add_observer(
+      [this](const CustodyEntry& entry) { schedule_update(entry.id); });
+  agent_.signals.released_holding_observers.add_observer(
+      std::bind_front(&StatusPublisher::send_final_notice, this));
+  // A retry that arrives right after a restart must find its idempotency key, before the role is ready.
+  for (const auto& [id, entry] : agent_.ledger.get_entries()) {
+    if (!entry.manifest) continue;
+    TransferStatus status = describe_manifest(*entry.manifest);
+    status.idempotency_key = entry.idempotency_key;
+    status.reason = "waiting for the node to finish starting";
+    catalog_.set_status(std::move(status));
+    stale_ids_.insert(id);
+  }
+  update_timer_.arm_after(0s);
+}
+
+void StatusPublisher::schedule_update(const TransferId& id) {
+  stale_ids_.insert(id);
+  update_timer_.arm_after(kUpdateDelay);
+}
+
+TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const {
+  TransferStatus status{.id = entry.id, .orbital_node = entry.orbital_node, .direction = entry.direction};
+  if (entry.manifest) status = describe_manifest(*entry.manifest);
+  if (const Content* content = entry.find_content()) status.content = *content;
+  status.idempotency_key = entry.idempotency_key;
+  status.priority = entry.requested_priority.value_or(status.priority);
+  set_custodian(status, agent_.context.self, agent_.ledger.get_held_ranges(entry));
+  for (const auto& [peer, progress] : entry.peers) set_custodian(status, peer, progress.claim.ranges);
+  describer_(entry, status);
+  if (status.state == TransferState::kFailed || is_behind_failure(status)) {
+    status.eta.reset();
+    if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
+  }
+  update_lateness(status, agent_.get_wall_time());
+  return status;
+}
+
+void StatusPublisher::publish_final_status(TransferStatus status, WallTime final_time) {
+  if (catalog_.has_final_status(status.id)) return;
+  if (const std::optional<TransferStatus> pending = catalog_.find_status(status.id)) {
+    status.idempotency_key = pending->idempotency_key;
+    status.custody_bytes = pending->custody_bytes;
+  }
+  status.final_time = final_time;
+  track_failure(status);
+  if (status.state == TransferState::kVisible) {
+    if (status.content) status.custody_bytes = status.content->payload_bytes;
+    if (status.deadline) {
+      status.deadline_status =
+          final_time <= *status.deadline ? DeadlineStatus::kOnTrack : DeadlineStatus::kLate;
+    }
+  }
+  spdlog::log(status.state == TransferState::kVisible ? spdlog::level::debug : spdlog::level::info,
+              "event=transfer_final id={} state={} sequence={}", to_string(status.id),
+              to_string(status.state), status.sequence);
+  final_observers.notify_observers(status);
+  const TransferId id = status.id;
+  catalog_.set_status(std::move(status));
+  answer_waiting_callers(id);
+}
+
+void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
+  finalize_status(describe_manifest(outcome.manifest), outcome.state, outcome.sequence, outcome.time);
+}
+
+void StatusPublisher::finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence,
+                                      WallTime time) {
+  clear_progress(status);
+  status.state = state;
+  if (state == TransferState::kVisible) {
+    status.sequence = sequence;
+    status.path = format_visible_path(agent_.context.cluster, status);
+  } else if (state == TransferState::kAbandoned) {
+    status.reason = "abandoned on request";
+  } else {
+    status.reason =
+        "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it";
+  }
+  publish_final_status(std::move(status), time);
+}
+
+void StatusPublisher::reply_when_final(const TransferId& id, StatusCallback callback) {
+  waiting_callers_.emplace(id, std::move(callback));
+  agent_.context.loop.schedule_callback(agent_.get_time() + kFinalReplyTimeout,
+                                        [this, id] { answer_waiting_callers(id); });
+}
+
+void StatusPublisher::answer_waiting_callers(const TransferId& id) {
+  while (auto caller = waiting_callers_.extract(id)) reply_when_durable(id, std::move(caller.mapped()));
+}
+
+void StatusPublisher::reply_when_durable(const TransferId& id, StatusCallback callback) {
+  publish_status(id);
+  std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (!status) throw Error(ErrorCode::kNotFound, "transfer {} is not known to this node", to_string(id));
+  agent_.ledger.commit_changes(
+      [status = std::move(*status), callback = std::move(callback)] { callback(status); });
+}
+
+bool StatusPublisher::reply_if_repeated(const Submission& submission, const StatusCallback& callback) {
+  if (submission.idempotency_key.empty()) return false;
+  const std::optional<TransferStatus> status = catalog_.find_by_idempotency_key(submission.idempotency_key);
+  if (status) reply_when_durable(status->id, callback);
+  return status.has_value();
+}
+
+void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) {
+  if (!agent_.context.is_gateway(agent_.context.self) && !agent_.context.is_gateway(recipient)) return;
+  const std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (!status || !status->final_time) return;
+  agent_.router.send_message(
+      recipient, FinalNotice{id, status->orbital_node, status->state, status->sequence, *status->final_time},
+      kPiggybackDelay);
+}
+
+void StatusPublisher::track_failure(const TransferStatus& status) {
+  const std::pair key(StreamKey(status.orbital_node, status.direction, status.stream), status.id);
+  const bool has_changed = status.state == TransferState::kFailed ? failed_transfers_.insert(key).second
+                                                                  : failed_transfers_.erase(key) > 0;
+  if (!has_changed) return;
+  for (const CustodyEntry* entry : agent_.ledger.list_entries(status.orbital_node))
+    schedule_update(entry->id);
+}
+
+bool StatusPublisher::is_behind_failure(const TransferStatus& status) const {
+  const StreamKey stream(status.orbital_node, status.direction, status.stream);
+  const auto oldest = failed_transfers_.lower_bound({stream, {}});
+  return oldest != failed_transfers_.end() && oldest->first == stream && oldest->second < status.id;
+}
+
+void StatusPublisher::publish_status(const TransferId& id) {
+  const CustodyEntry* entry = agent_.ledger.find_entry(id);
+  if (entry == nullptr || catalog_.has_final_status(id)) return;
+  TransferStatus status = describe_entry(*entry);
+  if (status.deadline && status.deadline_status != DeadlineStatus::kLate &&
+      deadlines_.emplace(*status.deadline, id).second) {
+    deadline_timer_.arm_after(0s);
+  }
+  track_failure(status);
+  update_observers.notify_observers(status);
+  catalog_.set_status(std::move(status));
+}
+
+void StatusPublisher::publish_updates() {
+  for (std::size_t count = 0; count < kUpdatesPerCallback && !stale_ids_.empty(); ++count) {
+    publish_status(stale_ids_.extract(stale_ids_.begin()).value());
+  }
+  if (!stale_ids_.empty()) update_timer_.arm_after(kBacklogUpdateInterval);
+}
+
+void StatusPublisher::handle_deadlines() {
+  const WallTime now = agent_.get_wall_time();
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    schedule_update(deadlines_.extract(deadlines_.begin()).value().second);
+  }
+  if (!deadlines_.empty())
+    deadline_timer_.arm_after(std::min(deadlines_.begin()->first - now, kMaximumDeadlineSleep));
+}
+
+}  // namespace obt

@@ -1,0 +1,60 @@
+// Keeps the catalog's statuses in step with the ledger.
+#pragma once
+
+#include "custody/custody_agent.h"
+#include "publication/publisher.h"
+#include "status/catalog.h"
+#include "status/fleet_records.h"
+#include "status/status_text.h"
+#include "status/submission.h"
+
+namespace obt {
+
+class StatusPublisher {
+ public:
+  // Adds the role's knowledge to a status that has the manifest's fields and the custodians.
+  using Describer = std::function<void(const CustodyEntry&, TransferStatus&)>;
+
+  StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describer describer);
+
+  void schedule_update(const TransferId& id);
+  TransferStatus describe_entry(const CustodyEntry& entry) const;
+  // `status` has its final state. Sets the fields that follow from it.
+  void publish_final_status(TransferStatus status, WallTime final_time);
+  void publish_outcome(const PublicationOutcome& outcome);
+  void finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence, WallTime time);
+  // Calls back with the transfer's status once all changes so far are durable.
+  void reply_when_durable(const TransferId& id, StatusCallback callback);
+  // If the idempotency key is known, replies with its transfer and returns true.
+  bool reply_if_repeated(const Submission& submission, const StatusCallback& callback);
+  // Like reply_when_durable(), but first waits a few seconds at most for the transfer to become final.
+  void reply_when_final(const TransferId& id, StatusCallback callback);
+  void send_final_notice(NodeId recipient, const TransferId& id);
+
+  ObserverList<const TransferStatus&> update_observers;  // Pending transfers only.
+  ObserverList<const TransferStatus&> final_observers;
+
+ private:
+  using StreamKey = std::tuple<NodeId, Direction, std::string>;
+
+  void track_failure(const TransferStatus& status);
+  bool is_behind_failure(const TransferStatus& status) const;
+  void publish_status(const TransferId& id);
+  void publish_updates();
+  void handle_deadlines();
+  void answer_waiting_callers(const TransferId& id);
+
+  CustodyAgent& agent_;
+  Catalog& catalog_;
+  Describer describer_;
+  std::set<TransferId> stale_ids_;
+  std::set<std::pair<StreamKey, TransferId>> failed_transfers_;
+  std::multimap<TransferId, StatusCallback> waiting_callers_;
+  std::set<std::pair<WallTime, TransferId>> deadlines_;
+  Timer update_timer_{agent_.context.loop, [this] { publish_updates(); }};
+  Timer deadline_timer_{agent_.context.loop, [this] { handle_deadlines(); }};
+};
+
+NodeSummary summarize_storage(const CustodyAgent& agent);
+
+}  // namespace obt

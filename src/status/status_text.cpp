@@ -1,0 +1,64 @@
+#include "status/status_text.h"
+
+#include "object_store/object_store.h"
+
+namespace obt {
+
+TransferStatus describe_manifest(const Manifest& manifest) {
+  return {.id = manifest.id,
+          .orbital_node = manifest.orbital_node,
+          .direction = manifest.direction,
+          .stream = manifest.stream,
+          .name = manifest.name,
+          .content = manifest.content,
+          .priority = manifest.priority,
+          .deadline = manifest.deadline};
+}
+
+void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges) {
+  std::erase_if(status.custodians, [&](const CustodianStatus& custodian) { return custodian.node == node; });
+  if (!ranges.empty()) status.custodians.push_back({node, ranges});
+}
+
+std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction) {
+  const NodeConfig& node = cluster.get_node(orbital_node);
+  return direction == Direction::kPush ? Path(cluster.archive.store) / "objects" / node.name
+                                       : node.data_directory / "inbox";
+}
+
+std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status) {
+  return format_object_key(format_visible_prefix(cluster, status.orbital_node, status.direction),
+                           status.stream, status.sequence, status.name);
+}
+
+std::string explain_overtaking(const TransferId& visible_id) {
+  return fmt::format("{}: the node lost its disk, and transfer {}, which may be newer, is ahead of it",
+                     kOvertakenReason, to_string(visible_id));
+}
+
+std::string explain_lost_predecessor(const TransferId& predecessor) {
+  return fmt::format("{}: the node lost its disk, and the earlier pull {} was not recovered",
+                     kOvertakenReason, to_string(predecessor));
+}
+
+std::string explain_blocking(const TransferId& predecessor) {
+  return "waiting for its predecessor " + to_string(predecessor);
+}
+
+void describe_complete_payload(TransferStatus& status, std::string_view activity) {
+  status.state = status.blocking_predecessor ? TransferState::kQueued : TransferState::kActive;
+  status.reason =
+      status.blocking_predecessor ? explain_blocking(*status.blocking_predecessor) : std::string(activity);
+}
+
+std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry) {
+  if (!entry.reply || entry.find_content() != nullptr) return std::nullopt;
+  return fmt::format("the object \"{}\" does not exist in the archive", entry.reply->name);
+}
+
+void update_lateness(TransferStatus& status, WallTime now) {
+  if (!is_final(status.state) && status.deadline && *status.deadline <= now)
+    status.deadline_status = DeadlineStatus::kLate;
+}
+
+}  // namespace obt

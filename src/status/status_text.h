@@ -1,0 +1,31 @@
+// The parts of a transfer's status that orbital nodes and gateways word alike.
+#pragma once
+
+#include "config/cluster_config.h"
+#include "custody/custody_entry.h"
+#include "status/transfer_status.h"
+
+namespace obt {
+
+inline constexpr std::string_view kAbandonmentReason = "abandonment is requested";
+inline constexpr std::string_view kStorageReason = "waiting for storage on the node";
+inline constexpr std::string_view kOvertakenReason = "it would be out of order";
+
+TransferStatus describe_manifest(const Manifest& manifest);
+// Adds or replaces the custodian. Empty ranges remove it.
+void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges);
+// Where a visible transfer is, on its orbital node or in the archive.
+std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status);
+// That path without STREAM/SEQUENCE/NAME.
+std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
+std::string explain_blocking(const TransferId& predecessor);
+std::string explain_overtaking(const TransferId& visible_id);
+std::string explain_lost_predecessor(const TransferId& predecessor);
+// No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.
+void describe_complete_payload(TransferStatus& status, std::string_view activity);
+std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry);
+
+// Sets the deadline status of a pending transfer to kLate if its deadline is not after `now`.
+void update_lateness(TransferStatus& status, WallTime now);
+
+}  // namespace obt

@@ -1,0 +1,24 @@
+// The parameters of a user's push or pull.
+#pragma once
+
+#include "status/transfer_status.h"
+#include "store/custody_store.h"
+
+namespace obt {
+
+struct Submission {
+  std::string stream;
+  std::string name;  // The file name of a push, or the object name of a pull.
+  bool is_directory = false;
+  std::optional<std::uint64_t> size_bytes;  // Of a push; nullopt for standard input.
+  std::optional<WallTime> deadline;
+  InfeasiblePolicy if_infeasible = InfeasiblePolicy::kQueue;
+  std::int32_t priority = 0;
+  std::string idempotency_key;  // Empty: none.
+};
+
+using StatusCallback = std::function<void(const TransferStatus&)>;
+// A status instead of a writer means that the push is refused, or that its idempotency key is known.
+using PushStart = std::variant<std::shared_ptr<IngestWriter>, TransferStatus>;
+
+}  // namespace obt

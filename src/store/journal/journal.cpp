@@ -1,0 +1,190 @@
+#include "store/journal/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/file_operations.h"
+#include "store/disk_space.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kLogRotationBytes = 4 * kMebibyte;
+constexpr std::uint64_t kMinimumCompactionBytes = 512 * kKibibyte;
+// What each log counts toward compaction, so that logs with few records are deleted too.
+constexpr std::uint64_t kLogCompactionWeightBytes = 192 * kKibibyte;
+constexpr std::size_t kReserveFileBytes = 256 * kKibibyte;
+constexpr std::size_t kMaximumSealSyncsPerSecond = 200;
+constexpr Duration kFirstRetryDelay = 10ms;
+constexpr Duration kMaximumRetryDelay = 1s;
+
+// Writes and syncs a frame, then seals it with an empty frame that the next commit overwrites. The seal tells
+// recovery that a checksum error in the frame's blobs is corruption at rest and not a torn write.
+void write_sealed_frame(File& file, LogPosition position, ByteView frame) {
+  file.write_at(position.offset, frame);
+  file.sync_data();
+  position.offset += frame.size();
+  try {
+    file.write_at(position.offset, encode_frame(position, {}, {}));
+  } catch (const Error& error) {
+    spdlog::debug("a durable journal frame stays unsealed: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop)
+    : file_cache_(file_cache),
+      file_system_(file_cache.get_file_system()),
+      loop_(loop),
+      files_(file_system_, data_directory),
+      reserve_path_(files_.get_directory() / "reserve") {}
+
+void Journal::recover_records(const std::function<void(JournalEntry&)>& visitor) {
+  create_directories_durably(file_system_, files_.get_directory());
+  const JournalFiles::Listing listing = files_.list_files();
+  const JournalFiles::ReplaySummary summary = files_.replay_records(listing, visitor);
+  if (summary.last_frame_offset) rewrite_frame({listing.log_numbers.back(), *summary.last_frame_offset});
+  file_system_.sync_directory(files_.get_directory());
+  for (const Path& path : listing.obsolete_paths) file_system_.remove_path(path);
+
+  snapshot_number_ = listing.snapshot_number;
+  snapshot_bytes_ = summary.live_bytes;
+  uncompacted_bytes_ = summary.obsolete_bytes;
+  // Each process starts a new log, so that no frame follows a torn one.
+  next_position_.log_number = snapshot_number_ + 1;
+  for (const std::uint64_t number : listing.log_numbers) {
+    log_reference_counts_.try_emplace(number);
+    next_position_.log_number = std::max(next_position_.log_number, number + 1);
+    if (number >= snapshot_number_) uncompacted_bytes_ += kLogCompactionWeightBytes;
+  }
+  remove_obsolete_logs();
+}
+
+// The previous process may have died before its last sync, or after that sync failed.
+void Journal::rewrite_frame(LogPosition position) {
+  const auto file = file_system_.open_file(files_.get_log_path(position.log_number), OpenMode::kReadWrite,
+                                           CacheMode::kBuffered);
+  write_sealed_frame(*file, position, files_.read_frame(position));
+  file->sync_data();  // No later commit to this log will sync the seal.
+}
+
+void Journal::append_entry(const JournalEntry& entry) { next_entries_.write(entry); }
+
+LogPosition Journal::append_blob(ByteView bytes) {
+  const std::uint64_t offset = next_position_.offset + kFramePrefixBytes + next_blobs_.size();
+  next_blobs_.insert(next_blobs_.end(), bytes.begin(), bytes.end());
+  return {next_position_.log_number, offset};
+}
+
+void Journal::start_commit(std::function<void()> callback) {
+  Bytes entries = std::exchange(next_entries_, {}).take_bytes();
+  if (entries.empty() && !has_unsynced_seal_) return callback();
+  const auto commit =
+      std::make_shared<Commit>(Commit{next_position_, std::move(entries), std::exchange(next_blobs_, {})});
+  log_reference_counts_.try_emplace(next_position_.log_number);
+  next_position_.offset += kFramePrefixBytes + commit->blobs.size() + 2 * commit->entries.size();
+  uncompacted_bytes_ += commit->entries.size();
+
+  const bool should_compact = is_compaction_due();
+  const bool ends_log = should_compact || next_position_.offset >= kLogRotationBytes;
+  if (ends_log) rotate_log();
+  commit->syncs_seal = !commit->blobs.empty() && (ends_log || take_seal_sync());
+  has_unsynced_seal_ = !commit->blobs.empty() && !commit->syncs_seal;
+  commit->callback = [this, should_compact, callback = std::move(callback)] {
+    if (should_compact) start_compaction();
+    callback();
+  };
+  submit_commit(commit, kFirstRetryDelay);
+}
+
+// A retry writes the same frame again, because a failed sync may have discarded it.
+void Journal::submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay) {
+  loop_.submit_work(
+      WorkLane::kSync, [this, commit] { write_commit(*commit); },
+      [this, commit, retry_delay](const std::optional<Error>& error) {
+        if (!error) return commit->callback();
+        spdlog::warn("journal commit failed, retrying in {} s: {}", to_seconds(retry_delay), error->what());
+        loop_.schedule_callback(loop_.get_time() + retry_delay, [this, commit, retry_delay] {
+          submit_commit(commit, std::min(2 * retry_delay, kMaximumRetryDelay));
+        });
+      });
+}
+
+void Journal::write_commit(const Commit& commit) {
+  try {
+    if (!has_reserve_file_) create_reserve_file();
+    const auto file = file_cache_.open_file(files_.get_log_path(commit.position.log_number),
+                                            OpenMode::kCreateIfMissing, CacheMode::kBuffered);
+    if (commit.position.offset == 0) file_system_.sync_directory(files_.get_directory());
+    write_sealed_frame(*file, commit.position, encode_frame(commit.position, commit.entries, commit.blobs));
+    if (commit.syncs_seal) file->sync_data();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kStorageExhausted) {
+      has_reserve_file_ = false;
+      file_system_.remove_path(reserve_path_);
+    }
+    throw;
+  }
+}
+
+// If another program fills the disk, deleting this file makes room for the commits that free payloads.
+void Journal::create_reserve_file() {
+  if (measure_payload_space(file_system_, files_.get_directory()) == 0) return;
+  try {
+    file_system_.open_file(reserve_path_, OpenMode::kCreateIfMissing, CacheMode::kBuffered)
+        ->write_at(0, Bytes(kReserveFileBytes, 0xff));
+    has_reserve_file_ = true;
+  } catch (const Error&) {
+    file_system_.remove_path(reserve_path_);  // A quota can be exhausted while the disk has space.
+  }
+}
+
+// Above the limit, commits follow each other so closely that each soon seals its predecessor.
+bool Journal::take_seal_sync() {
+  if (loop_.get_time() >= seal_period_end_) {
+    seal_period_end_ = loop_.get_time() + 1s;
+    seal_sync_count_ = 0;
+  }
+  return ++seal_sync_count_ <= kMaximumSealSyncsPerSecond;
+}
+
+void Journal::rotate_log() {
+  next_position_ = {next_position_.log_number + 1, 0};
+  uncompacted_bytes_ += kLogCompactionWeightBytes;
+}
+
+bool Journal::is_compaction_due() const {
+  return !is_compacting_ && uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_);
+}
+
+// Requires that all logs before next_position_ are complete.
+void Journal::start_compaction() {
+  is_compacting_ = true;
+  uncompacted_bytes_ = 0;
+  const std::uint64_t number = next_position_.log_number;
+  const auto live_bytes = std::make_shared<std::uint64_t>();
+  loop_.submit_work(
+      WorkLane::kArchive, [this, number, live_bytes] { *live_bytes = files_.compact_logs(number); },
+      [this, number, live_bytes](const std::optional<Error>& error) {
+        is_compacting_ = false;
+        if (error) return spdlog::warn("journal compaction failed: {}", error->what());
+        snapshot_number_ = number;
+        snapshot_bytes_ = *live_bytes;
+        remove_obsolete_logs();
+      });
+}
+
+void Journal::release_log(std::uint64_t number) {
+  if (--log_reference_counts_.at(number) == 0) remove_obsolete_logs();
+}
+
+void Journal::remove_obsolete_logs() {
+  std::erase_if(log_reference_counts_, [&](const auto& log) {
+    if (log.first >= snapshot_number_ || log.second > 0) return false;
+    submit_removal(loop_,
+                   [this, number = log.first] { file_cache_.remove_file(files_.get_log_path(number)); });
+    return true;
+  });
+}
+
+}  // namespace obt

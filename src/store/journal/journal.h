@@ -1,0 +1,73 @@
+// The write-ahead journal: commits records and blobs atomically with one sync, and compacts itself.
+#pragma once
+
+#include "core/event_loop.h"
+#include "store/file_cache.h"
+#include "store/journal/journal_format.h"
+
+namespace obt {
+
+// Call it on the loop's thread only.
+class Journal {
+ public:
+  Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop);
+
+  // Blocks. Call it once, first. Every record that it visits is durable on return.
+  void recover_records(const std::function<void(JournalEntry&)>& visitor);
+
+  // These add to the next commit.
+  void append_entry(const JournalEntry& entry);
+  LogPosition append_blob(ByteView bytes);
+
+  // Commits what was appended, retrying until it succeeds. Only one commit may run at a time. With nothing to
+  // commit, it calls back from within the call.
+  void start_commit(std::function<void()> callback);
+  // Whether the last commit has blobs that only the next commit, even an empty one, seals durably.
+  bool has_unsynced_seal() const { return has_unsynced_seal_; }
+
+  // A log stays on disk, for its blobs, while it has references.
+  void retain_log(std::uint64_t number) { ++log_reference_counts_[number]; }
+  void release_log(std::uint64_t number);
+
+  const JournalFiles& get_files() const { return files_; }
+
+ private:
+  struct Commit {
+    LogPosition position;
+    Bytes entries;
+    Bytes blobs;
+    bool syncs_seal = false;
+    std::function<void()> callback;
+  };
+
+  void rewrite_frame(LogPosition position);
+  void submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay);
+  void write_commit(const Commit& commit);
+  void create_reserve_file();
+  bool take_seal_sync();
+  void rotate_log();
+  bool is_compaction_due() const;
+  void start_compaction();
+  void remove_obsolete_logs();
+
+  FileCache& file_cache_;
+  FileSystem& file_system_;
+  EventLoop& loop_;
+  const JournalFiles files_;
+  const Path reserve_path_;
+
+  LogPosition next_position_;
+  Encoder next_entries_;
+  Bytes next_blobs_;
+  std::map<std::uint64_t, std::size_t> log_reference_counts_;  // Has every log that is on disk.
+  std::uint64_t snapshot_number_ = 0;
+  std::uint64_t snapshot_bytes_ = 0;
+  std::uint64_t uncompacted_bytes_ = 0;
+  bool is_compacting_ = false;
+  bool has_unsynced_seal_ = false;
+  MonotonicTime seal_period_end_;
+  std::size_t seal_sync_count_ = 0;
+  bool has_reserve_file_ = false;  // Used by the running commit's worker only.
+};
+
+}  // namespace obt

@@ -1,0 +1,55 @@
+// The layout of a large payload: a sparse file that holds exactly its bytes.
+#pragma once
+
+#include <atomic>
+
+#include "store/payload/payload_files.h"
+#include "store/payload/payload_storage.h"
+
+namespace obt {
+
+class FileStorage final : public PayloadStorage {
+ public:
+  FileStorage(const PayloadDescriptor& descriptor, bool has_parity, PayloadFiles files)
+      : PayloadStorage(descriptor, has_parity), files_(std::move(files)) {}
+
+  std::uint64_t get_file_number() const { return files_.get_file_number(); }
+  void set_complete(bool is_complete) { is_complete_ = is_complete; }  // Does not block.
+  std::optional<Path> get_file_path() const override;
+
+  // Writes and syncs one or more verified fragments. They must overlap neither each other nor those of
+  // concurrent calls.
+  void store_fragments(std::vector<Fragment> fragments);
+  // Frees the disk space of `ranges`, unless the file is hard-linked or may be about to be.
+  void punch_holes(const IntervalSet& ranges);
+  void remove_files();  // Later writes fail.
+
+ private:
+  RawSegments read_segments(Range range) override;
+  void read_parity(std::uint64_t stripe_index, MutableByteView symbols) override;
+  void overwrite_segment(std::uint64_t offset, ByteView segment) override;
+
+  // The files stay open from before a write until its sync, so that the kernel reports write-back errors.
+  struct WriteSession {
+    std::shared_ptr<File> data_file;
+    std::shared_ptr<File> states_file;
+    std::uint64_t sync_failure_count = 0;
+  };
+
+  WriteSession begin_writes();
+  void write_run(std::span<const Fragment> run);
+  bool has_fragment_data(const Fragment& fragment);
+  void sync_writes(const WriteSession& session);
+
+  const PayloadFiles files_;
+  std::atomic<bool> is_complete_ = false;
+  mutable std::atomic<bool> is_exported_ = false;  // get_file_path() may have returned the path.
+  std::atomic<bool> are_files_durable_ = false;    // Their directory entries and the data file's size.
+  std::atomic<std::uint64_t> sync_failure_count_ = 0;
+  std::mutex write_mutex_;  // Concurrent writers to one file would spin on its lock in the kernel.
+  std::mutex sync_mutex_;
+  std::mutex creation_mutex_;
+  bool is_removed_ = false;  // Guarded by creation_mutex_.
+};
+
+}  // namespace obt

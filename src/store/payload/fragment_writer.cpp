@@ -1,0 +1,218 @@
+#include "store/payload/fragment_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manifest/hash_chain.h"
+#include "store/disk_space.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kBatchInterval = 25ms;
+// Each batch costs three syncs, so a fast link's batches are less frequent (journal/data-path.md).
+constexpr Duration kBulkBatchInterval = 50ms;
+constexpr std::uint64_t kBulkBatchBytes = 2 * kMebibyte;
+constexpr std::uint64_t kFullBatchBytes = 12 * kMebibyte;
+constexpr std::size_t kMaximumBatchFiles = 8;  // Their syncs run one after another.
+constexpr std::size_t kMaximumRunningBatches = 4;
+
+}  // namespace
+
+FragmentWriter::FragmentWriter(Path data_directory, FileSystem& file_system, EventLoop& loop,
+                               PayloadIndex& index, BatchHandler handler)
+    : data_directory_(std::move(data_directory)),
+      file_system_(file_system),
+      loop_(loop),
+      index_(index),
+      handler_(std::move(handler)),
+      timer_(loop, [this] { start_batches(); }) {}
+
+void FragmentWriter::write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) {
+  const std::uint64_t sequence = next_sequence_++;
+  unfinished_sequences_.insert(sequence);
+  const PayloadDescriptor& descriptor = fragment.descriptor;
+  const Range range = fragment.get_range();
+  SharedPayload payload = index_.find_payload(descriptor.id);
+  if (!is_valid_fragment_range(descriptor, range) || (payload && payload->get_descriptor() != descriptor)) {
+    return reject_fragment(sequence, std::move(callback));
+  }
+  if (!payload) {
+    const bool is_inline = descriptor.size_bytes <= kMaximumInlineBytes;
+    payload = index_.create_payload(
+        {.descriptor = descriptor, .file_number = is_inline ? 0 : index_.allocate_files().get_file_number()});
+  }
+
+  PayloadQueue& queue = queues_[payload.get()];
+  queue.payload = payload;
+  IntervalSet reserved_ranges = IntervalSet(range) - payload->stored_ranges - queue.reserved_ranges;
+  queue.reserved_ranges |= reserved_ranges;
+  reserved_bytes_ += reserved_ranges.count_bytes();
+  pending_bytes_ += range.size();
+  queued_bytes_ += range.size();
+  ++queue.unfinished_count;
+  if (queue.writes.empty()) waiting_queues_.push_back(&queue);
+  queue.writes.push_back({sequence, std::move(fragment), std::move(callback), std::move(reserved_ranges)});
+  // A file's last bytes do not wait. Small files do, because they share one commit.
+  if (payload->get_file_storage() && (payload->stored_ranges | queue.reserved_ranges)
+                                         .contains_range({0, payload->get_descriptor().size_bytes})) {
+    next_batch_time_ = loop_.get_time();
+  }
+  timer_.arm_at(queued_bytes_ >= kFullBatchBytes ? loop_.get_time()
+                                                 : std::max(loop_.get_time(), next_batch_time_));
+}
+
+void FragmentWriter::reject_fragment(std::uint64_t sequence, std::function<void(WriteOutcome)> callback) {
+  loop_.schedule_callback(loop_.get_time(), [this, sequence, callback = std::move(callback)] {
+    unfinished_sequences_.erase(sequence);
+    callback(WriteOutcome::kCorrupt);
+    handler_({});
+  });
+}
+
+std::uint64_t FragmentWriter::flush_writes() {
+  if (!waiting_queues_.empty()) {
+    next_batch_time_ = loop_.get_time();
+    timer_.arm_at(next_batch_time_);
+  }
+  return next_sequence_;
+}
+
+bool FragmentWriter::has_finished(std::uint64_t flush_sequence) const {
+  return unfinished_sequences_.empty() || *unfinished_sequences_.begin() >= flush_sequence;
+}
+
+void FragmentWriter::start_batches() {
+  const bool is_due = loop_.get_time() >= next_batch_time_;
+  const Duration interval = queued_bytes_ >= kBulkBatchBytes ? kBulkBatchInterval : kBatchInterval;
+  bool has_collected = false;
+  while (queued_bytes_ >= (is_due ? 1 : kFullBatchBytes)) {
+    if (running_batch_count_ == kMaximumRunningBatches) return;  // finish_batch() continues.
+    has_collected = true;
+    const auto batch = std::make_shared<Batch>(collect_batch());
+    if (batch->empty()) break;
+    ++running_batch_count_;
+    loop_.submit_work(
+        WorkLane::kWrite, [this, batch] { process_batch(*batch); },
+        [this, batch](const std::optional<Error>&) { finish_batch(*batch); });
+  }
+  if (has_collected) next_batch_time_ = loop_.get_time() + interval;
+  if (queued_bytes_ > 0) timer_.arm_at(next_batch_time_);
+}
+
+FragmentWriter::Batch FragmentWriter::collect_batch() {
+  Batch batch;
+  std::uint64_t batch_bytes = 0;
+  std::size_t file_count = 0;
+  for (std::size_t remaining = waiting_queues_.size();
+       remaining > 0 && batch_bytes < kFullBatchBytes && file_count < kMaximumBatchFiles; --remaining) {
+    PayloadQueue& queue = *waiting_queues_.front();
+    waiting_queues_.pop_front();
+    PayloadBatch part = collect_writes(queue, batch_bytes);
+    if (!queue.writes.empty()) waiting_queues_.push_back(&queue);
+    if (part.writes.empty()) continue;
+    if (part.payload->get_file_storage()) ++file_count;
+    batch.push_back(std::move(part));
+  }
+  queued_bytes_ -= batch_bytes;
+  return batch;
+}
+
+// Stored bytes are never overwritten, so a write stays queued while a worker writes or frees its range.
+FragmentWriter::PayloadBatch FragmentWriter::collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes) {
+  Payload& payload = *queue.payload;
+  PayloadBatch part{queue.payload};
+  if (payload.punch_job_count > 0) return part;
+  for (std::size_t remaining = queue.writes.size(); remaining > 0 && batch_bytes < kFullBatchBytes;
+       --remaining) {
+    QueuedWrite write = std::move(queue.writes.front());
+    queue.writes.pop_front();
+    write.new_ranges = IntervalSet(write.fragment.get_range()) - payload.stored_ranges;
+    if (!(write.new_ranges & payload.writing_ranges).empty()) {
+      queue.writes.push_back(std::move(write));
+      continue;
+    }
+    payload.writing_ranges |= write.new_ranges;
+    batch_bytes += write.fragment.data.size();
+    part.writes.push_back(std::move(write));
+  }
+  return part;
+}
+
+// Runs on a worker thread.
+void FragmentWriter::process_batch(Batch& batch) const {
+  std::vector<Fragment*> fragments;
+  for (PayloadBatch& part : batch) {
+    for (QueuedWrite& write : part.writes) fragments.push_back(&write.fragment);
+  }
+  const std::vector<bool> validity = verify_fragments(fragments);
+  auto is_valid = validity.begin();
+  for (PayloadBatch& part : batch) {
+    for (QueuedWrite& write : part.writes) {
+      write.outcome = *is_valid++ ? WriteOutcome::kDurable : WriteOutcome::kCorrupt;
+    }
+    try {
+      store_writes(part);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound)
+        spdlog::warn("fragments were not stored: {}", error.what());
+      for (QueuedWrite& write : part.writes) {
+        if (write.outcome == WriteOutcome::kDurable) write.outcome = WriteOutcome::kFailed;
+      }
+    }
+  }
+}
+
+void FragmentWriter::store_writes(PayloadBatch& part) const {
+  std::vector<Fragment> slices;
+  for (const QueuedWrite& write : part.writes) {
+    if (write.outcome != WriteOutcome::kDurable) continue;
+    for (const Range range : write.new_ranges) slices.push_back(slice_fragment(write.fragment, range));
+  }
+  if (slices.empty()) return;
+  if (FileStorage* storage = part.payload->get_file_storage())
+    return storage->store_fragments(std::move(slices));
+  require_payload_space(file_system_, data_directory_, part.payload->get_descriptor().size_bytes);
+  for (const Fragment& slice : slices) part.blobs.merge(create_segment_blobs(slice));
+}
+
+void FragmentWriter::finish_batch(Batch& batch) {
+  --running_batch_count_;
+  for (const PayloadBatch& part : batch) update_index(part);
+  std::vector<FragmentWrite> stored_writes;
+  for (PayloadBatch& part : std::exchange(batch, {})) {
+    for (QueuedWrite& write : part.writes) {
+      unfinished_sequences_.erase(write.sequence);
+      if (write.outcome == WriteOutcome::kDurable) {
+        stored_writes.push_back({part.payload, write.fragment.get_range(), std::move(write.callback)});
+      } else {
+        write.callback(write.outcome);
+      }
+    }
+  }
+  handler_(std::move(stored_writes));
+  start_batches();
+}
+
+void FragmentWriter::update_index(const PayloadBatch& part) {
+  Payload& payload = *part.payload;
+  PayloadQueue& queue = queues_.at(&payload);
+  IntervalSet stored_ranges;
+  for (const QueuedWrite& write : part.writes) {
+    if (write.outcome == WriteOutcome::kDurable) stored_ranges |= write.new_ranges;
+    payload.writing_ranges -= write.new_ranges;
+    queue.reserved_ranges -= write.reserved_ranges;
+    reserved_bytes_ -= write.reserved_ranges.count_bytes();
+    pending_bytes_ -= write.fragment.data.size();
+  }
+  if (!payload.is_removed && !stored_ranges.empty()) {
+    index_.add_blobs(payload, part.blobs);
+    index_.add_ranges(part.payload, stored_ranges);
+  }
+  queue.unfinished_count -= part.writes.size();
+  if (queue.unfinished_count > 0) return;
+  queues_.erase(&payload);
+  // The descriptor of fragments that were all rejected must not conflict with later ones.
+  if (!payload.is_removed && !payload.is_recorded) index_.remove_payload(payload.get_descriptor().id);
+}
+
+}  // namespace obt

@@ -1,0 +1,83 @@
+// Groups received fragments into batches that a worker verifies, writes and syncs.
+#pragma once
+
+#include <deque>
+
+#include "store/payload/payload_index.h"
+
+namespace obt {
+
+struct FragmentWrite {
+  SharedPayload payload;
+  Range range;
+  std::function<void(WriteOutcome)> callback;
+};
+
+// Call it on the loop's thread only.
+class FragmentWriter {
+ public:
+  // After each batch, receives the writes whose ranges were added to the index and now await a commit. The
+  // batch's other writes have called back.
+  using BatchHandler = std::function<void(std::vector<FragmentWrite>)>;
+
+  FragmentWriter(Path data_directory, FileSystem& file_system, EventLoop& loop, PayloadIndex& index,
+                 BatchHandler handler);
+
+  void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback);
+  // Starts the queued writes without waiting for more. Returns a sequence number for has_finished().
+  std::uint64_t flush_writes();
+  bool has_finished(std::uint64_t flush_sequence) const;
+
+  std::uint64_t get_pending_bytes() const { return pending_bytes_; }
+  std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }  // Pending bytes, less duplicates.
+
+ private:
+  struct QueuedWrite {
+    std::uint64_t sequence = 0;
+    Fragment fragment;
+    std::function<void(WriteOutcome)> callback;
+    IntervalSet reserved_ranges;  // What was neither stored nor pending when it was queued.
+    IntervalSet new_ranges;       // What was not stored when its batch started.
+    WriteOutcome outcome = WriteOutcome::kFailed;
+  };
+  struct PayloadQueue {
+    SharedPayload payload;
+    std::deque<QueuedWrite> writes;
+    IntervalSet reserved_ranges;
+    std::size_t unfinished_count = 0;
+  };
+  struct PayloadBatch {
+    SharedPayload payload;
+    std::vector<QueuedWrite> writes;
+    Blobs blobs;
+  };
+  using Batch = std::vector<PayloadBatch>;
+
+  void reject_fragment(std::uint64_t sequence, std::function<void(WriteOutcome)> callback);
+  void start_batches();
+  Batch collect_batch();
+  PayloadBatch collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes);
+  void process_batch(Batch& batch) const;
+  void store_writes(PayloadBatch& part) const;
+  void finish_batch(Batch& batch);
+  void update_index(const PayloadBatch& part);
+
+  const Path data_directory_;
+  FileSystem& file_system_;
+  EventLoop& loop_;
+  PayloadIndex& index_;
+  BatchHandler handler_;
+  Timer timer_;
+
+  std::unordered_map<const Payload*, PayloadQueue> queues_;
+  std::deque<PayloadQueue*> waiting_queues_;  // Those with writes, in round-robin order.
+  std::set<std::uint64_t> unfinished_sequences_;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t queued_bytes_ = 0;
+  std::uint64_t pending_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
+  std::size_t running_batch_count_ = 0;
+  MonotonicTime next_batch_time_;  // Until then, only a full batch starts.
+};
+
+}  // namespace obt

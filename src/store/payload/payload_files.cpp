@@ -1,0 +1,81 @@
+#include "store/payload/payload_files.h"
+
+#include <charconv>
+
+#include "store/disk_space.h"
+
+namespace obt {
+
+PayloadFiles::PayloadFiles(std::shared_ptr<FileCache> file_cache, const Path& data_directory,
+                           std::uint64_t file_number)
+    : file_cache_(std::move(file_cache)),
+      directory_(get_directory(data_directory)),
+      file_number_(file_number) {}
+
+std::uint64_t PayloadFiles::parse_file_number(const std::string& name) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
+}
+
+Path PayloadFiles::get_path(PayloadFile kind) const {
+  constexpr std::array kExtensions = {"data", "states", "parity"};
+  return fmt::format("{}/{:012}.{}", directory_, file_number_, kExtensions[static_cast<std::size_t>(kind)]);
+}
+
+std::shared_ptr<File> PayloadFiles::open_file(PayloadFile kind, OpenMode mode) const {
+  return file_cache_->open_file(get_path(kind), mode,
+                                kind == PayloadFile::kStates ? CacheMode::kBuffered : CacheMode::kDirect);
+}
+
+bool PayloadFiles::is_hard_linked() const {
+  const auto status = file_cache_->get_file_system().get_status(get_path(PayloadFile::kData));
+  return status && status->link_count > 1;
+}
+
+void PayloadFiles::require_space(std::uint64_t size_bytes) const {
+  require_payload_space(file_cache_->get_file_system(), directory_, size_bytes);
+}
+
+void PayloadFiles::write_data(std::uint64_t offset, std::vector<ByteView> parts) const {
+  std::vector<Buffer> aligned_copies;
+  std::uint64_t size_bytes = 0;
+  for (ByteView& part : parts) {
+    size_bytes += part.size();
+    if (reinterpret_cast<std::uintptr_t>(part.data()) % kDirectIoAlignment == 0) continue;
+    std::ranges::copy(part, aligned_copies.emplace_back(Buffer::allocate_aligned(part.size())).data());
+    part = aligned_copies.back().get_view();
+  }
+  require_space(size_bytes);
+  // The last partial block is buffered, so that the file never has bytes beyond the payload.
+  const ByteView tail = parts.back().last(size_bytes % kDirectIoAlignment);
+  parts.back() = parts.back().first(parts.back().size() - tail.size());
+  if (parts.back().empty()) parts.pop_back();
+  open_file(PayloadFile::kData)->write_parts_at(offset, parts);
+  if (tail.empty()) return;
+  file_cache_->open_file(get_path(PayloadFile::kData), OpenMode::kReadWrite, CacheMode::kBuffered)
+      ->write_at(offset + size_bytes - tail.size(), tail);
+}
+
+void PayloadFiles::write_records(std::uint64_t first_segment_index, std::span<SegmentRecord> records) const {
+  open_file(PayloadFile::kStates)
+      ->write_at(first_segment_index * sizeof(SegmentRecord), get_record_bytes(records));
+}
+
+std::vector<SegmentRecord> PayloadFiles::read_records(std::uint64_t first_segment_index,
+                                                      std::size_t count) const {
+  std::vector<SegmentRecord> records(count);
+  open_file(PayloadFile::kStates)
+      ->read_at(first_segment_index * sizeof(SegmentRecord), get_record_bytes(records));
+  return records;
+}
+
+void PayloadFiles::sync_directory() const { file_cache_->get_file_system().sync_directory(directory_); }
+
+void PayloadFiles::remove_files() const {
+  for (const PayloadFile kind : {PayloadFile::kData, PayloadFile::kStates, PayloadFile::kParity}) {
+    file_cache_->remove_file(get_path(kind));
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,80 @@
+// One process that publishes: a custody store, a Publisher, and a client that records its callbacks.
+#pragma once
+
+#include <set>
+
+#include "publication/archive.h"
+#include "publication/publisher.h"
+#include "simulation/simulated_event_loop.h"
+
+namespace obt {
+
+inline constexpr NodeId kOrbitalNode = 1;  // Publishes to its inbox.
+inline constexpr NodeId kFirstGateway = 2;
+inline constexpr NodeId kSecondGateway = 3;
+inline constexpr std::uint64_t kHistoryBatchCount = 2048;
+inline constexpr std::uint64_t kLinkedPayloadBytes = 300 * kKibibyte;  // Large enough to get its own file.
+
+// Data directories are ROOT/sat, ROOT/first and ROOT/second.
+ClusterConfig make_cluster(const Path& root, const ArchiveConfig& archive);
+
+struct TestTransfer {
+  Manifest manifest;
+  Bytes payload;
+
+  const TransferId& get_id() const { return manifest.id; }
+};
+
+// The id is {number, 0}, the stream "s" and the name "fNUMBER". predecessor_number 0 means none.
+TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_number, Bytes payload);
+TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_number,
+                           std::uint64_t size_bytes = 100);
+
+class PublisherProcess final : public PublisherClient {
+ public:
+  struct Collection {
+    bool is_fork_evident = false;
+    std::function<void()> callback;
+  };
+
+  PublisherProcess(VirtualScheduler& scheduler, const ClusterConfig& cluster, NodeId self,
+                   FileSystem& file_system, SeededRandom& random);
+  ~PublisherProcess() override { loop.stop(); }
+
+  // Does nothing once the transfer has an outcome, and retries a failed write, as custody does.
+  void write_payload(const TestTransfer& transfer,
+                     const IntervalSet& ranges = Range{0, kMaximumPayloadBytes});
+  void deliver_transfer(const TestTransfer& transfer);  // The manifest and the whole payload.
+  bool wait_for_outcome(const TestTransfer& transfer);
+  std::vector<std::uint64_t> list_visible_numbers() const;  // By sequence number.
+
+  void handle_outcome(const PublicationOutcome& outcome) override;
+  bool has_outcome(const TransferId& id) const override { return outcomes.contains(id); }
+  std::size_t get_history_capacity() const override { return kHistoryBatchCount; }
+  bool is_owner(NodeId /*orbital_node*/) const override { return owns_orbital_node; }
+  void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
+  void handle_failure(const TransferId& id, const std::string& reason) override { failures[id] = reason; }
+  void handle_local_copy_mismatch(const TransferId& id) override { mismatches.push_back(id); }
+  void collect_manifests(const Manifest& manifest, bool is_fork_evident,
+                         std::function<void()> callback) override;
+  bool verify_order(const TransferId& id, const TransferId&) override { return !unproven_ids.contains(id); }
+
+  SimulatedEventLoop loop;
+  std::unique_ptr<CustodyStore> store;
+  std::unique_ptr<Archive> archive;
+  std::unique_ptr<Publisher> publisher;
+  std::map<TransferId, PublicationOutcome> outcomes;  // Restored from the store.
+  std::set<TransferId> unproven_ids;
+  std::map<TransferId, IntervalSet> corrupt_ranges;
+  std::map<TransferId, std::string> failures;
+  std::vector<TransferId> mismatches;
+  std::vector<Collection> collections;
+  bool owns_orbital_node = true;
+
+ private:
+  void write_fragment(const Fragment& fragment);
+
+  VirtualScheduler& scheduler_;
+};
+
+}  // namespace obt

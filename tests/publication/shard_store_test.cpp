@@ -1,0 +1,100 @@
+#include "content/compression.h"
+#include "manifest/hash_chain.h"
+#include "publication/backend_test.h"
+
+namespace obt {
+namespace {
+
+class ShardStoreTest : public BackendTest {
+ protected:
+  static Content put_shard(Archive& archive, const std::string& object, ByteView bytes) {
+    const auto writer = archive.begin_shard(object, /*is_directory=*/false);
+    writer->append_bytes(bytes.first(bytes.size() / 3));
+    writer->append_bytes(bytes.subspan(bytes.size() / 3));
+    return writer->commit_shard();
+  }
+
+  // Also checks that the fragments form one chain that ends in the payload's digest.
+  static Bytes read_payload(Archive& archive, const Content& content,
+                            std::uint32_t segment_bytes = kMaximumSegmentBytes) {
+    const PayloadDescriptor descriptor{{1, 1}, 1, Direction::kPull, content.payload_bytes, segment_bytes};
+    Bytes payload;
+    ChainState state = kInitialChainState;
+    while (payload.size() < content.payload_bytes) {
+      const Range range{payload.size(), std::min(payload.size() + 31 * segment_bytes, content.payload_bytes)};
+      Fragment fragment = archive.read_shard_fragment(content, descriptor, range);
+      EXPECT_TRUE(verify_fragment(fragment));
+      EXPECT_EQ(fragment.begin_state, std::exchange(state, fragment.end_state));
+      append_to(payload)(fragment.data.get_view());
+    }
+    EXPECT_TRUE(payload.empty() || state == content.payload_sha256);
+    return payload;
+  }
+};
+
+TEST_P(ShardStoreTest, ServesRandomDataUncompressedFromAnyGateway) {
+  const auto writer = open_gateway("a");
+  const auto reader = open_gateway("b");
+  for (const std::uint64_t size : {0UL, 1UL, 16383UL, 16384UL, 65537UL, kMinimumPartBytes + 5}) {
+    SCOPED_TRACE(size);
+    const Bytes bytes = random.draw_bytes(size);
+    const Content content = put_shard(*writer, "train/shard", bytes);
+    EXPECT_EQ(content.compression, Compression::kNone);
+    EXPECT_EQ(content.sha256, compute_sha256(bytes));
+    EXPECT_EQ(reader->find_shard("train/shard"), content);
+    EXPECT_TRUE(read_payload(*reader, content, kMinimumSegmentBytes) == bytes);
+    EXPECT_TRUE(read_payload(*reader, content, kMaximumSegmentBytes) == bytes);
+  }
+}
+
+TEST_P(ShardStoreTest, CompressesText) {
+  const auto archive = open_gateway("a");
+  std::string text;
+  while (text.size() < 5 * kMebibyte)
+    text += fmt::format("{{\"token\": {}}}\n", random.draw_integer(0, 50'000));
+  const Content content = put_shard(*archive, "text", as_bytes(text));
+  EXPECT_EQ(content.compression, Compression::kZstd);
+  EXPECT_LT(content.payload_bytes, text.size() / 3);
+  EXPECT_EQ(content.size_bytes, text.size());
+  EXPECT_EQ(content.sha256, compute_sha256(as_bytes(text)));
+  Bytes decompressed;
+  Decompressor(append_to(decompressed)).append_bytes(read_payload(*archive, content));
+  EXPECT_TRUE(as_text(decompressed) == text);
+}
+
+TEST_P(ShardStoreTest, KeepsReplacedContentForPullsUnderWay) {
+  const auto archive = open_gateway("a");
+  const Content old_content = put_shard(*archive, "a", as_bytes("old"));
+  const Content new_content = put_shard(*archive, "a", as_bytes("new"));
+  EXPECT_EQ(archive->find_shard("a"), new_content);
+  EXPECT_EQ(as_text(read_payload(*archive, old_content)), "old");
+}
+
+TEST_P(ShardStoreTest, StoresEqualContentOnceAndRepairsIt) {
+  const auto archive = open_gateway("a");
+  const auto store = archive->get_object_store();
+  const Content content = put_shard(*archive, "a", as_bytes("content"));
+  const std::string payload_key =
+      fmt::format("shards/data/{}/payload", store->list_children("shards/data").front());
+  store->replace_record(payload_key, as_bytes("CONTENT"));
+  EXPECT_THAT([&] { read_payload(*archive, content); },
+              throws_error(ErrorCode::kMalformedData, "put the shard again"));
+  EXPECT_EQ(put_shard(*archive, "a/b", as_bytes("content")), content);
+  EXPECT_EQ(as_text(read_payload(*archive, content)), "content");
+  EXPECT_THAT(store->list_children("shards/data"), testing::SizeIs(2));  // One payload and its chain.
+}
+
+TEST_P(ShardStoreTest, LeavesNothingOfAnUncommittedShard) {
+  const auto archive = open_gateway("a");
+  archive->begin_shard("a", /*is_directory=*/false)->append_bytes(random.draw_bytes(kMinimumPartBytes + 1));
+  EXPECT_FALSE(archive->find_shard("a"));
+  EXPECT_THAT(archive->get_object_store()->list_children(kStagingKey), testing::IsEmpty());
+  EXPECT_THAT([&] { archive->begin_shard("../a", false); },
+              throws_error(ErrorCode::kInvalidArgument, "../a"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, ShardStoreTest, testing::Values(Backend::kDirectory, Backend::kS3),
+                         format_backend_name);
+
+}  // namespace
+}  // namespace obt
