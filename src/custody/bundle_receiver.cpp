@@ -56,7 +56,7 @@ void BundleReceiver::handle_document(NodeId peer, const Document& document) {
   if (document.type == DocumentType::kPlan) {
     plan_observers.notify_observers(peer, document.data.get_view());
   } else if (document.type == DocumentType::kManifest) {
-    receive_manifests(peer, decode_value<std::vector<Manifest>>(document.data.get_view()), [] {});
+    receive_manifests(peer, decode_tagged<std::vector<Manifest>>(document.data.get_view()), [] {});
   }
 }
 

@@ -89,6 +89,8 @@ struct CustodyEntry {
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, reply, peers, pinned, standby,
              idempotency_key, submission_index, is_abandonment_requested, requested_priority)
+  OBT_VERSION_1_FIELDS(id, orbital_node, direction, descriptor, manifest, reply, peers, pinned, standby,
+                       idempotency_key, submission_index, is_abandonment_requested, requested_priority)
 };
 
 }  // namespace obt

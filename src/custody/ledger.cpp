@@ -15,7 +15,7 @@ bool is_pull_reply(const Manifest& manifest) {
 
 Ledger::Ledger(NodeContext& context) : context_(context) {
   context_.store.visit_records(RecordTable::kCustody, [&](ByteView, ByteView value) {
-    auto entry = decode_value<CustodyEntry>(value);
+    auto entry = decode_stored_value<CustodyEntry>(value);
     entry.activity_time = context_.loop.get_time();
     CustodyEntry* slot = ensure_entry(entry.id, entry.orbital_node, entry.direction);
     *slot = std::move(entry);
@@ -152,7 +152,7 @@ void Ledger::write_checkpoint() {
   for (const TransferId& id : std::exchange(unsaved_ids_, {})) {
     const CustodyEntry* entry = find_entry(id);
     if (entry != nullptr)
-      context_.store.put_record(RecordTable::kCustody, encode_value(id), encode_value(*entry));
+      context_.store.put_record(RecordTable::kCustody, encode_value(id), encode_stored_value(*entry));
   }
 }
 

@@ -93,7 +93,7 @@ std::optional<OutboundBundle> OutboundFlow::take_bundle() {
   }
   if (const std::vector<Manifest> manifests = queue_.take_manifests(); !manifests.empty()) {
     EncodedBundle bundle = encode_document_bundle(
-        allocate_address(), {DocumentType::kManifest, Buffer::copy_from(encode_value(manifests))});
+        allocate_address(), {DocumentType::kManifest, Buffer::copy_from(encode_tagged(manifests))});
     for (const Manifest& manifest : manifests) {
       outstanding_manifests_[last_token_].push_back(manifest.id);
       sent_ids_.insert(manifest.id);

@@ -99,7 +99,7 @@ void SignalSender::send_pending_signal(NodeId peer, PendingSignal& pending) {
     const bool is_space_link = context_.is_orbital(peer) || context_.is_orbital(context_.self);
     if (peers_.is_open(peer)) router_.send_message(peer, signal, is_space_link ? kPiggybackDelay : 0s);
     const std::optional<Duration> interval = compute_transmission_time(
-        encode_value(signal).size() * kLinkBytesPerSignalByte, link_.get_status(peer).send_rate);
+        encode_tagged(signal).size() * kLinkBytesPerSignalByte, link_.get_status(peer).send_rate);
     if (!is_truncated) {
       pending.earliest_time += std::clamp(is_space_link ? interval.value_or(kMaximumSignalInterval) : 0s,
                                           kMinimumSignalInterval, kMaximumSignalInterval);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kMaximumComponentBytes = 255;   // NAME_MAX
 constexpr std::size_t kMaximumObjectNameBytes = 768;  // Leaves room for a prefix in a 1,024-byte S3 key.
-constexpr std::string_view kSignatureContext = "obt manifest 1";
+constexpr std::uint32_t kSignatureVersion = 2;
 
 std::optional<std::string_view> find_character_violation(std::string_view text) {
   namespace utf = boost::locale::utf;
@@ -56,13 +56,24 @@ void validate_content(const Manifest& manifest) {
   }
 }
 
-Bytes encode_signed_message(const Manifest& manifest) {
-  Encoder encoder;
-  encoder.write_raw(as_bytes(kSignatureContext));
+Bytes encode_signed_message(Manifest manifest) {
+  manifest.signature = {};
+  Encoder encoder(FieldLayout::kVersion1);
+  encoder.write_raw(as_bytes(fmt::format("obt manifest {}", manifest.signature_version)));
+  if (manifest.signature_version != 1) {
+    encoder.write_raw(encode_tagged(manifest));
+    return encoder.take_bytes();
+  }
   encoder.write(manifest);
   Bytes message = encoder.take_bytes();
   message.resize(message.size() - sizeof(Signature));  // The signature is the last field.
   return message;
+}
+
+bool has_unsigned_fields(const Manifest& manifest) {
+  return manifest.signature_version == 1 &&
+         manifest !=
+             decode_value<Manifest>(encode_value(manifest, FieldLayout::kVersion1), FieldLayout::kVersion1);
 }
 
 }  // namespace
@@ -115,11 +126,13 @@ void validate_manifest(const Manifest& manifest) {
 
 void sign_manifest(Manifest& manifest, NodeId signer, const KeyRing& keys) {
   manifest.signer = signer;
+  manifest.signature_version = kSignatureVersion;
   manifest.signature = keys.sign_message(encode_signed_message(manifest));
 }
 
 bool verify_manifest_signature(const Manifest& manifest, const KeyRing& keys) {
-  return keys.verify_signature(manifest.signer, encode_signed_message(manifest), manifest.signature);
+  return !has_unsigned_fields(manifest) &&
+         keys.verify_signature(manifest.signer, encode_signed_message(manifest), manifest.signature);
 }
 
 }  // namespace obt

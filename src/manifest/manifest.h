@@ -28,9 +28,12 @@ struct Content {
   std::uint64_t payload_bytes = 0;
   Sha256Digest payload_sha256{};
   std::uint32_t segment_bytes = kMaximumSegmentBytes;
+  Bytes unknown_fields;
 
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes)
+  OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
+                       segment_bytes)
 };
 
 // A push has one manifest, signed by its orbital node. A pull has two: the request, which has no content and
@@ -54,11 +57,15 @@ struct Manifest {
   std::uint64_t sequence = 0;
   NodeId signer = kNoNode;
   Signature signature{};
+  std::uint32_t signature_version = 1;  // 1 covers only the version 1 fields. sign_manifest() writes 2.
+  Bytes unknown_fields;
 
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
-             if_infeasible, priority, revision, state, sequence, signer, signature)
+             if_infeasible, priority, revision, state, sequence, signer, signature, signature_version)
+  OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
+                       deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };
 
 // These throw kInvalidArgument, with the value and the rule that it breaks.

@@ -1,12 +1,13 @@
 // The identity of a transfer.
 #pragma once
 
-#include "wire/serialization.h"
+#include "wire/tagged_encoding.h"
 
 namespace obt {
 
 // Also the BPv7 creation timestamp of the transfer's fragments. Ids sort by creation time.
 struct TransferId {
+  static constexpr bool kHasFixedLayout = true;
   std::uint64_t creation_ms = 0;  // Milliseconds since 2000-01-01 UTC on the creator's clock.
   std::uint64_t nonce = 0;
 

@@ -23,13 +23,16 @@ MessageRouter::MessageRouter(NodeContext& context, LinkLayer& link, PeerTable& p
 void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView messages) {
   try {
     for (Decoder decoder(messages); !decoder.get_remaining().empty();) {
-      const auto handler = handlers_.find(decoder.read_value<MessageType>());
+      const std::uint64_t type = decoder.read_varint();
+      const ByteView body = decoder.read_raw(decoder.read_varint());
+      if (type > convert_to_varint(MessageType::kMaximum)) continue;
+      const auto handler = handlers_.find(static_cast<MessageType>(type));
       // A beacon can be replayed, so it may only ask for data.
       if (handler == handlers_.end() ||
           (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand)) {
         throw Error(ErrorCode::kMalformedData, "unexpected message type");
       }
-      handler->second(origin, decoder);
+      handler->second(origin, body);
     }
   } catch (const Error&) {
     ++context_.counters.invalid_messages;

@@ -19,9 +19,8 @@ class MessageRouter {
 
   template <typename Message>
   void add_handler(std::function<void(const MessageOrigin&, const Message&)> handler) {
-    handlers_[Message::kType] = [handler = std::move(handler)](const MessageOrigin& origin,
-                                                               Decoder& decoder) {
-      handler(origin, decoder.read_value<Message>());
+    handlers_[Message::kType] = [handler = std::move(handler)](const MessageOrigin& origin, ByteView body) {
+      handler(origin, decode_tagged<Message>(body));
     };
   }
 
@@ -40,7 +39,8 @@ class MessageRouter {
   bool has_path(NodeId destination) const;
   std::set<NodeId> list_next_stations(NodeId orbital_node) const;
 
-  // `messages` is a concatenation of encoded messages. Invalid input is counted and ignored.
+  // `messages` is a concatenation of encoded messages. Unknown types are skipped. Invalid input is counted
+  // and ignored.
   void dispatch_messages(const MessageOrigin& origin, ByteView messages);
 
  private:
@@ -70,7 +70,7 @@ class MessageRouter {
   NodeContext& context_;
   LinkLayer& link_;
   PeerTable& peers_;
-  std::map<MessageType, std::function<void(const MessageOrigin&, Decoder&)>> handlers_;
+  std::map<MessageType, std::function<void(const MessageOrigin&, ByteView)>> handlers_;
   std::map<NodeId, Relay> relays_;  // The station through which each orbital node was last heard.
   std::map<NodeId, Backlog> backlogs_;
   std::map<NodeId, Bytes> unsealed_messages_;  // Those of one loop iteration share an envelope.

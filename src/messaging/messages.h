@@ -33,6 +33,7 @@ inline constexpr std::uint64_t kLoadUnitBytes = 16 * kKibibyte;
 // A message between an orbital node and a ground node that a station relays.
 struct Envelope {
   static constexpr MessageType kType = MessageType::kEnvelope;
+  static constexpr bool kHasFixedLayout = true;
   NodeId origin = kNoNode;
   NodeId destination = kNoNode;
   BootId origin_boot_id{};
@@ -122,11 +123,12 @@ struct ManifestList {
   OBT_FIELDS(query_nonce, manifests)
 };
 
+// The type, the length, and the tagged fields.
 template <typename Message>
 Bytes encode_message(const Message& message) {
   Encoder encoder;
   encoder.write(Message::kType);
-  encoder.write(message);
+  encoder.write(encode_tagged(message));
   return encoder.take_bytes();
 }
 

@@ -8,7 +8,7 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kRecordMagic = "OBTA";
-constexpr std::uint8_t kRecordVersion = 1;
+constexpr std::uint8_t kRecordVersion = 2;
 constexpr std::size_t kHeaderBytes = kRecordMagic.size() + 1;
 
 using Checksum = std::array<std::uint8_t, 4>;
@@ -25,19 +25,20 @@ Bytes wrap_record(ByteView body) {
   return record;
 }
 
-ByteView unwrap_record(const std::string& key, ByteView record) {
+UnwrappedRecord unwrap_record(const std::string& key, ByteView record) {
   if (record.size() < kHeaderBytes + sizeof(Checksum) || !as_text(record).starts_with(kRecordMagic)) {
     throw Error(ErrorCode::kMalformedData, "{} is not an archive record", key);
   }
-  if (const std::uint8_t version = record[kRecordMagic.size()]; version != kRecordVersion) {
-    throw Error(ErrorCode::kMalformedData, "record {} has format version {}; this program reads version {}",
-                key, version, kRecordVersion);
+  const std::uint8_t version = record[kRecordMagic.size()];
+  if (version == 0 || version > kRecordVersion) {
+    throw Error(ErrorCode::kMalformedData, "record {} has format version {}; this program reads 1 to {}", key,
+                version, kRecordVersion);
   }
   const ByteView checked_bytes = record.first(record.size() - sizeof(Checksum));
   if (!std::ranges::equal(compute_checksum(checked_bytes), record.last(sizeof(Checksum)))) {
     throw Error(ErrorCode::kMalformedData, "record {} fails its checksum", key);
   }
-  return checked_bytes.subspan(kHeaderBytes);
+  return {version, checked_bytes.subspan(kHeaderBytes)};
 }
 
 }  // namespace obt

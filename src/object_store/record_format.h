@@ -5,19 +5,30 @@
 
 namespace obt {
 
+struct UnwrappedRecord {
+  std::uint8_t version = 0;
+  ByteView body;
+};
+
 Bytes wrap_record(ByteView body);
-ByteView unwrap_record(const std::string& key, ByteView record);  // Throws kMalformedData.
+UnwrappedRecord unwrap_record(const std::string& key, ByteView record);  // Throws kMalformedData.
 
 template <typename T>
 Bytes encode_record(const T& value) {
-  return wrap_record(encode_value(value));
+  return wrap_record(encode_tagged(value));
+}
+
+template <typename T>
+T decode_record(const std::string& key, ByteView record) {
+  const auto [version, body] = unwrap_record(key, record);
+  return version == 1 ? decode_value<T>(body, FieldLayout::kVersion1) : decode_tagged<T>(body);
 }
 
 template <typename T>
 std::optional<T> load_record(ObjectStore& store, const std::string& key) {
   const std::optional<Bytes> record = store.read_record(key);
   if (!record) return std::nullopt;
-  return decode_value<T>(unwrap_record(key, *record));
+  return decode_record<T>(key, *record);
 }
 
 }  // namespace obt

@@ -1,8 +1,11 @@
 #include "order/stream_order.h"
 
+#include "wire/stored_value.h"
+
 namespace obt {
 
 StreamPosition decode_stream_position(ByteView bytes) {
+  if (!is_version_1_value(bytes)) return decode_stored_value<StreamPosition>(bytes);
   Decoder decoder(bytes);
   StreamPosition position;
   decoder.read(position.last_sequence);

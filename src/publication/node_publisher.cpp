@@ -124,7 +124,8 @@ void NodePublisher::handle_segment(const LogSegment& segment) {
 
 void NodePublisher::store_position() {
   const PublisherRecordKey key{PublisherRecordKind::kLog, orbital_node_};
-  context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key), encode_value(position_));
+  context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
+                                        encode_stored_value(position_));
 }
 
 // It is not retried, because a reader can use an earlier snapshot or none.
@@ -160,7 +161,7 @@ void NodePublisher::apply_snapshot(const SnapshotRecord& snapshot) {
     changed_streams_.insert(name);
     const PublisherRecordKey key{PublisherRecordKind::kStream, orbital_node_, name};
     context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
-                                          encode_value(stream.position));
+                                          encode_stored_value(stream.position));
     for (const Manifest& manifest : stream.abandonments)
       apply_decisions(
           {{.manifest = manifest, .is_abandoned = true, .time = context_.environment.loop.get_wall_time()}});

@@ -99,11 +99,11 @@ class LogPublisher final : public Publisher {
           if (!node) return;
           switch (key.kind) {
             case PublisherRecordKind::kLog:
-              return node->restore_position(decode_value<PublicationLogPosition>(value));
+              return node->restore_position(decode_stored_value<PublicationLogPosition>(value));
             case PublisherRecordKind::kStream:
               return node->get_stream(key.stream).restore_position(decode_stream_position(value));
             case PublisherRecordKind::kAbandonment:
-              abandonments[key.id] = decode_value<Manifest>(value);
+              abandonments[key.id] = decode_stored_value<Manifest>(value);
           }
         });
     for (const auto& [id, manifest] : abandonments) {

@@ -29,7 +29,7 @@ SpillArea::SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& ob
                      const std::string& gateway_name)
     : loop_(loop), local_store_(local_store), object_store_(object_store), key_("spill/" + gateway_name) {
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
-    add_payload(decode_value<PayloadDescriptor>(value));
+    add_payload(decode_stored_value<PayloadDescriptor>(value));
   });
   restore_chunks();
 }
@@ -72,7 +72,8 @@ void SpillArea::write_fragment(Fragment fragment, std::function<void(WriteOutcom
   const PayloadDescriptor descriptor = fragment.descriptor;
   if (!has_payload(descriptor.id)) {
     add_payload(descriptor);
-    local_store_.put_record(RecordTable::kSpill, encode_value(descriptor.id), encode_value(descriptor));
+    local_store_.put_record(RecordTable::kSpill, encode_value(descriptor.id),
+                            encode_stored_value(descriptor));
   }
   auto position = std::ranges::find_if(queued_writes_, [&](const SharedWrite& write) {
     return can_append_fragment(write->chunk, write->fragments.back(), fragment);

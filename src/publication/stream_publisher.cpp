@@ -331,7 +331,7 @@ std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision
         decision.is_abandoned ? classify_abandonment(manifest, follows_predecessor) : StreamEffect::kVisible);
     const PublisherRecordKey key{PublisherRecordKind::kStream, manifest.orbital_node, manifest.stream};
     context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
-                                          encode_value(order_.get_position()));
+                                          encode_stored_value(order_.get_position()));
   }
   request_update_();
   if (was_reported) return std::nullopt;
@@ -356,7 +356,7 @@ void StreamPublisher::record_fallback_paths(const PublicationOutcome& outcome) {
 
 void StreamPublisher::store_abandonment(const Manifest& manifest) {
   context_.environment.store.put_record(RecordTable::kPublisher, encode_abandonment_key(manifest),
-                                        encode_value(manifest));
+                                        encode_stored_value(manifest));
 }
 
 void StreamPublisher::handle_lost_object(const TransferId& id) {

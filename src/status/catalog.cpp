@@ -17,7 +17,7 @@ Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, std::size_t 
     : store_(store), history_limit_(history_limit) {
   std::vector<std::pair<std::uint64_t, EntryMap::iterator>> entries_by_cursor;
   store_.visit_records(RecordTable::kCatalog, [&](ByteView, ByteView value) {
-    const auto event = decode_value<CatalogEvent>(value);
+    const auto event = decode_stored_value<CatalogEvent>(value);
     const auto entry = index_status(event.status);
     entry->second.encoded_event.assign(value.begin(), value.end());
     entries_by_cursor.emplace_back(event.cursor, entry);
@@ -34,7 +34,7 @@ Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, std::size_t 
 
 // The store or the data directory may have moved since the event was stored.
 CatalogEvent Catalog::decode_event(const Entry& entry) const {
-  auto event = decode_value<CatalogEvent>(entry.encoded_event);
+  auto event = decode_stored_value<CatalogEvent>(entry.encoded_event);
   const auto prefix = path_prefixes_.find({entry.orbital_node, entry.direction});
   if (entry.state == TransferState::kVisible && prefix != path_prefixes_.end())
     event.status.path =
@@ -93,7 +93,7 @@ void Catalog::erase_entry(EntryMap::iterator entry) {
 }
 
 void Catalog::append_event(EntryMap::iterator entry, TransferStatus status) {
-  Bytes encoded_event = encode_value(CatalogEvent{++last_cursor_, std::move(status)});
+  Bytes encoded_event = encode_stored_value(CatalogEvent{++last_cursor_, std::move(status)});
   entry->second.encoded_event = encoded_event;  // The copy has no spare capacity.
   store_.put_record(RecordTable::kCatalog, encode_value(entry->first), std::move(encoded_event));
   history_.push_back(entry);

@@ -40,6 +40,10 @@ struct TransferStatus {
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path)
+  OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
+                       deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
+                       blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,
+                       path)
 };
 
 }  // namespace obt

@@ -4,6 +4,7 @@
 #include "core/event_loop.h"
 #include "core/file_system.h"
 #include "manifest/fragment.h"
+#include "wire/stored_value.h"
 
 namespace obt {
 

@@ -7,7 +7,7 @@ namespace obt {
 
 template <typename T>
 void put_node_record(CustodyStore& store, std::string_view name, const T& value) {
-  store.put_record(RecordTable::kNode, Bytes(name.begin(), name.end()), encode_value(value));
+  store.put_record(RecordTable::kNode, Bytes(name.begin(), name.end()), encode_stored_value(value));
 }
 
 // For start-up only. Returns a default value if there is no such record.
@@ -15,7 +15,7 @@ template <typename T>
 T read_node_record(CustodyStore& store, std::string_view name) {
   T result{};
   store.visit_records(RecordTable::kNode, [&](ByteView key, ByteView value) {
-    if (as_text(key) == name) result = decode_value<T>(value);
+    if (as_text(key) == name) result = decode_stored_value<T>(value);
   });
   return result;
 }

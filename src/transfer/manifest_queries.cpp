@@ -37,7 +37,7 @@ void append_manifests(ManifestList& list, std::span<CustodyEntry* const> entries
   std::size_t size_bytes = 0;
   for (const CustodyEntry* entry : entries) {
     if (entry->is_tentative) continue;
-    size_bytes += encode_value(*entry->manifest).size();
+    size_bytes += encode_tagged(*entry->manifest).size();
     if (size_bytes > kMaximumAppendedBytes) return;
     list.manifests.push_back(*entry->manifest);
   }

@@ -1,4 +1,5 @@
-// The binary encoding of control messages and disk records.
+// The positional encoding of packet headers, keys and version 1 records. It cannot be extended: see
+// tagged_encoding.h.
 //
 // Unsigned integers and enums are LEB128 varints; signed integers, durations and times are zigzag varints.
 // Strings, vectors, maps and interval sets start with a count, an optional with a bool, a variant with its
@@ -20,7 +21,20 @@
   auto tie_fields() { return std::tie(__VA_ARGS__); } \
   auto tie_fields() const { return std::tie(__VA_ARGS__); }
 
+// The layout in version 1 records, for a struct whose OBT_FIELDS have changed since.
+#define OBT_VERSION_1_FIELDS(...)                               \
+  auto tie_version_1_fields() { return std::tie(__VA_ARGS__); } \
+  auto tie_version_1_fields() const { return std::tie(__VA_ARGS__); }
+
 namespace obt {
+
+enum class FieldLayout { kCurrent, kVersion1 };
+
+// Keeps the position of a deleted member of type T in a field list. Its value is discarded.
+template <typename T>
+struct RetiredField {};
+template <typename T>
+inline constexpr RetiredField<T> kRetiredField;
 
 template <typename T>
 concept HasFields = requires(T value) {
@@ -33,25 +47,51 @@ concept BoundedEnum = std::is_enum_v<T> && requires {
   T::kMaximum;
 };
 
+constexpr std::uint64_t convert_to_varint(std::unsigned_integral auto value) { return value; }
+constexpr std::uint64_t convert_to_varint(std::signed_integral auto value) {
+  return (static_cast<std::uint64_t>(value) << 1) ^ (value < 0 ? ~std::uint64_t{0} : 0);
+}
+constexpr std::uint64_t convert_to_varint(BoundedEnum auto value) {
+  return static_cast<std::uint64_t>(value);
+}
+constexpr std::uint64_t convert_to_varint(Duration value) { return convert_to_varint(value.count()); }
+constexpr std::uint64_t convert_to_varint(WallTime value) {
+  return convert_to_varint(value.time_since_epoch());
+}
+constexpr std::uint64_t convert_to_varint(BitRate value) { return value.bits_per_second; }
+
+template <HasFields T, typename Visitor>
+void visit_fields(T& value, FieldLayout layout, const Visitor& visitor) {
+  if constexpr (requires { value.tie_version_1_fields(); }) {
+    if (layout == FieldLayout::kVersion1) return std::apply(visitor, value.tie_version_1_fields());
+  }
+  std::apply(visitor, value.tie_fields());
+}
+
+template <typename T>
+concept Varint = requires(T value) {
+  convert_to_varint(value);
+};
+
 class Encoder {
  public:
+  Encoder() = default;
+  explicit Encoder(FieldLayout layout) : layout_(layout) {}
+
   void write_raw(ByteView bytes);
   void write_varint(std::uint64_t value);
   Bytes take_bytes() { return std::move(bytes_); }
 
-  void write(std::unsigned_integral auto value) { write_varint(value); }
-  void write(std::signed_integral auto value) {
-    write_varint((static_cast<std::uint64_t>(value) << 1) ^ (value < 0 ? ~std::uint64_t{0} : 0));
+  void write(Varint auto value) { write_varint(convert_to_varint(value)); }
+  template <typename T>
+  void write(RetiredField<T>) {
+    write(T{});
   }
-  void write(BoundedEnum auto value) { write_varint(static_cast<std::uint64_t>(value)); }
-  void write(Duration value) { write(value.count()); }
-  void write(WallTime value) { write(value.time_since_epoch()); }
-  void write(BitRate value) { write(value.bits_per_second); }
   void write(const std::string& value);
   void write(const Bytes& value);
   void write(const IntervalSet& value);
   void write(const HasFields auto& value) {
-    std::apply([&](const auto&... fields) { (write(fields), ...); }, value.tie_fields());
+    visit_fields(value, layout_, [&](const auto&... fields) { (write(fields), ...); });
   }
   template <std::size_t Size>
   void write(const std::array<std::uint8_t, Size>& value) {
@@ -82,6 +122,7 @@ class Encoder {
   }
 
  private:
+  FieldLayout layout_ = FieldLayout::kCurrent;
   Bytes bytes_;
 };
 
@@ -89,7 +130,8 @@ class Encoder {
 // input size.
 class Decoder {
  public:
-  explicit Decoder(ByteView bytes) : remaining_(bytes) {}
+  explicit Decoder(ByteView bytes, FieldLayout layout = FieldLayout::kCurrent)
+      : remaining_(bytes), layout_(layout) {}
 
   ByteView read_raw(std::size_t size);
   std::uint64_t read_varint(std::uint64_t maximum = UINT64_MAX);
@@ -115,7 +157,11 @@ class Decoder {
   void read(Bytes& value);
   void read(IntervalSet& value);
   void read(HasFields auto& value) {
-    std::apply([&](auto&... fields) { (read(fields), ...); }, value.tie_fields());
+    visit_fields(value, layout_, [&](auto&... fields) { (read(fields), ...); });
+  }
+  template <typename T>
+  void read(RetiredField<T>) {
+    read_value<T>();
   }
   template <std::size_t Size>
   void read(std::array<std::uint8_t, Size>& value) {
@@ -154,18 +200,19 @@ class Decoder {
   std::size_t read_count() { return read_varint(remaining_.size()); }
 
   ByteView remaining_;
+  FieldLayout layout_;
 };
 
 template <typename T>
-Bytes encode_value(const T& value) {
-  Encoder encoder;
+Bytes encode_value(const T& value, FieldLayout layout = FieldLayout::kCurrent) {
+  Encoder encoder(layout);
   encoder.write(value);
   return encoder.take_bytes();
 }
 
 template <typename T>
-T decode_value(ByteView bytes) {
-  Decoder decoder(bytes);
+T decode_value(ByteView bytes, FieldLayout layout = FieldLayout::kCurrent) {
+  Decoder decoder(bytes, layout);
   T value = decoder.read_value<T>();
   if (!decoder.get_remaining().empty()) {
     throw Error(ErrorCode::kMalformedData, "{} bytes follow the encoded value",

@@ -9,7 +9,8 @@ namespace obt {
 std::vector<Bytes> create_seed_inputs() {
   const BundleAddress address{1, 2};
   const Fragment payload = generate_payload(1, kMinimumSegmentBytes + 10);
-  const Document manifest{DocumentType::kManifest, Buffer::copy_from(encode_value(create_sample_manifest()))};
+  const Document manifest{DocumentType::kManifest,
+                          Buffer::copy_from(encode_tagged(create_sample_manifest()))};
   std::vector<Bytes> seeds;
   for (const EncodedBundle& encoded :
        {encode_fragment_bundle(address, generate_payload(1, 10)),
@@ -35,7 +36,7 @@ void run_fuzz_input(ByteView input) {
       OBT_CHECK(is_valid_fragment_range(fragment->descriptor, fragment->get_range()));
       verify_fragment(*fragment);
     } else {
-      validate_manifest(decode_value<Manifest>(std::get<Document>(content).data.get_view()));
+      validate_manifest(decode_tagged<Manifest>(std::get<Document>(content).data.get_view()));
     }
   }
 }

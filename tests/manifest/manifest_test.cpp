@@ -70,10 +70,10 @@ TEST(ManifestTest, SignatureCoversEveryEncodedByte) {
   const NodeKeyRing verifier(create_seeded_key_set(2));
   Manifest manifest = create_manifest();
   sign_manifest(manifest, 1, NodeKeyRing(create_seeded_key_set(1)));
-  const Bytes encoded = encode_value(manifest);
+  const Bytes encoded = encode_tagged(manifest);
   const auto is_accepted = [&](const Bytes& bytes) {
     try {
-      return verify_manifest_signature(decode_value<Manifest>(bytes), verifier);
+      return verify_manifest_signature(decode_tagged<Manifest>(bytes), verifier);
     } catch (const Error&) {
       return false;
     }

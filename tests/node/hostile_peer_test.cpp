@@ -83,7 +83,7 @@ TEST(HostileStationTest, CannotReplaceTheContentOfAGenuineManifest) {
   const Bytes content(1000, 7);
   const TransferId id = fleet.push_file(content).id;
   const auto document = std::get<Document>(decode_transfer_bundle(fleet.received_bundles.at(0)));
-  const auto manifests = decode_value<std::vector<Manifest>>(document.data.get_view());
+  const auto manifests = decode_tagged<std::vector<Manifest>>(document.data.get_view());
   const PayloadDescriptor descriptor = manifests.at(0).get_descriptor();
   const Catalog& catalog = fleet.get_engine(kGateway).get_catalog();
 

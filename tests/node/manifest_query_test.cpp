@@ -12,7 +12,8 @@ std::optional<ManifestList> query_manifests(HostileFleet& fleet, const ManifestQ
   for (const Bytes& message : fleet.received_messages) {
     Decoder decoder(message);
     if (decoder.read_value<MessageType>() != ManifestList::kType) continue;
-    if (auto list = decoder.read_value<ManifestList>(); list.query_nonce == query.nonce) return list;
+    if (auto list = decode_tagged<ManifestList>(decoder.read_value<Bytes>()); list.query_nonce == query.nonce)
+      return list;
   }
   return std::nullopt;
 }
@@ -28,7 +29,7 @@ TEST(ManifestQueryTest, LongStreamIsAnsweredWithItsOldestManifests) {
   const std::optional<ManifestList> list = query_manifests(fleet, {7, HostileFleet::kSatellite, "stream"});
 
   ASSERT_TRUE(list && !list->manifests.empty());
-  const std::size_t manifest_bytes = encode_value(list->manifests.back()).size();
+  const std::size_t manifest_bytes = encode_tagged(list->manifests.back()).size();
   ASSERT_GT(kPushCount * manifest_bytes, kMaximumControlMessageBytes);
   EXPECT_NEAR(list->manifests.size() * manifest_bytes, kMaximumControlMessageBytes / 4.0, 2 * manifest_bytes);
   for (std::size_t index = 0; index < list->manifests.size(); ++index)

@@ -108,7 +108,7 @@ std::optional<IntentRecord> find_interrupted_batch(Workload& workload) {
   const std::vector<std::string> names = workload.list_names("/archive/records/sat");
   if (names.size() % 2 == 0) return std::nullopt;
   const Bytes record = read_whole_file(workload.disk, Path("/archive/records/sat") / names.back());
-  return decode_value<IntentRecord>(unwrap_record(names.back(), record));
+  return decode_record<IntentRecord>(names.back(), record);
 }
 
 // Returns a workload that crashed after logging at least the first two objects, and before exposing any.

@@ -44,7 +44,7 @@ PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterCon
     store = open_gateway_store(std::move(store), archive->get_object_store(), node, loop);
   }
   store->visit_records(RecordTable::kCatalog, [this](ByteView /*key*/, ByteView value) {
-    const auto manifest = decode_value<Manifest>(value);
+    const auto manifest = decode_stored_value<Manifest>(value);
     outcomes[manifest.id] = {manifest, manifest.state, manifest.sequence};
   });
   const PublisherEnvironment environment{cluster, self, loop, random, file_system, *store};
@@ -102,7 +102,7 @@ void PublisherProcess::handle_outcome(const PublicationOutcome& outcome) {
   manifest.state = outcome.state;
   manifest.sequence = outcome.sequence;
   OBT_CHECK(outcomes.try_emplace(manifest.id, outcome).first->second.state == outcome.state);
-  store->put_record(RecordTable::kCatalog, encode_value(manifest.id), encode_value(manifest));
+  store->put_record(RecordTable::kCatalog, encode_value(manifest.id), encode_stored_value(manifest));
   store->remove_payload(manifest.id);
 }
 

@@ -6,7 +6,7 @@
 
 namespace obt {
 
-inline constexpr std::uint8_t kBeaconFirstByte = 0x11;  // The low nibble is the wire format's version.
+inline constexpr std::uint8_t kBeaconFirstByte = 0x12;  // The low nibble is the wire format's version.
 inline constexpr std::size_t kShortHeaderBytes = 4;
 inline constexpr std::size_t kAuthenticationTagBytes = 12;
 inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;

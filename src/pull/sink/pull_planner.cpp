@@ -158,7 +158,7 @@ void PullPlanner::send_demand(NodeId station, Demand demand) {
   repeat_new_request(station, demand);
   agent_.router.send_message(station, demand);
   const std::optional<Duration> interval = compute_transmission_time(
-      encode_value(demand).size() * kLinkBytesPerDemandByte, agent_.link->get_status(station).send_rate);
+      encode_tagged(demand).size() * kLinkBytesPerDemandByte, agent_.link->get_status(station).send_rate);
   next_routine_time_ = std::max(
       next_routine_time_,
       agent_.get_time() + std::clamp(interval.value_or(kWindowTime), kWindowTime / 4, kWindowTime / 2));

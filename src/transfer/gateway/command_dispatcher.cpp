@@ -112,7 +112,7 @@ void CommandDispatcher::handle_change(CustodyEntry& entry) {
   const std::optional<TransferCommand> command = find_command(entry);
   if (!command) {
     known_commands_.erase(entry.id);
-  } else if (Bytes encoded = encode_value(*command); known_commands_[entry.id] != encoded) {
+  } else if (Bytes encoded = encode_tagged(*command); known_commands_[entry.id] != encoded) {
     known_commands_[entry.id] = std::move(encoded);
     changed_nodes_.insert(entry.orbital_node);
     post_timer_.arm_after(kPostDelay);
@@ -137,7 +137,7 @@ void CommandDispatcher::send_to_node_in_contact(NodeId orbital_node) {
     if (sent_lists_.erase(orbital_node) == 0) return;
   } else {
     auto& [sent_list, send_time] = sent_lists_[orbital_node];
-    Bytes encoded_list = encode_value(list);
+    Bytes encoded_list = encode_tagged(list);
     if (sent_list == encoded_list && agent_.get_time() - send_time < kRepeatInterval) return;
     sent_list = std::move(encoded_list);
     send_time = agent_.get_time();

@@ -108,7 +108,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
 
 void FleetMirror::record_refusal(TransferStatus status) {
   status.idempotency_key.clear();
-  if (encode_value(status).size() > kMaximumRefusalBytes) return;
+  if (encode_tagged(status).size() > kMaximumRefusalBytes) return;
   statuses_.publish_final_status(status, *status.final_time);
   statuses_.reply_when_durable(status.id, [this](const TransferStatus& recorded) {
     statuses_.send_final_notice(recorded.orbital_node, recorded.id);

@@ -62,7 +62,7 @@ void GroundReporter::send_report() {
     const CustodyEntry& entry = *agent_.ledger.find_entry(cursor_);
     if (entry.is_tentative || entry.is_closed()) continue;
     report.source_statuses.push_back(describe_source_status(entry));
-    budget_bytes = subtract_saturating(budget_bytes, encode_value(report.source_statuses.back()).size());
+    budget_bytes = subtract_saturating(budget_bytes, encode_tagged(report.source_statuses.back()).size());
   }
   agent_.router.send_message(gateway_, report);
   refusals_.send_refusals(gateway_);
