@@ -29,7 +29,7 @@ void find_transfer_problems(Overview& overview, const Catalog& catalog, const No
     };
     if (status.state == TransferState::kFailed &&
         blocked_streams.emplace(status.orbital_node, status.direction, status.stream).second) {
-      add_problem(overview.blocked_streams, "failed: " + status.reason);
+      add_problem(overview.blocked_streams, "failed: " + status.reason.text);
     }
     if (status.deadline_status == DeadlineStatus::kLate) add_problem(overview.deadlines_at_risk, "is late");
     if (status.deadline_status == DeadlineStatus::kInfeasible)
@@ -48,8 +48,9 @@ void find_recent_refusals(Overview& overview, const Catalog& catalog, const Node
       catalog.list_statuses({.states = {TransferState::kRefused}, .limit = kMaximumRefusalCount});
   for (const TransferStatus& status : std::views::reverse(page.statuses)) {
     if (status.final_time < overview.snapshot.time - kRefusalWarningAge) continue;
-    overview.recent_refusals.add_problem(
-        [&] { return describe_transfer_problem(status, "was refused: " + status.reason, get_node_name); });
+    overview.recent_refusals.add_problem([&] {
+      return describe_transfer_problem(status, "was refused: " + status.reason.text, get_node_name);
+    });
   }
 }
 

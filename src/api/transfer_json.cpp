@@ -41,7 +41,10 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
       content && content->sha256 != Content().sha256;  // A refusal can precede the upload.
   transfer.add_field("sha256", has_sha256 ? std::optional(format_hex(content->sha256)) : std::nullopt);
   transfer.add_field("state", to_string(status.state));
-  transfer.add_field("reason", status.reason);
+  transfer.add_field("reason", status.reason.text);
+  const bool has_version_1_reason = status.reason.code == ReasonCode::kNone && !status.reason.text.empty();
+  transfer.add_field("reason_code",
+                     to_string(has_version_1_reason ? ReasonCode::kUnknown : status.reason.code));
   transfer.add_field("is_directory", content && content->is_directory);
   transfer.add_field("payload_bytes", content ? std::optional(content->payload_bytes) : std::nullopt);
   transfer.add_field("custody_bytes", status.custody_bytes);

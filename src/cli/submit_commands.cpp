@@ -115,7 +115,9 @@ ExitStatus order_shards(ClientSession& session, const SubmitOptions& options) {
 // The node can refuse a pull only once the archive has told it the size. In a contact that is one round trip.
 Json wait_for_admission(ApiClient& client, Json transfer) {
   for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
-    const bool is_out_of_contact = transfer["reason"].get<std::string>().starts_with("waiting for a contact");
+    using enum ReasonCode;
+    const bool is_out_of_contact = std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable}.contains(
+        parse_reason_code(transfer["reason_code"].get<std::string>()));
     if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
     transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
   }

@@ -30,6 +30,7 @@ class NodeEngine final : public Engine {
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.socket},
                 *store_,
+                problems_,
                 environment.trace,
                 environment.initial_plan}),
         role_(create_role(environment)) {
@@ -87,9 +88,11 @@ class NodeEngine final : public Engine {
   const Catalog& get_catalog() const override { return catalog_; }
   NodeSnapshot get_snapshot() const override {
     const CustodyCounters& counters = agent_.context.counters;
+    std::vector<NodeSummary> summaries = role_->list_summaries();
+    summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
     return {.time = agent_.get_wall_time(),
             .plan = agent_.context.plan,
-            .nodes = role_->list_summaries(),
+            .nodes = std::move(summaries),
             .passes = passes_.list_passes(),
             .pass_history_start = passes_.get_history_start(),
             .links = agent_.link->list_statuses(),
@@ -144,6 +147,7 @@ class NodeEngine final : public Engine {
     return get_role<TransferEndpoint>(operation, "an orbital node or an archive node");
   }
 
+  ProblemRegistry problems_;
   std::unique_ptr<CustodyStore> store_;
   Catalog catalog_;
   CustodyAgent agent_;

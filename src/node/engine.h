@@ -24,6 +24,8 @@ struct EngineEnvironment {
   bool use_ingest_threads = true;
 };
 
+inline constexpr std::size_t kMaximumProblemExampleCount = 50;
+
 struct NodeSnapshot {
   WallTime time;
   SharedPlan plan;

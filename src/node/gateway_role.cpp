@@ -87,8 +87,9 @@ bool GatewayRole::forward_to_owner(const TransferId& id, TransferCommand command
 void GatewayRole::reply_when_applied(const TransferCommand& command, const TransferStatus& previous_status,
                                      MonotonicTime expiry, const StatusCallback& callback) {
   const TransferStatus status = catalog_.find_status(command.manifest.id).value_or(previous_status);
-  const bool is_applied = command.requested_priority ? status.priority == command.requested_priority
-                                                     : status.reason.starts_with(kAbandonmentReason);
+  const bool is_applied = command.requested_priority
+                              ? status.priority == command.requested_priority
+                              : status.reason.code == ReasonCode::kAbandonmentRequested;
   if (is_final(status.state) || is_applied || agent_.get_time() >= expiry) return callback(status);
   agent_.context.loop.schedule_callback(agent_.get_time() + kForwardedCommandPollInterval,
                                         [=, this] { reply_when_applied(command, status, expiry, callback); });

@@ -7,8 +7,9 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   const SourceKnowledge& source = sources_.get_knowledge(entry.id);
   status.remote_update_time = source.update_time;
   const bool is_in_contact = sources_.is_in_contact(entry.orbital_node);
-  status.reason = (is_in_contact ? "waiting for a report from " : "waiting for a contact with ") +
-                  agent_.context.get_name(entry.orbital_node);
+  status.reason = {is_in_contact ? ReasonCode::kWaitingForReport : ReasonCode::kWaitingForContact,
+                   (is_in_contact ? "waiting for a report from " : "waiting for a contact with ") +
+                       agent_.context.get_name(entry.orbital_node)};
   if (const std::optional<SourceStatus>& source_status = source.source_status) {
     status.custody_bytes = source_status->custody_bytes;
     status.single_copy_bytes = source_status->single_copy_bytes;
@@ -22,7 +23,7 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
         set_custodian(status, custodian.node, custodian.ranges);
     }
     if (is_in_contact || source_status->deadline_status == DeadlineStatus::kInfeasible ||
-        source_status->reason.starts_with(kStorageReason)) {
+        source_status->reason.code == ReasonCode::kWaitingForNodeStorage) {
       status.state =
           source_status->state == TransferState::kActive ? TransferState::kActive : TransferState::kQueued;
       status.reason = source_status->reason;
@@ -43,17 +44,17 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   status.blocking_predecessor = publication_.find_blocker(entry.id);
   if (const std::optional<std::string> failure = failures_.find_failure(entry.id)) {
     status.state = TransferState::kFailed;
-    status.reason = *failure;
+    status.reason = {ReasonCode::kDataLost, *failure};
     if (!entry.manifest) status.stream = publication_.find_stream(entry);
   } else if (entry.is_abandonment_requested) {
-    status.reason = kAbandonmentReason;
+    status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
   } else if (!entry.manifest) {
-    status.reason = "waiting for its manifest";
+    status.reason = {ReasonCode::kWaitingForManifest, "waiting for its manifest"};
   } else if (agent_.ledger.has_whole_payload(entry)) {
-    describe_complete_payload(status, "verifying");
+    describe_complete_payload(status, Reason{ReasonCode::kVerifying, "verifying"});
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;
-    status.reason = "in custody at stations, on its way to the archive";
+    status.reason = {ReasonCode::kInGroundCustody, "in custody at stations, on its way to the archive"};
   }
 }
 
@@ -68,10 +69,11 @@ void GatewayRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   }
   if (entry.is_abandonment_requested) {
     status.state = TransferState::kQueued;
-    status.reason = fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason);
+    status.reason = {ReasonCode::kAbandonmentRequested,
+                     fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason)};
   } else if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
-    status.reason = *reason;
+    status.reason = {ReasonCode::kObjectMissing, *reason};
   } else if (status.blocking_predecessor && status.state == TransferState::kQueued) {
     const std::optional<TransferStatus> predecessor = catalog_.find_status(*status.blocking_predecessor);
     if (predecessor && predecessor->state == TransferState::kFailed)

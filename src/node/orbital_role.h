@@ -46,7 +46,7 @@ class OrbitalRole final : public TransferEndpoint {
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
-  std::string explain_queueing(const TransferStatus& status) const;
+  Reason explain_queueing(const TransferStatus& status) const;
 
   CustodyAgent& agent_;
   Catalog& catalog_;

@@ -15,7 +15,7 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   } else {
     describe_pull(entry, status);
   }
-  if (status.reason.empty()) status.reason = explain_queueing(status);
+  if (status.reason.code == ReasonCode::kNone) status.reason = explain_queueing(status);
 }
 
 void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {
@@ -32,15 +32,19 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   });
 
   if (entry.is_closed()) {
-    status.reason = fmt::format("{}; the archive decides, as it may have the whole file", kAbandonmentReason);
+    status.reason = {
+        ReasonCode::kAbandonmentRequested,
+        fmt::format("{}; the archive decides, as it may have the whole file", kAbandonmentReason)};
   } else if (const auto failure = push_failures_.find(entry.id); failure != push_failures_.end()) {
     status.state = TransferState::kFailed;
-    status.reason = failure->second;
+    status.reason = {ReasonCode::kDataLost, failure->second};
   } else if (receiver != entry.peers.end()) {
     status.state = TransferState::kActive;
-    status.reason = "sending to " + agent_.context.get_name(receiver->first);
+    status.reason = {ReasonCode::kSending, "sending to " + agent_.context.get_name(receiver->first)};
   } else if (remaining_bytes == 0 && downlink_.select_manifest(entry, kNoNode) == nullptr) {
-    describe_complete_payload(status, "in custody on the ground; waiting for the archive's confirmation");
+    describe_complete_payload(status,
+                              Reason{ReasonCode::kInGroundCustody,
+                                     "in custody on the ground; waiting for the archive's confirmation"});
   }
 }
 
@@ -48,49 +52,60 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   status.blocking_predecessor = inbox_.find_predecessor(entry);
   if (const std::optional<std::string> failure = inbox_.find_failure(entry)) {
     status.state = TransferState::kFailed;
-    status.reason = *failure;
+    status.reason = {
+        find_missing_object_reason(entry) ? ReasonCode::kObjectMissing : ReasonCode::kContentInvalid,
+        *failure};
   } else if (inbox_.is_waiting_for_storage(entry.id)) {
-    status.reason =
+    status.reason = {
+        ReasonCode::kWaitingForNodeStorage,
         fmt::format("{}: size_bytes={} exceeds the {} bytes that are free for pulls", kStorageReason,
-                    status.content->size_bytes, inbox_space_.get_unreserved_bytes());
+                    status.content->size_bytes, inbox_space_.get_unreserved_bytes())};
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
-    describe_complete_payload(status, inbox_.is_recovering(status.stream)
-                                          ? "waiting for the archive to confirm that no earlier pull was lost"
-                                          : "verifying");
+    describe_complete_payload(status,
+                              inbox_.is_recovering(status.stream)
+                                  ? Reason{ReasonCode::kWaitingForReply,
+                                           "waiting for the archive to confirm that no earlier pull was lost"}
+                                  : Reason{ReasonCode::kVerifying, "verifying"});
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {
     status.state = TransferState::kActive;
-    status.reason = status.content ? "receiving" : "waiting for the archive's reply";
+    status.reason = {status.content ? ReasonCode::kReceiving : ReasonCode::kWaitingForReply,
+                     status.content ? "receiving" : "waiting for the archive's reply"};
   } else if (status.blocking_predecessor &&
              inbox_.find_failure(*agent_.ledger.find_entry(*status.blocking_predecessor))) {
     status.reason = explain_blocking(*status.blocking_predecessor);
   } else if (!inbox_space_.is_reserved(entry.id) && inbox_.is_waiting_for_storage(status.stream)) {
-    status.reason = fmt::format("{}: an earlier pull of its stream does not fit", kStorageReason);
+    status.reason = {ReasonCode::kWaitingForNodeStorage,
+                     fmt::format("{}: an earlier pull of its stream does not fit", kStorageReason)};
   }
 }
 
-std::string OrbitalRole::explain_queueing(const TransferStatus& status) const {
+Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
   if (status.deadline_status == DeadlineStatus::kInfeasible) {
-    return "waiting for capacity: the planned contacts cannot carry it before its deadline";
+    return {ReasonCode::kDeadlineInfeasible,
+            "waiting for capacity: the planned contacts cannot carry it before its deadline"};
   }
   const std::set<NodeId>& stations = agent_.peers.get_open_peers();
   if (stations.empty()) {
     const bool has_plan =
         !agent_.context.plan->list_upcoming_contacts(agent_.context.self, agent_.get_wall_time(), 1).empty();
-    return has_plan ? "waiting for a contact" : "waiting for a contact; the plan has none left";
+    return has_plan ? Reason{ReasonCode::kWaitingForContact, "waiting for a contact"}
+                    : Reason{ReasonCode::kPlanExhausted, "waiting for a contact; the plan has none left"};
   }
   if (status.direction == Direction::kPull) {
     return get_gateway(agent_.context.self) == kNoNode
-               ? "waiting for a contact with a station that reaches the archive"
-               : "waiting for uplink capacity";
+               ? Reason{ReasonCode::kArchiveUnreachable,
+                        "waiting for a contact with a station that reaches the archive"}
+               : Reason{ReasonCode::kWaitingForCapacity, "waiting for uplink capacity"};
   }
   if (std::ranges::all_of(stations,
                           [&](NodeId station) { return agent_.get_flow(station).is_peer_full(); })) {
-    return "waiting for storage at the station";
+    return {ReasonCode::kWaitingForStationStorage, "waiting for storage at the station"};
   }
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {
-    return "waiting for a contact with a station that has a faster backhaul";
+    return {ReasonCode::kWaitingForFasterBackhaul,
+            "waiting for a contact with a station that has a faster backhaul"};
   }
-  return "waiting for downlink capacity";
+  return {ReasonCode::kWaitingForCapacity, "waiting for downlink capacity"};
 }
 
 }  // namespace obt

@@ -121,13 +121,14 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
       entry.direction == Direction::kPush ? get_gateway(entry.orbital_node) : entry.orbital_node;
   if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
-    status.reason = *reason;
+    status.reason = {ReasonCode::kObjectMissing, *reason};
   } else if (agent_.peers.is_open(next_hop)) {
     status.state = TransferState::kActive;
-    status.reason = "forwarding to " + agent_.context.get_name(next_hop);
+    status.reason = {ReasonCode::kForwarding, "forwarding to " + agent_.context.get_name(next_hop)};
   } else {
-    status.reason = next_hop == kNoNode ? "waiting for a contact with an archive node"
-                                        : "waiting for a contact with " + agent_.context.get_name(next_hop);
+    status.reason = {next_hop == kNoNode ? ReasonCode::kArchiveUnreachable : ReasonCode::kWaitingForContact,
+                     next_hop == kNoNode ? "waiting for a contact with an archive node"
+                                         : "waiting for a contact with " + agent_.context.get_name(next_hop)};
   }
 }
 

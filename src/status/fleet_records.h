@@ -1,6 +1,7 @@
 // Passes and storage levels, as nodes report them to operators.
 #pragma once
 
+#include "core/problem.h"
 #include "wire/serialization.h"
 
 namespace obt {
@@ -27,9 +28,10 @@ struct NodeSummary {
   std::uint64_t evictable_bytes = 0;  // The part of used_bytes that is freed on demand.
   std::uint64_t push_backlog_bytes = 0;
   std::uint64_t pull_backlog_bytes = 0;
+  std::vector<ProblemGroup> problems;
 
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
-             pull_backlog_bytes)
+             pull_backlog_bytes, problems)
 };
 
 }  // namespace obt

@@ -5,6 +5,7 @@
 namespace obt {
 namespace {
 
+constexpr std::size_t kReportedExampleCount = 3;
 constexpr Duration kUpdateDelay = 100ms;
 constexpr Duration kFinalReplyTimeout = 3s;
 constexpr Duration kBacklogUpdateInterval = 20ms;
@@ -13,7 +14,7 @@ constexpr Duration kMaximumDeadlineSleep = 60s;   // The wall clock may step.
 
 // Resets the fields that describe a pending transfer.
 void clear_progress(TransferStatus& status) {
-  status.reason.clear();
+  status.reason = {};
   status.single_copy_bytes = 0;
   status.custodians.clear();
   status.blocking_predecessor.reset();
@@ -30,7 +31,8 @@ NodeSummary summarize_storage(const CustodyAgent& agent) {
           .plan_version = agent.context.plan->get_version(),
           .capacity_bytes = agent.storage.get_capacity_bytes(),
           .used_bytes = agent.storage.get_used_bytes(),
-          .evictable_bytes = agent.storage.get_evictable_bytes()};
+          .evictable_bytes = agent.storage.get_evictable_bytes(),
+          .problems = agent.context.problems.list_problems(kReportedExampleCount)};
 }
 
 StatusPublisher::StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describer describer)
@@ -44,7 +46,7 @@ StatusPublisher::StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describe
     if (!entry.manifest) continue;
     TransferStatus status = describe_manifest(*entry.manifest);
     status.idempotency_key = entry.idempotency_key;
-    status.reason = "waiting for the node to finish starting";
+    status.reason = {ReasonCode::kNodeStarting, "waiting for the node to finish starting"};
     catalog_.set_status(std::move(status));
     stale_ids_.insert(id);
   }
@@ -109,10 +111,11 @@ void StatusPublisher::finalize_status(TransferStatus status, TransferState state
     status.sequence = sequence;
     status.path = format_visible_path(agent_.context.cluster, status);
   } else if (state == TransferState::kAbandoned) {
-    status.reason = "abandoned on request";
+    status.reason = {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
   } else {
-    status.reason =
-        "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it";
+    status.reason = {
+        ReasonCode::kRefusedByNode,
+        "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it"};
   }
   publish_final_status(std::move(status), time);
 }

@@ -41,14 +41,13 @@ std::string explain_lost_predecessor(const TransferId& predecessor) {
                      kOvertakenReason, to_string(predecessor));
 }
 
-std::string explain_blocking(const TransferId& predecessor) {
-  return "waiting for its predecessor " + to_string(predecessor);
+Reason explain_blocking(const TransferId& predecessor) {
+  return {ReasonCode::kWaitingForPredecessor, "waiting for its predecessor " + to_string(predecessor)};
 }
 
-void describe_complete_payload(TransferStatus& status, std::string_view activity) {
+void describe_complete_payload(TransferStatus& status, const Reason& activity) {
   status.state = status.blocking_predecessor ? TransferState::kQueued : TransferState::kActive;
-  status.reason =
-      status.blocking_predecessor ? explain_blocking(*status.blocking_predecessor) : std::string(activity);
+  status.reason = status.blocking_predecessor ? explain_blocking(*status.blocking_predecessor) : activity;
 }
 
 std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry) {

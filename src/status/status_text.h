@@ -18,11 +18,11 @@ void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& range
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status);
 // That path without STREAM/SEQUENCE/NAME.
 std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
-std::string explain_blocking(const TransferId& predecessor);
+Reason explain_blocking(const TransferId& predecessor);
 std::string explain_overtaking(const TransferId& visible_id);
 std::string explain_lost_predecessor(const TransferId& predecessor);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.
-void describe_complete_payload(TransferStatus& status, std::string_view activity);
+void describe_complete_payload(TransferStatus& status, const Reason& activity);
 std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry);
 
 // Sets the deadline status of a pending transfer to kLate if its deadline is not after `now`.

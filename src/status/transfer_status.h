@@ -2,6 +2,7 @@
 #pragma once
 
 #include "routing/scheduler.h"
+#include "status/reason.h"
 
 namespace obt {
 
@@ -24,7 +25,7 @@ struct TransferStatus {
   std::int32_t priority = 0;
   std::optional<WallTime> deadline;
   TransferState state = TransferState::kQueued;
-  std::string reason;
+  Reason reason;
   std::uint64_t custody_bytes = 0;      // Payload bytes that have crossed the space link into custody.
   std::uint64_t single_copy_bytes = 0;  // Payload bytes of a push known to exist on one machine only.
   std::vector<CustodianStatus> custodians;

@@ -58,7 +58,7 @@ struct ManifestQuery {
 struct SourceStatus {
   TransferId id;
   TransferState state = TransferState::kQueued;
-  std::string reason;
+  Reason reason;
   std::uint64_t custody_bytes = 0;
   std::uint64_t single_copy_bytes = 0;
   std::vector<CustodianStatus> custodians;

@@ -31,8 +31,9 @@ struct ObservedRun {
     const std::size_t index = scenario.transfers.size();
     scenario.transfers.push_back({1s, kSatellite, Direction::kPush, "stream", kWholeFile.end});
     const Sha256Digest digest{static_cast<std::uint8_t>(index + 1)};
-    TransferStatus status{
-        .id = {1, index}, .name = format_transfer_name(index), .reason = "waiting for a contact"};
+    TransferStatus status{.id = {1, index},
+                          .name = format_transfer_name(index),
+                          .reason = {ReasonCode::kWaitingForContact, "waiting for a contact"}};
     observation.transfers.push_back({digest, status, 2s});
     status.state = TransferState::kVisible;
     observation.final_statuses[kSatellite].push_back(status);

@@ -218,7 +218,7 @@ TEST_F(PromiseCheckerTest, DetectsUnjustifiedStates) {
   expect_violation("no_silent_drop", "nobody abandoned it");
   set_final_state(1, TransferState::kFailed);
   expect_violation("no_silent_drop", "no fault destroyed data");
-  set_final_state(1, TransferState::kQueued).reason.clear();
+  set_final_state(1, TransferState::kQueued).reason = {};
   expect_violation("no_silent_drop", "without a reason");
   observation.transfers[0].reply->state = TransferState::kRefused;
   expect_violation("no_silent_drop", "although it became visible");

@@ -11,7 +11,7 @@ TEST(EngineRestartTest, APendingTransferHasAReasonBeforeItsFirstUpdate) {
 
   fleet.restart_engine(HostileFleet::kSatellite);
 
-  EXPECT_NE(fleet.get_engine(HostileFleet::kSatellite).get_catalog().find_status(id).value().reason, "");
+  EXPECT_NE(fleet.get_engine(HostileFleet::kSatellite).get_catalog().find_status(id).value().reason.text, "");
 }
 
 TEST(EngineRestartTest, OrderThatAnEarlierProcessAdoptedGoesBeforeItsSuccessor) {

@@ -112,16 +112,16 @@ RowOutcome RunIndex::determine_outcome(std::size_t row_index) const {
   const std::optional<TransferStatus>& reply = observation.transfers[row_index].reply;
   if (!row.files.empty()) return {RowState::kVisible, row.files.front()->time, row.files.front()->path};
   if (reply && reply->state == TransferState::kRefused)
-    return {.state = RowState::kRefused, .reason = reply->reason};
+    return {.state = RowState::kRefused, .reason = reply->reason.text};
   constexpr std::array kStatesByPrecedence{std::pair(TransferState::kAbandoned, RowState::kAbandoned),
                                            std::pair(TransferState::kRefused, RowState::kRefused),
                                            std::pair(TransferState::kFailed, RowState::kFailed)};
   for (const auto& [transfer_state, row_state] : kStatesByPrecedence) {
     for (const auto& [node, status] : row.final_statuses) {
-      if (status->state == transfer_state) return {.state = row_state, .reason = status->reason};
+      if (status->state == transfer_state) return {.state = row_state, .reason = status->reason.text};
     }
   }
-  if (!row.final_statuses.empty()) return {.reason = row.final_statuses.front().status->reason};
+  if (!row.final_statuses.empty()) return {.reason = row.final_statuses.front().status->reason.text};
   if (reply && has_lost_submission(row_index)) {
     return {.state = RowState::kFailed, .reason = "the node that accepted it lost its disk"};
   }

@@ -54,12 +54,12 @@ class StatusChecker {
                                                 const TransferStatus& status) const {
     using enum TransferState;
     const bool needs_reason = status.state == kQueued || status.state == kRefused || status.state == kFailed;
-    if (needs_reason && status.reason.empty()) return "without a reason";
+    if (needs_reason && status.reason.text.empty()) return "without a reason";
     if (status.state == kAbandoned && !run_.observation.transfers[row_index].abandon_request_time) {
       return "although nobody abandoned it";
     }
     if (status.state == kFailed && !has_destructive_fault_) {
-      return fmt::format("({}) although no fault destroyed data", status.reason);
+      return fmt::format("({}) although no fault destroyed data", status.reason.text);
     }
     const std::optional<TransferStatus>& reply = run_.observation.transfers[row_index].reply;
     if (status.state == kRefused && reply && reply->id == status.id && !run_.rows[row_index].files.empty() &&

@@ -34,7 +34,7 @@ TransferStatus parse_transfer_status(const Json& transfer) {
       .stream = get_text("stream"),
       .name = get_text("name"),
       .state = parse_enum<TransferState, kTransferStateNames>(get_text("state")),
-      .reason = get_text("reason"),
+      .reason = {parse_reason_code(get_text("reason_code")), get_text("reason")},
       .custody_bytes = transfer.at("custody_bytes"),
       .deadline_status = parse_enum<DeadlineStatus, kDeadlineStatusNames>(get_text("deadline_status"))};
   if (!transfer.at("size_bytes").is_null()) {

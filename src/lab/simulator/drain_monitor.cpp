@@ -53,7 +53,7 @@ std::optional<std::string> DrainMonitor::find_pending_transfer() const {
   visit_pending_statuses(nodes_, [&](const NodeConfig& node, const TransferStatus& status) {
     if (description) return;
     description = fmt::format("{} still lists {} {} as {} ({})", node.name, to_string(status.direction),
-                              status.name, to_string(status.state), status.reason);
+                              status.name, to_string(status.state), status.reason.text);
   });
   if (!description && !client_.has_all_replies()) return "a submission has no reply";
   return description;
@@ -83,17 +83,18 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
   if (!could_faults_destroy(status)) {
     return context_.add_violation(
         Promise::kCustody, row_index,
-        fmt::format("failed ({}) although the design tolerates its faults", status.reason));
+        fmt::format("failed ({}) although the design tolerates its faults", status.reason.text));
   }
   if (!status.content) return;  // Its manifest is lost.
-  if (status.reason.starts_with(kOvertakenReason) && is_order_in_doubt(status)) return;
+  if (status.reason.text.starts_with(kOvertakenReason) && is_order_in_doubt(status)) return;
   IntervalSet missing = Range{0, status.content->payload_bytes};
   for (const auto& [id, node] : nodes_) {
     if (node.is_running()) missing -= find_recoverable_ranges(node, status.id, missing);
   }
   if (!missing.empty()) return;
-  context_.add_violation(Promise::kLiveness, row_index,
-                         fmt::format("failed ({}) although running nodes hold every byte", status.reason));
+  context_.add_violation(
+      Promise::kLiveness, row_index,
+      fmt::format("failed ({}) although running nodes hold every byte", status.reason.text));
 }
 
 // Whether a later row of the stream is visible, or the faults leave no proof that none is.

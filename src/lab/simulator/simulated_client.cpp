@@ -164,7 +164,7 @@ void SimulatedClient::write_push(SimulatedNode& node, std::size_t row_index,
 
 void SimulatedClient::record_reply(SimulatedNode& node, std::size_t row_index, const TransferStatus& status) {
   spdlog::info("reply to row {}: id={} state={} reason=\"{}\"", row_index + 1, to_string(status.id),
-               to_string(status.state), status.reason);
+               to_string(status.state), status.reason.text);
   ObservedTransfer& transfer = context_.observation.transfers[row_index];
   if (transfer.reply)
     return context_.add_violation(Promise::kNoSilentDrop, row_index, "one submission got two replies");

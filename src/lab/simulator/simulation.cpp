@@ -114,7 +114,7 @@ class Simulation final : private NodeObserver {
 
   void log_status_changes() {
     visit_statuses([&](const NodeConfig& node, const TransferStatus& status) {
-      const std::string text = fmt::format("{} ({})", to_string(status.state), status.reason);
+      const std::string text = fmt::format("{} ({})", to_string(status.state), status.reason.text);
       if (std::exchange(logged_statuses_[{node.id, status.id}], text) == text) return;
       spdlog::info("status of {} on {}: {}", status.name.empty() ? to_string(status.id) : status.name,
                    node.name, text);

@@ -30,7 +30,8 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   Manifest request = registry_.create_manifest(Direction::kPull, submission);
   if (statuses_.reply_if_repeated(submission, callback)) return;
   if (const std::optional<std::string> reason = schedule_.find_refusal_reason(request, /*payload_bytes=*/1)) {
-    registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
+    registry_.record_refusal(request, {ReasonCode::kDeadlineInfeasible, *reason},
+                             DeadlineStatus::kInfeasible);
   } else {
     request.predecessor = find_previous_pull({request.stream, UINT64_MAX, {}});
     const CustodyEntry& entry = registry_.register_transfer(request, submission.idempotency_key);
@@ -56,9 +57,9 @@ void Inbox::adopt_pull(Manifest request, bool is_predecessor_unknown) {
   }
   open_pulls_.insert(get_position(entry));
   if (const std::optional<TransferId> newer_id = was_lost ? find_overtaking_pull(entry) : std::nullopt)
-    return refuse_pull(entry, explain_overtaking(*newer_id));
+    return refuse_pull(entry, {ReasonCode::kOutOfOrder, explain_overtaking(*newer_id)});
   if (was_lost && has_lost_predecessor(request, is_predecessor_unknown))
-    return refuse_pull(entry, explain_lost_predecessor(*request.predecessor));
+    return refuse_pull(entry, {ReasonCode::kOutOfOrder, explain_lost_predecessor(*request.predecessor)});
   update_publisher(entry);
   update_successor(entry);
   if (content) admit_content(entry, *content);
@@ -114,11 +115,11 @@ std::optional<TransferId> Inbox::find_overtaking_pull(const CustodyEntry& lost_e
 bool Inbox::has_lost_predecessor(const Manifest& lost_request, bool is_unknown_to_gateway) const {
   if (!lost_request.predecessor) return false;
   const TransferId& id = *lost_request.predecessor;
-  if (catalog_.has_final_status(id)) return catalog_.find_status(id)->reason.starts_with(kOvertakenReason);
+  if (catalog_.has_final_status(id)) return catalog_.find_status(id)->reason.code == ReasonCode::kOutOfOrder;
   return is_unknown_to_gateway && agent_.ledger.find_entry(id) == nullptr;
 }
 
-void Inbox::refuse_pull(CustodyEntry& entry, const std::string& reason, DeadlineStatus deadline_status) {
+void Inbox::refuse_pull(CustodyEntry& entry, const Reason& reason, DeadlineStatus deadline_status) {
   registry_.record_refusal(*entry.manifest, reason, deadline_status);
   publisher_->remove_manifest(entry.id);
   close_pull(entry, TransferState::kRefused, /*sequence=*/0);
@@ -139,7 +140,7 @@ void Inbox::handle_change(CustodyEntry& entry) {
                                 schedule_.get_booking(entry.id).deadline_status != DeadlineStatus::kNone;
   if (is_reply_overdue) {
     if (const auto reason = schedule_.find_refusal_reason(*entry.manifest, /*payload_bytes=*/1))
-      refuse_pull(entry, *reason, DeadlineStatus::kInfeasible);
+      refuse_pull(entry, {ReasonCode::kDeadlineInfeasible, *reason}, DeadlineStatus::kInfeasible);
   }
   if (!entry.is_closed()) publisher_->notify_progress(entry.id);
 }
@@ -164,7 +165,11 @@ void Inbox::admit_content(CustodyEntry& entry, const Content& content) {
   }
   registry_.revise_manifest(entry, [&](Manifest& request) { request.content = content; });
   if (reason) {
-    refuse_pull(entry, *reason, deadline_status);
+    refuse_pull(entry,
+                {deadline_status == DeadlineStatus::kNone ? ReasonCode::kStorageExhausted
+                                                          : ReasonCode::kDeadlineInfeasible,
+                 *reason},
+                deadline_status);
   } else {
     schedule_.add_entry(entry);
     update_publisher(entry);
@@ -338,7 +343,7 @@ void Inbox::handle_outcome(const PublicationOutcome& outcome) {
     if (recovery_.is_new(*entry)) new_visible_ids_[outcome.manifest.stream] = entry->id;
     // These lost pulls were adopted while this one was being published.
     while (const std::optional<TransferId> id = find_predecessor(*entry))
-      refuse_pull(*agent_.ledger.find_entry(*id), explain_overtaking(entry->id));
+      refuse_pull(*agent_.ledger.find_entry(*id), {ReasonCode::kOutOfOrder, explain_overtaking(entry->id)});
   }
   close_pull(*entry, outcome.state, outcome.sequence);
 }

@@ -48,7 +48,7 @@ class Inbox final : private PublisherClient {
   std::uint64_t select_lost_pull_index(const Manifest& request) const;
   std::optional<TransferId> find_overtaking_pull(const CustodyEntry& lost_entry) const;
   bool has_lost_predecessor(const Manifest& lost_request, bool is_unknown_to_gateway) const;
-  void refuse_pull(CustodyEntry& entry, const std::string& reason,
+  void refuse_pull(CustodyEntry& entry, const Reason& reason,
                    DeadlineStatus deadline_status = DeadlineStatus::kNone);
   void handle_change(CustodyEntry& entry);
   bool awaits_predecessor_size(const CustodyEntry& entry) const;

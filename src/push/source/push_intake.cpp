@@ -79,7 +79,7 @@ bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCall
   const std::optional<std::string> reason =
       schedule_.find_refusal_reason(manifest, manifest.content->size_bytes);
   if (!reason) return false;
-  registry_.record_refusal(manifest, *reason, DeadlineStatus::kInfeasible);
+  registry_.record_refusal(manifest, {ReasonCode::kDeadlineInfeasible, *reason}, DeadlineStatus::kInfeasible);
   statuses_.reply_when_durable(manifest.id, callback);
   return true;
 }
@@ -118,9 +118,11 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   }
   registry_.record_refusal(
       manifest,
-      fmt::format("not enough storage: size_bytes={} exceeds the {} bytes available of storage_bytes={}",
-                  size_bytes, std::min(storage.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
-                  storage.get_capacity_bytes()),
+      {ReasonCode::kStorageExhausted,
+       fmt::format("not enough storage: size_bytes={} exceeds the {} bytes available of storage_bytes={}",
+                   size_bytes,
+                   std::min(storage.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
+                   storage.get_capacity_bytes())},
       DeadlineStatus::kNone);
   statuses_.reply_when_durable(manifest.id, request.refusal_callback);
   return true;

@@ -74,7 +74,7 @@ void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<
   agent_.ledger.commit_changes([] {});
 }
 
-void TransferRegistry::record_refusal(const Manifest& manifest, std::string reason,
+void TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
                                       DeadlineStatus deadline_status) {
   TransferStatus status = describe_manifest(manifest);
   status.state = TransferState::kRefused;

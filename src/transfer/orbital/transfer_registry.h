@@ -16,7 +16,7 @@ class TransferRegistry {
   CustodyEntry& register_transfer(Manifest manifest, const std::string& idempotency_key);
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);
   // Records a transfer that is refused, and so is in no stream.
-  void record_refusal(const Manifest& manifest, std::string reason, DeadlineStatus deadline_status);
+  void record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
 
  private:
   void renew_signatures();
