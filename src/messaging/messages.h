@@ -64,6 +64,7 @@ struct StatusRequest {
 
 // One custodian's complete state for one transfer. The sets hold segment indices.
 struct Holding {
+  static constexpr bool kHasFixedLayout = true;  // Holdings are most of the control bytes on an uplink.
   TransferId id;
   bool is_released = false;  // The custodian has freed the transfer because it is final.
   std::uint64_t manifest_revision = 0;

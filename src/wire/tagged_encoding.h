@@ -108,7 +108,9 @@ void write_element(TaggedWriter& writer, std::uint32_t number, const T& value, b
     std::visit([&](const auto& alternative) { write_element(message, value.index() + 1, alternative); },
                value);
     write_bytes(message.get_view());
-  } else if (!is_zero_omitted || value != T{}) {  // Byte arrays, interval sets, fixed layouts, packed lists.
+  } else if constexpr (PackedList<T>) {
+    if (!is_zero_omitted || !value.empty()) write_bytes(encode_value(value));
+  } else if (!is_zero_omitted || value != T{}) {  // Byte arrays, interval sets and fixed layouts.
     write_bytes(encode_value(value));
   }
 }
