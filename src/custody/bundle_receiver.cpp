@@ -102,8 +102,9 @@ void BundleReceiver::handle_write_outcome(NodeId peer, const PayloadDescriptor& 
   // A write that overlaps a failed one fails too, although the rest of it may be durable.
   ledger_.record_trace(TraceEventType::kStored, *entry, peer,
                        outcome == WriteOutcome::kDurable ? range : range & ledger_.get_held_ranges(*entry));
-  ledger_.schedule_notification(*entry);
+  ledger_.raise_event(*entry, EntryEvent::kRangesStored);
   if (outcome != WriteOutcome::kDurable) {
+    ledger_.raise_event(*entry, EntryEvent::kRangesDropped);
     if (outcome == WriteOutcome::kCorrupt) context_.counters.corrupt_bytes += range.size();
     reject_fragment(peer, descriptor, range);
     return;
@@ -164,8 +165,12 @@ void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {
     if (ledger_.get_entries().size() >= kMaximumEntryCount) return;
   }
   if (!context_.policy->admit_manifest(manifest)) return;
-  if (CustodyEntry* entry = ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction)) {
-    entry->peers.try_emplace(peer);
+  CustodyEntry* entry = ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);
+  if (entry == nullptr) return;
+  entry->peers.try_emplace(peer);
+  if (is_pull_reply(manifest)) {
+    reply_observers.notify_observers(*entry, manifest);
+  } else {
     ledger_.merge_manifest(*entry, manifest);
   }
 }

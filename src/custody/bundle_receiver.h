@@ -19,6 +19,7 @@ class BundleReceiver {
 
   ObserverList<NodeId, CustodyEntry&, Range> stored_observers;
   ObserverList<NodeId, const ManifestList&> manifest_list_observers;
+  ObserverList<CustodyEntry&, const Manifest&> reply_observers;  // A verified reply to a pull.
   ObserverList<NodeId, ByteView> plan_observers;
 
  private:

@@ -1,7 +1,5 @@
 #include "custody/claim_auditor.h"
 
-#include "custody/custody_policy.h"
-
 namespace obt {
 namespace {
 
@@ -24,7 +22,11 @@ Duration compute_routine_interval(Duration idle_time) {
 
 ClaimAuditor::ClaimAuditor(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger)
     : context_(context), peers_(peers), router_(router), ledger_(ledger) {
-  ledger_.change_observers.add_observer(std::bind_front(&ClaimAuditor::handle_change, this));
+  ledger_.subscribe({EntryEvent::kAuditDue}, std::bind_front(&ClaimAuditor::schedule_due_audit, this));
+  ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated, EntryEvent::kAuditDue},
+                    [this](const CustodyEntry&) {
+                      if (can_reach_custodians()) routine_timer_.arm_after(kMinimumRoutineInterval);
+                    });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
     // Audits themselves open contacts between stations, so those must not accelerate them.
     if (state != ContactState::kOpen || (context_.is_station(context_.self) && !context_.is_gateway(peer)))
@@ -39,12 +41,16 @@ bool ClaimAuditor::can_reach_custodians() const {
   return !context_.is_orbital(context_.self) || !peers_.get_open_peers().empty();
 }
 
-void ClaimAuditor::handle_change(const CustodyEntry& entry) {
+void ClaimAuditor::request_audit(CustodyEntry& entry, NodeId custodian) {
+  entry.peers[custodian].is_audit_due = true;
+  ledger_.raise_event(entry, EntryEvent::kAuditDue);
+}
+
+void ClaimAuditor::schedule_due_audit(const CustodyEntry& entry) {
   if (std::ranges::any_of(entry.peers, [](const auto& item) { return item.second.is_audit_due; })) {
     due_ids_.insert(entry.id);
     if (can_reach_custodians()) due_timer_.arm_at(std::max(next_due_audit_time_, context_.loop.get_time()));
   }
-  if (can_reach_custodians()) routine_timer_.arm_after(kMinimumRoutineInterval);
 }
 
 void ClaimAuditor::audit_due_entries() {
@@ -78,7 +84,11 @@ void ClaimAuditor::audit_idle_entries() {
     const Duration idle_time = now - entry.activity_time;
     const bool is_idle = idle_time >= kMinimumRoutineInterval;
     // No custodian holds any of a push that still waits for its turn on the link.
-    const bool is_waiting = !entry.never_sent.empty() && entry.never_sent == entry.get_payload_range();
+    const bool is_waiting = entry.orbital_node == context_.self && entry.direction == Direction::kPush &&
+                            !ledger_.get_held_ranges(entry).empty() &&
+                            std::ranges::all_of(entry.peers, [](const auto& item) {
+                              return item.second.claim.ranges.empty() && item.second.unconfirmed.empty();
+                            });
     const bool is_rotated = is_idle && !is_waiting && id > cursor_ && rotating_count < rotating_limit;
     // Each entry backs off by its own idle time, so one active transfer causes no audit of a whole backlog.
     std::optional<MonotonicTime> stale_time;
@@ -96,7 +106,7 @@ void ClaimAuditor::audit_idle_entries() {
 
 bool ClaimAuditor::plan_queries(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time,
                                 QueryPlan& plan) const {
-  const NodeId gateway = stale_time ? context_.policy->get_gateway(entry.orbital_node) : kNoNode;
+  const NodeId gateway = stale_time ? peers_.select_gateway(entry.orbital_node) : kNoNode;
   bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
     const bool is_due =

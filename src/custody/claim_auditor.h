@@ -11,6 +11,8 @@ class ClaimAuditor {
  public:
   ClaimAuditor(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger);
 
+  // Asks the custodian about the entry, repeatedly until it replies.
+  void request_audit(CustodyEntry& entry, NodeId custodian);
   void send_query(NodeId custodian, std::span<const TransferId> ids);
   // False for a query that preceded a long gap in this node's queries, such as a pause of its process.
   bool is_query_recent(std::uint64_t nonce) const;
@@ -19,7 +21,7 @@ class ClaimAuditor {
   using QueryPlan = std::map<NodeId, std::vector<TransferId>>;
 
   bool can_reach_custodians() const;
-  void handle_change(const CustodyEntry& entry);
+  void schedule_due_audit(const CustodyEntry& entry);
   void audit_due_entries();
   void audit_idle_entries();
   // Adds the due audits and, given a stale_time, the custodians and the gateway that have not replied since.

@@ -1,7 +1,5 @@
 #include "custody/claim_tracker.h"
 
-#include "custody/custody_policy.h"
-
 namespace obt {
 namespace {
 
@@ -34,7 +32,8 @@ void ClaimTracker::observe_boot_id(NodeId custodian, const BootId& boot_id) {
     if (claim.is_empty() || claim.boot_id == boot_id) continue;
     entry.peers[custodian].is_audit_due = true;
     entry.peers[custodian].is_claim_outdated = true;
-    ledger_.schedule_notification(entry);
+    ledger_.raise_event(entry, EntryEvent::kAuditDue);
+    ledger_.raise_event(entry, EntryEvent::kClaimChanged);
   }
 }
 
@@ -64,7 +63,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     if (origin.path == MessagePath::kPosted && !(progress.claim.ranges - claim.ranges).empty()) {
       claim.ranges |= progress.claim.ranges;
       progress.is_audit_due = true;
-      ledger_.schedule_notification(*entry);
+      ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     }
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));
   }
@@ -74,10 +73,11 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
   const bool lacks_manifest = progress.sent_manifest_revision > holding.manifest_revision;
   if (lacks_manifest) progress.sent_manifest_revision = 0;
   if (lacks_manifest || progress.is_audit_due || !progress.audited.empty())
-    ledger_.schedule_notification(*entry);
+    ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   progress.resolve_ranges(std::exchange(progress.audited, {}));
   progress.is_audit_due = progress.is_audit_due && !progress.unconfirmed.empty() &&
                           !(progress.blind.empty() && progress.cut_off.empty());
+  if (progress.is_audit_due) ledger_.raise_event(*entry, EntryEvent::kAuditDue);
 }
 
 IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, Claim claim) {
@@ -85,8 +85,10 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   const IntervalSet acknowledged = claim.ranges - progress.claim.ranges;
   const IntervalSet lost = progress.claim.ranges - claim.ranges;
   progress.claim.version = claim.version;
-  if (std::exchange(progress.is_claim_outdated, false) || claim != progress.claim)
-    ledger_.mark_changed(entry);
+  if (std::exchange(progress.is_claim_outdated, false) || claim != progress.claim) {
+    ledger_.save_entry(entry);
+    ledger_.raise_event(entry, EntryEvent::kClaimChanged);
+  }
   const IntervalSet delivered = acknowledged & (progress.in_flight | progress.unconfirmed);
   progress.claim = std::move(claim);
 
@@ -107,12 +109,20 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   return lost;
 }
 
+void ClaimTracker::add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range) {
+  PeerProgress& progress = entry.peers[custodian];
+  progress.claim.ranges.add_range(range);
+  progress.implied.add_range(range);
+  ledger_.save_entry(entry);
+  ledger_.raise_event(entry, EntryEvent::kClaimChanged);
+}
+
 void ClaimTracker::revoke_claim(CustodyEntry& entry, NodeId custodian) {
   PeerProgress& progress = entry.peers[custodian];
   replace_claim(entry, custodian, {.boot_id = progress.claim.boot_id, .version = progress.claim.version});
   progress.resolve_ranges(entry.get_payload_range());
   progress.is_audit_due = false;
-  ledger_.schedule_notification(entry);
+  ledger_.raise_event(entry, EntryEvent::kSendAborted);
 }
 
 // A station that lost ranges has usually forwarded most of them, so the source asks before it resends.
@@ -120,19 +130,20 @@ void ClaimTracker::await_gateway_audit(CustodyEntry& entry, NodeId custodian,
                                        const IntervalSet& lost_ranges) {
   if (lost_ranges.empty() || entry.orbital_node != context_.self || entry.direction != Direction::kPush)
     return;
-  const NodeId gateway = context_.policy->get_gateway(entry.orbital_node);
+  const NodeId gateway = peers_.select_gateway(entry.orbital_node);
   if (gateway == kNoNode || gateway == custodian) return;
   PeerProgress& progress = entry.peers[gateway];
   progress.unconfirmed |= lost_ranges - entry.get_claimed_ranges();
   progress.is_audit_due = true;
+  ledger_.raise_event(entry, EntryEvent::kAuditDue);
 }
 
 // A replica from another station implies that station's claim, and can overtake its older signals.
 IntervalSet ClaimTracker::get_recently_implied_ranges(const CustodyEntry& entry,
                                                       const MessageOrigin& origin) const {
-  const Claim& known = entry.get_progress(origin.node).claim;
+  const PeerProgress& progress = entry.get_progress(origin.node);
   const bool is_recent = context_.loop.get_time() - entry.activity_time < kMaximumSignalDelay;
-  return context_.is_station(origin.node) && is_recent ? known.ranges & entry.standby : IntervalSet();
+  return is_recent ? progress.claim.ranges & progress.implied : IntervalSet();
 }
 
 }  // namespace obt

@@ -8,11 +8,14 @@ namespace obt {
 
 class ClaimTracker {
  public:
-  ClaimTracker(NodeContext& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  ClaimTracker(NodeContext& context, const PeerTable& peers, Ledger& ledger)
+      : context_(context), peers_(peers), ledger_(ledger) {}
 
   void handle_signal(const MessageOrigin& origin, const CustodySignal& signal);
   // Marks for audit the claims that the custodian made under another boot id.
   void observe_boot_id(NodeId custodian, const BootId& boot_id);
+  // Records that the custodian holds `range`, because it has sent a copy here.
+  void add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range);
   // Stops counting on a custodian that has been unreachable for too long.
   void revoke_claim(CustodyEntry& entry, NodeId custodian);
 
@@ -29,6 +32,7 @@ class ClaimTracker {
   void await_gateway_audit(CustodyEntry& entry, NodeId custodian, const IntervalSet& lost_ranges);
 
   NodeContext& context_;
+  const PeerTable& peers_;
   Ledger& ledger_;
   std::map<NodeId, BootId> boot_ids_;
 };

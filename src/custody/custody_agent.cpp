@@ -5,29 +5,17 @@ namespace obt {
 CustodyAgent::CustodyAgent(NodeContext node_context) : context(std::move(node_context)) {
   router.add_handler<PeerStatus>([this](const MessageOrigin& origin, const PeerStatus& status) {
     if (origin.path != MessagePath::kDirect) return;
-    get_flow(origin.node).set_credit(status.credit_units);
+    flows.get_flow(origin.node).set_credit(status.credit_units);
     peers.set_status(origin.node, status);
   });
   router.add_handler<CustodySignal>([this](const MessageOrigin& origin, const CustodySignal& signal) {
-    if (origin.path == MessagePath::kDirect) get_flow(origin.node).set_credit(signal.credit_units);
+    if (origin.path == MessagePath::kDirect) flows.get_flow(origin.node).set_credit(signal.credit_units);
     claims.handle_signal(origin, signal);
   });
-  router.add_handler<Rejection>([this](const MessageOrigin& origin, const Rejection& rejection) {
-    if (origin.path == MessagePath::kDirect) get_flow(origin.node).handle_rejection(rejection);
-  });
-  ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
-    for (const auto& [peer, progress] : entry.peers) {
-      if (const auto flow = flows_.find(peer); flow != flows_.end()) flow->second.forget_entry(entry.id);
-    }
-  });
-}
-
-OutboundFlow& CustodyAgent::get_flow(NodeId peer) {
-  return flows_.try_emplace(peer, context, *link, router, ledger, peer).first->second;
 }
 
 void CustodyAgent::handle_contact_state(NodeId peer, ContactState state) {
-  get_flow(peer).handle_contact_state(state);
+  flows.get_flow(peer).handle_contact_state(state);
   if (state == ContactState::kOpen) claims.observe_boot_id(peer, link->get_status(peer).peer_boot_id);
   peers.set_contact_state(peer, state);
 }

@@ -5,7 +5,7 @@
 #include "custody/claim_auditor.h"
 #include "custody/claim_tracker.h"
 #include "custody/custody_policy.h"
-#include "custody/outbound_flow.h"
+#include "custody/flow_table.h"
 #include "custody/storage_budget.h"
 
 namespace obt {
@@ -14,7 +14,7 @@ class CustodyAgent final : private LinkClient {
  public:
   explicit CustodyAgent(NodeContext node_context);
 
-  OutboundFlow& get_flow(NodeId peer);
+  OutboundFlow& get_flow(NodeId peer) { return flows.get_flow(peer); }
   MonotonicTime get_time() const { return context.loop.get_time(); }
   WallTime get_wall_time() const { return context.loop.get_wall_time(); }
 
@@ -26,20 +26,23 @@ class CustodyAgent final : private LinkClient {
   StorageBudget storage{context, ledger};
   SignalSender signals{context, *link, peers, router, ledger};
   BundleReceiver receiver{context, router, ledger, signals};
-  ClaimTracker claims{context, ledger};
+  ClaimTracker claims{context, peers, ledger};
   ClaimAuditor auditor{context, peers, router, ledger};
+  FlowTable flows{context, *link, router, ledger};
 
  private:
   void handle_contact_state(NodeId peer, ContactState state) override;
-  std::optional<OutboundBundle> take_bundle(NodeId peer) override { return get_flow(peer).take_bundle(); }
+  std::optional<OutboundBundle> take_bundle(NodeId peer) override {
+    return flows.get_flow(peer).take_bundle();
+  }
   void handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) override {
-    get_flow(peer).handle_outcome(token, outcome);
+    flows.get_flow(peer).handle_outcome(token, outcome);
   }
   void handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) override {
-    get_flow(peer).handle_partial_delivery(token, ranges);
+    flows.get_flow(peer).handle_partial_delivery(token, ranges);
   }
   void handle_blind_loss(NodeId peer, std::uint64_t end_token) override {
-    get_flow(peer).handle_blind_loss(end_token);
+    flows.get_flow(peer).handle_blind_loss(end_token);
   }
   void handle_bundle(NodeId peer, const Buffer& bundle) override { receiver.handle_bundle(peer, bundle); }
   void handle_partial_bundle(NodeId peer, const PartialBundle& bundle) override {
@@ -48,8 +51,6 @@ class CustodyAgent final : private LinkClient {
   void handle_control_message(NodeId peer, ByteView message) override;
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
   bool has_transfers() const override { return !ledger.get_entries().empty(); }
-
-  std::map<NodeId, OutboundFlow> flows_;
 };
 
 }  // namespace obt

@@ -16,7 +16,7 @@ const PeerProgress& CustodyEntry::get_progress(NodeId peer) const {
 
 const Content* CustodyEntry::find_content() const {
   if (manifest && manifest->content) return &*manifest->content;
-  return reply && reply->content ? &*reply->content : nullptr;
+  return announced_content ? &*announced_content : nullptr;
 }
 
 IntervalSet CustodyEntry::get_claimed_ranges() const {

@@ -23,6 +23,7 @@ struct Claim {
 struct PeerProgress {
   Claim claim;
   bool is_claim_outdated = false;  // The peer has restarted since, so the claim permits no eviction.
+  IntervalSet implied;             // The part of the claim that follows from the peer having sent it here.
 
   IntervalSet in_flight;    // Being read, queued or on the link.
   IntervalSet unconfirmed;  // Sent; a signal or an audit must tell whether the peer has it.
@@ -42,19 +43,19 @@ struct PeerProgress {
   OBT_FIELDS(claim)
 };
 
+// The state of other components in an entry's record: see StoredEntryTable.
+enum class RecordSection { kPins, kReply, kMaximum = kReply };
+
 struct CustodyEntry {
   TransferId id;
   NodeId orbital_node = kNoNode;
   Direction direction = Direction::kPush;
   std::optional<PayloadDescriptor> descriptor;
-  std::optional<Manifest> manifest;  // Of a push, or the request of a pull.
-  std::optional<Manifest> reply;     // Pulls only.
+  std::optional<Manifest> manifest;          // Of a push, or the request of a pull.
+  std::optional<Content> announced_content;  // By the source of the payload, if it did not sign `manifest`.
   std::map<NodeId, PeerProgress> peers;
 
-  // Stations only. Pinned ranges count as a copy elsewhere, so they are kept until the transfer is final.
-  // Standby ranges came from another station, which forwards them itself for as long as it can.
-  IntervalSet pinned;
-  IntervalSet standby;
+  std::map<RecordSection, Bytes> sections;  // Empty except while the record is read or written.
 
   // Where a user submitted or changed the transfer.
   std::string idempotency_key;
@@ -66,9 +67,7 @@ struct CustodyEntry {
   bool is_tentative = false;  // Its manifest is not yet durable, so no other node may learn of it.
   IntervalSet receiving;      // Passed to the store and not yet durable.
   IntervalSet revoked;        // Acknowledged once, then lost by the custodian.
-  IntervalSet never_sent;     // Known only for a push that this process ingested.
   bool is_submitted_since_boot = false;
-  std::optional<std::uint64_t> reply_key_generation;  // Of the keys under which `reply` was last verified.
   MonotonicTime activity_time;
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.
@@ -87,10 +86,11 @@ struct CustodyEntry {
   }
   IntervalSet get_claimed_ranges() const;
 
-  OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, reply, peers, pinned, standby,
-             idempotency_key, submission_index, is_abandonment_requested, requested_priority)
-  OBT_VERSION_1_FIELDS(id, orbital_node, direction, descriptor, manifest, reply, peers, pinned, standby,
-                       idempotency_key, submission_index, is_abandonment_requested, requested_priority)
+  OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
+             submission_index, is_abandonment_requested, requested_priority)
 };
+
+// Reads a record of the custody table, of any version.
+CustodyEntry decode_entry_record(ByteView bytes);
 
 }  // namespace obt

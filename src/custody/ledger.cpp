@@ -1,5 +1,7 @@
 #include "custody/ledger.h"
 
+#include <ranges>
+
 namespace obt {
 namespace {
 
@@ -15,7 +17,7 @@ bool is_pull_reply(const Manifest& manifest) {
 
 Ledger::Ledger(NodeContext& context) : context_(context) {
   context_.store.visit_records(RecordTable::kCustody, [&](ByteView, ByteView value) {
-    auto entry = decode_stored_value<CustodyEntry>(value);
+    CustodyEntry entry = decode_entry_record(value);
     entry.activity_time = context_.loop.get_time();
     CustodyEntry* slot = ensure_entry(entry.id, entry.orbital_node, entry.direction);
     *slot = std::move(entry);
@@ -25,6 +27,8 @@ Ledger::Ledger(NodeContext& context) : context_(context) {
     CustodyEntry* entry = ensure_entry(descriptor.id, descriptor.orbital_node, descriptor.direction);
     if (entry != nullptr) entry->descriptor = descriptor;
   }
+  for (const auto& [id, entry] : entries_) raise_events(entry, kAllEntryEvents);
+  subscribe(kAllEntryEvents, [this](CustodyEntry& entry) { change_observers.notify_observers(entry); });
 }
 
 CustodyEntry* Ledger::find_entry(const TransferId& id) {
@@ -40,18 +44,33 @@ CustodyEntry* Ledger::ensure_entry(const TransferId& id, NodeId orbital_node, Di
                                         .orbital_node = orbital_node,
                                         .direction = direction,
                                         .activity_time = context_.loop.get_time()};
-  node_index_.emplace(orbital_node, id);
-  schedule_notification(entry);
+  node_entries_[orbital_node].emplace(id, &entry);
+  raise_event(entry, EntryEvent::kCreated);
   return &entry;
 }
 
 std::vector<CustodyEntry*> Ledger::list_entries(NodeId orbital_node) {
-  std::vector<CustodyEntry*> entries;
-  for (auto key = node_index_.lower_bound({orbital_node, {}});
-       key != node_index_.end() && key->first == orbital_node; ++key) {
-    entries.push_back(find_entry(key->second));
-  }
-  return entries;
+  const auto node = node_entries_.find(orbital_node);
+  if (node == node_entries_.end()) return {};
+  const auto entries = node->second | std::views::values;
+  return {entries.begin(), entries.end()};
+}
+
+CustodyEntry* Ledger::find_next_entry(NodeId orbital_node, const std::optional<TransferId>& after_id) {
+  const auto node = node_entries_.find(orbital_node);
+  if (node == node_entries_.end()) return nullptr;
+  const auto next = after_id ? node->second.upper_bound(*after_id) : node->second.begin();
+  return next == node->second.end() ? nullptr : next->second;
+}
+
+std::vector<NodeId> Ledger::list_orbital_nodes() const {
+  const auto nodes = node_entries_ | std::views::keys;
+  return {nodes.begin(), nodes.end()};
+}
+
+std::size_t Ledger::count_entries(NodeId orbital_node) const {
+  const auto node = node_entries_.find(orbital_node);
+  return node == node_entries_.end() ? 0 : node->second.size();
 }
 
 const IntervalSet& Ledger::get_held_ranges(const CustodyEntry& entry) const {
@@ -67,10 +86,19 @@ bool Ledger::is_empty(const CustodyEntry& entry) const {
 }
 
 bool Ledger::merge_manifest(CustodyEntry& entry, const Manifest& manifest) {
-  std::optional<Manifest>& known = is_pull_reply(manifest) ? entry.reply : entry.manifest;
-  if (known && known->revision >= manifest.revision) return false;
-  known = manifest;
-  if (is_pull_reply(manifest)) entry.reply_key_generation = context_.keys.get_generation();
+  OBT_CHECK(manifest.id == entry.id && !is_pull_reply(manifest));
+  if (entry.manifest && entry.manifest->revision >= manifest.revision) return false;
+  entry.manifest = manifest;
+  update_descriptor(entry);
+  return true;
+}
+
+void Ledger::announce_content(CustodyEntry& entry, const std::optional<Content>& content) {
+  entry.announced_content = content;
+  update_descriptor(entry);
+}
+
+void Ledger::update_descriptor(CustodyEntry& entry) {
   if (const Content* content = entry.find_content()) {
     const PayloadDescriptor descriptor{entry.id, entry.orbital_node, entry.direction, content->payload_bytes,
                                        content->segment_bytes};
@@ -79,19 +107,13 @@ bool Ledger::merge_manifest(CustodyEntry& entry, const Manifest& manifest) {
     entry.descriptor = descriptor;
   }
   entry.activity_time = context_.loop.get_time();
-  mark_changed(entry);
-  return true;
+  save_entry(entry);
+  raise_event(entry, EntryEvent::kManifestChanged);
 }
 
-void Ledger::mark_changed(const CustodyEntry& entry) {
+void Ledger::save_entry(const CustodyEntry& entry) {
   unsaved_ids_.insert(entry.id);
   checkpoint_timer_.arm_after(kCheckpointDelay);
-  schedule_notification(entry);
-}
-
-void Ledger::schedule_notification(const CustodyEntry& entry) {
-  unnotified_ids_.insert(entry.id);
-  notification_timer_.arm_after(0s);
 }
 
 void Ledger::commit_changes(std::function<void()> callback) {
@@ -105,7 +127,7 @@ void Ledger::commit_manifest(CustodyEntry& entry) {
     CustodyEntry* durable_entry = find_entry(id);
     if (durable_entry == nullptr) return;
     durable_entry->is_tentative = false;
-    schedule_notification(*durable_entry);
+    raise_event(*durable_entry, EntryEvent::kManifestChanged);
   });
 }
 
@@ -120,16 +142,16 @@ void Ledger::record_release(CustodyEntry& entry, const IntervalSet& ranges, Trac
   (cause == TraceEventType::kEvicted ? counters.evicted_bytes : counters.corrupt_bytes) +=
       ranges.count_bytes();
   record_trace(cause, entry, kNoNode, ranges);
-  entry.pinned -= ranges;
-  entry.standby -= ranges;
-  mark_changed(entry);
+  drop_observers.notify_observers(entry, ranges);
+  save_entry(entry);
+  raise_event(entry, EntryEvent::kRangesDropped);
 }
 
 void Ledger::release_payload(CustodyEntry& entry) {
   record_trace(TraceEventType::kReleased, entry, kNoNode, get_held_ranges(entry));
+  drop_observers.notify_observers(entry, entry.get_payload_range());
   context_.store.remove_payload(entry.id);
-  entry.pinned.clear();
-  entry.standby.clear();
+  raise_event(entry, EntryEvent::kRangesDropped);
 }
 
 void Ledger::release_entry(CustodyEntry& entry) {
@@ -137,7 +159,11 @@ void Ledger::release_entry(CustodyEntry& entry) {
   release_observers.notify_observers(entry);
   release_payload(entry);
   context_.store.erase_record(RecordTable::kCustody, encode_value(id));
-  node_index_.erase({entry.orbital_node, id});
+  const auto node = node_entries_.find(entry.orbital_node);
+  node->second.erase(id);
+  if (node->second.empty()) node_entries_.erase(node);
+  if (delivered_entry_ == &entry) delivered_entry_ = nullptr;
+  pending_events_.erase(id);
   entries_.erase(id);
 }
 
@@ -150,16 +176,39 @@ void Ledger::record_trace(TraceEventType type, const CustodyEntry& entry, NodeId
 void Ledger::write_checkpoint() {
   checkpoint_timer_.cancel();
   for (const TransferId& id : std::exchange(unsaved_ids_, {})) {
-    const CustodyEntry* entry = find_entry(id);
-    if (entry != nullptr)
-      context_.store.put_record(RecordTable::kCustody, encode_value(id), encode_stored_value(*entry));
+    CustodyEntry* entry = find_entry(id);
+    if (entry == nullptr) continue;
+    checkpoint_observers.notify_observers(*entry);
+    context_.store.put_record(RecordTable::kCustody, encode_value(id), encode_stored_value(*entry));
+    entry->sections.clear();
   }
 }
 
-void Ledger::notify_changes() {
-  for (const TransferId& id : std::exchange(unnotified_ids_, {})) {
-    if (CustodyEntry* entry = find_entry(id)) change_observers.notify_observers(*entry);
+void Ledger::subscribe(EntryEvents events, EntryHandler handler) {
+  subscriptions_.push_back({events, std::move(handler)});
+}
+
+void Ledger::raise_events(const CustodyEntry& entry, EntryEvents events) {
+  EntryEvents& pending = pending_events_[entry.id];
+  pending = pending | events;
+  event_timer_.arm_after(0s);
+}
+
+void Ledger::call_after_events(std::function<void()> callback) {
+  after_event_callbacks_.push_back(std::move(callback));
+  event_timer_.arm_after(0s);
+}
+
+void Ledger::deliver_events() {
+  const auto callbacks = std::exchange(after_event_callbacks_, {});
+  for (const auto& [id, events] : std::exchange(pending_events_, {})) {
+    delivered_entry_ = find_entry(id);
+    for (const Subscription& subscription : subscriptions_) {
+      if (delivered_entry_ != nullptr && subscription.events.intersects(events))
+        subscription.handler(*delivered_entry_);
+    }
   }
+  for (const auto& callback : callbacks) callback();
 }
 
 }  // namespace obt

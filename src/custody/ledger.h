@@ -5,12 +5,15 @@
 
 #include "core/observer_list.h"
 #include "custody/custody_entry.h"
+#include "custody/entry_event.h"
 #include "messaging/node_context.h"
 
 namespace obt {
 
 class Ledger {
  public:
+  using EntryHandler = std::function<void(CustodyEntry&)>;
+
   explicit Ledger(NodeContext& context);
 
   CustodyEntry* find_entry(const TransferId& id);
@@ -19,16 +22,19 @@ class Ledger {
   std::map<TransferId, CustodyEntry>& get_entries() { return entries_; }
   const std::map<TransferId, CustodyEntry>& get_entries() const { return entries_; }
   std::vector<CustodyEntry*> list_entries(NodeId orbital_node);
+  // The node's entry with the lowest id above after_id, or null.
+  CustodyEntry* find_next_entry(NodeId orbital_node, const std::optional<TransferId>& after_id);
+  std::vector<NodeId> list_orbital_nodes() const;  // Those that have entries.
+  std::size_t count_entries(NodeId orbital_node) const;
   const IntervalSet& get_held_ranges(const CustodyEntry& entry) const;
   bool has_whole_payload(const CustodyEntry& entry) const;  // False while its size is unknown.
   bool is_empty(const CustodyEntry& entry) const;           // It has neither a manifest nor data.
 
   // Keeps the newer of the known and the given manifest. Returns whether the entry changed.
   bool merge_manifest(CustodyEntry& entry, const Manifest& manifest);
-  // Schedules a checkpoint of the entry, and a call of the change observers.
-  void mark_changed(const CustodyEntry& entry);
-  void schedule_notification(const CustodyEntry& entry);  // For a change that is not stored.
-  void commit_changes(std::function<void()> callback);    // Calls back when all changes are durable.
+  void announce_content(CustodyEntry& entry, const std::optional<Content>& content);
+  void save_entry(const CustodyEntry& entry);           // Schedules a checkpoint.
+  void commit_changes(std::function<void()> callback);  // Calls back when all changes are durable.
 
   void commit_manifest(CustodyEntry& entry);  // Keeps the entry tentative until it is durable.
 
@@ -40,22 +46,46 @@ class Ledger {
   void record_trace(TraceEventType type, const CustodyEntry& entry, NodeId peer,
                     const IntervalSet& ranges) const;
 
-  // Called from a timer, once for any number of changes, and once for each entry after a restart. These
-  // observers must not release an entry.
-  ObserverList<CustodyEntry&> change_observers;
+  // Calls `handler` from a later loop callback, once for any number of `events` of one entry, and once for
+  // each
+  // stored entry after a restart. The handler may release the entry.
+  void subscribe(EntryEvents events, EntryHandler handler);
+  void raise_event(const CustodyEntry& entry, EntryEvent event) { raise_events(entry, {event}); }
+  void call_after_events(std::function<void()> callback);  // After those that have been raised so far.
+
+  ObserverList<const CustodyEntry&, const IntervalSet&> drop_observers;  // The ranges are leaving the store.
+  ObserverList<CustodyEntry&> checkpoint_observers;  // The entry's record is about to be written.
   ObserverList<const CustodyEntry&> release_observers;
 
+  // Superseded by subscribe(), raise_event() and save_entry().
+  ObserverList<CustodyEntry&> change_observers;
+  void schedule_notification(const CustodyEntry& entry) { raise_events(entry, kAllEntryEvents); }
+  void mark_changed(const CustodyEntry& entry) {
+    save_entry(entry);
+    schedule_notification(entry);
+  }
+
  private:
+  struct Subscription {
+    EntryEvents events;
+    EntryHandler handler;
+  };
+
+  void update_descriptor(CustodyEntry& entry);
   void write_checkpoint();
-  void notify_changes();
+  void raise_events(const CustodyEntry& entry, EntryEvents events);
+  void deliver_events();
 
   NodeContext& context_;
   std::map<TransferId, CustodyEntry> entries_;
-  std::set<std::pair<NodeId, TransferId>> node_index_;
+  std::map<NodeId, std::map<TransferId, CustodyEntry*>> node_entries_;
   std::set<TransferId> unsaved_ids_;
-  std::set<TransferId> unnotified_ids_;
+  std::vector<Subscription> subscriptions_;
+  std::map<TransferId, EntryEvents> pending_events_;
+  std::vector<std::function<void()>> after_event_callbacks_;
+  CustodyEntry* delivered_entry_ = nullptr;  // The subject of the running handler, until it is released.
   Timer checkpoint_timer_{context_.loop, [this] { write_checkpoint(); }};
-  Timer notification_timer_{context_.loop, [this] { notify_changes(); }};
+  Timer event_timer_{context_.loop, [this] { deliver_events(); }};
 };
 
 // Whether `manifest` is the archive's reply to a pull. A pull ordered from the ground has a request that a

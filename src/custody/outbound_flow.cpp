@@ -11,11 +11,12 @@ constexpr std::uint64_t kBlindRecordBytes = 4 * kMebibyte;
 }  // namespace
 
 OutboundFlow::OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger,
-                           NodeId peer)
+                           const SentObservers& sent_observers, NodeId peer)
     : context_(context),
       link_(link),
       router_(router),
       ledger_(ledger),
+      sent_observers_(sent_observers),
       peer_(peer),
       is_compact_link_(context.cluster.get_link_protocol(context.self, peer) == LinkProtocol::kCompact),
       queue_(context, link, ledger, peer) {
@@ -78,7 +79,8 @@ void OutboundFlow::handle_contact_state(ContactState state) {
     // The receiver of a pull asks again for what it lacks, so nothing stays in doubt.
     if (entry->direction == Direction::kPull) progress.resolve_ranges(entry->get_payload_range());
     if (!progress.unconfirmed.empty()) progress.is_audit_due = true;
-    ledger_.schedule_notification(*entry);
+    if (progress.is_audit_due) ledger_.raise_event(*entry, EntryEvent::kAuditDue);
+    ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
 }
 
@@ -120,7 +122,7 @@ OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
   outstanding_bytes_ += range.size();
   sent_ids_.insert(entry.id);
   entry.activity_time = context_.loop.get_time();
-  entry.never_sent.remove_range(range);
+  sent_observers_.notify_observers(entry, range);
   if (is_blind) entry.peers[peer_].sent_in_blind_window.add_range(range);
 
   const IntervalSet repair = entry.revoked.empty() ? IntervalSet() : entry.revoked & range;
@@ -148,12 +150,13 @@ void OutboundFlow::handle_outcome(std::uint64_t token, BundleOutcome outcome) {
       CustodyEntry* entry = ledger_.find_entry(id);
       if (entry == nullptr) continue;
       entry->peers[peer_].sent_manifest_revision = 0;
-      ledger_.schedule_notification(*entry);
+      ledger_.raise_event(*entry, EntryEvent::kSendAborted);
     }
   }
   const auto outstanding = outstanding_fragments_.extract(token);
   if (!outstanding) return;
   const SentFragment& sent = outstanding.mapped();
+  OBT_CHECK(outstanding_bytes_ >= sent.range.size());
   outstanding_bytes_ -= sent.range.size();
   CustodyEntry* entry = ledger_.find_entry(sent.id);
   if (entry == nullptr) return;
@@ -171,9 +174,10 @@ void OutboundFlow::handle_outcome(std::uint64_t token, BundleOutcome outcome) {
     (sent.is_blind || outcome == BundleOutcome::kProbablyLost ? progress.blind : progress.cut_off) |=
         unsignalled - sent.delivered;
     progress.is_audit_due = true;
+    ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     if (state_ == ContactState::kBlind) remember_blind_fragment(token, sent);
   }
-  if (outcome != BundleOutcome::kDelivered) ledger_.schedule_notification(*entry);
+  if (outcome != BundleOutcome::kDelivered) ledger_.raise_event(*entry, EntryEvent::kSendAborted);
 }
 
 // Merges adjacent fragments, so that a whole blind pass takes little memory.
@@ -207,7 +211,7 @@ void OutboundFlow::requeue_ranges(const TransferId& id, const IntervalSet& range
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
   entry->peers[peer_].resolve_ranges(ranges);
-  ledger_.schedule_notification(*entry);
+  ledger_.raise_event(*entry, EntryEvent::kSendAborted);
 }
 
 }  // namespace obt

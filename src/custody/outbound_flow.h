@@ -8,7 +8,10 @@ namespace obt {
 
 class OutboundFlow {
  public:
-  OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger, NodeId peer);
+  using SentObservers = ObserverList<const CustodyEntry&, Range>;
+
+  OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger,
+               const SentObservers& sent_observers, NodeId peer);
 
   void offer_entry(const CustodyEntry& entry);
   void update_ranks() { queue_.update_ranks(); }
@@ -46,6 +49,7 @@ class OutboundFlow {
   LinkLayer& link_;
   MessageRouter& router_;
   Ledger& ledger_;
+  const SentObservers& sent_observers_;
   NodeId peer_;
   bool is_compact_link_;
   ContactState state_ = ContactState::kClosed;

@@ -41,11 +41,12 @@ void SendQueue::defer_entry(const TransferId& id) {
   }
 }
 
-void SendQueue::resume_deferred_entries() { schedule_notifications(std::exchange(deferred_ids_, {})); }
+void SendQueue::resume_deferred_entries() { abort_sends(std::exchange(deferred_ids_, {})); }
 
-void SendQueue::schedule_notifications(const std::set<TransferId>& ids) {
+void SendQueue::abort_sends(const std::set<TransferId>& ids) {
   for (const TransferId& id : ids) {
-    if (const CustodyEntry* entry = ledger_.find_entry(id)) ledger_.schedule_notification(*entry);
+    if (const CustodyEntry* entry = ledger_.find_entry(id))
+      ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
 }
 
@@ -69,7 +70,7 @@ void SendQueue::clear_candidates() {
   for (auto* candidates : {&candidates_, &fallback_candidates_}) {
     for (const auto& [rank, id] : std::exchange(*candidates, {})) ids.insert(id);
   }
-  schedule_notifications(ids);
+  abort_sends(ids);
 }
 
 void SendQueue::discard_chunks() {
@@ -82,7 +83,7 @@ SendQueue::ChunkMap::iterator SendQueue::discard_chunk(ChunkMap::iterator chunk)
   CustodyEntry* entry = ledger_.find_entry(chunk->first.id);
   if (entry != nullptr && !remaining.empty()) {
     entry->peers[peer_].in_flight.remove_range(remaining);
-    ledger_.schedule_notification(*entry);
+    ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
   return chunks_.erase(chunk);
 }

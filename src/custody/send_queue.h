@@ -55,7 +55,7 @@ class SendQueue {
   void consume_chunk(Chunk& chunk, std::uint64_t end_offset);
   const Manifest* find_unsent_manifest(const CustodyEntry& entry) const;
   void resume_deferred_entries();
-  void schedule_notifications(const std::set<TransferId>& ids);
+  void abort_sends(const std::set<TransferId>& ids);
 
   NodeContext& context_;
   LinkLayer& link_;

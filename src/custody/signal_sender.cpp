@@ -22,6 +22,7 @@ SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& pee
   router_.add_handler<StatusRequest>(
       [this](const MessageOrigin& origin, const StatusRequest&) { send_status(origin.node); });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState) { send_status(peer); });
+  peers_.publishing_observers.add_observer([this] { broadcast_status(); });
 }
 
 void SignalSender::schedule_signal(NodeId peer, const TransferId& id) {
@@ -48,8 +49,13 @@ void SignalSender::prepare_signal(NodeId recipient, std::span<const TransferId> 
 void SignalSender::send_status(NodeId peer) {
   if (!peers_.is_open(peer)) return;
   PeerStatus status{.credit_units = compute_credit_units(peer), .plan_version = context_.plan->get_version()};
+  status.cannot_publish = !peers_.can_publish(context_.self);
   context_.policy->complete_status(peer, status);
   router_.send_message(peer, status, std::min(kPiggybackDelay, peers_.get_state_age(peer)));
+}
+
+void SignalSender::broadcast_status() {
+  for (const NodeId peer : peers_.get_open_peers()) send_status(peer);
 }
 
 Holding SignalSender::describe_holding(NodeId recipient, const TransferId& id) {

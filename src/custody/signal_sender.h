@@ -17,6 +17,7 @@ class SignalSender {
   void prepare_signal(NodeId recipient, std::span<const TransferId> ids,
                       std::function<void(CustodySignal&)> callback);
   void send_status(NodeId peer);
+  void broadcast_status();  // To every peer in contact.
 
   // Called for each released transfer in a signal, before the signal is sent.
   ObserverList<NodeId, const TransferId&> released_holding_observers;

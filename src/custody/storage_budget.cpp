@@ -15,13 +15,15 @@ StorageBudget::StorageBudget(NodeContext& context, Ledger& ledger)
     : context_(context),
       ledger_(ledger),
       configured_bytes_(context.cluster.get_node(context.self).storage_bytes.value_or(UINT64_MAX)) {
-  ledger_.change_observers.add_observer([this](const CustodyEntry& entry) {
-    evictable_.set_bytes(entry.id, context_.policy->select_evictable_ranges(entry).count_bytes());
-  });
+  ledger_.subscribe(kHoldingEvents, std::bind_front(&StorageBudget::update_evictable_bytes, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     evictable_.set_bytes(entry.id, 0);
     reserved_.set_bytes(entry.id, 0);
   });
+}
+
+void StorageBudget::update_evictable_bytes(const CustodyEntry& entry) {
+  evictable_.set_bytes(entry.id, context_.policy->select_evictable_ranges(entry).count_bytes());
 }
 
 void StorageBudget::set_upload_bytes(const TransferId& id, std::uint64_t size_bytes) {
@@ -68,6 +70,7 @@ bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
       CustodyEntry& entry = *ledger_.find_entry((part++)->first);
       if (entry.direction != direction) continue;
       const IntervalSet evictable = context_.policy->select_evictable_ranges(entry);
+      OBT_CHECK((evictable - ledger_.get_held_ranges(entry)).empty());
       const IntervalSet ranges = evictable.get_prefix(round_up_to_segments(target_bytes - evicted_bytes));
       ledger_.release_ranges(entry, ranges, TraceEventType::kEvicted);
       evictable_.set_bytes(entry.id, evictable.count_bytes() - ranges.count_bytes());

@@ -16,6 +16,8 @@ class StorageBudget {
   std::uint64_t get_free_bytes() const;
   std::uint64_t get_evictable_bytes() const { return evictable_.get_total(); }
   std::uint64_t get_obtainable_bytes() const;  // Free after evicting everything that may be evicted.
+  // Call it when the policy's selection changes for a reason other than kHoldingEvents.
+  void update_evictable_bytes(const CustodyEntry& entry);
   // Evicts until size_bytes are free. Returns false, and evicts nothing, if that is not obtainable.
   bool evict_until_free(std::uint64_t size_bytes);
 

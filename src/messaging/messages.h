@@ -54,7 +54,10 @@ struct PeerStatus {
   std::uint64_t free_units = 0;
   std::optional<BitRate> backhaul;
 
-  OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul)
+  // From gateways only.
+  bool cannot_publish = false;
+
+  OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish)
 };
 
 struct StatusRequest {

@@ -29,6 +29,8 @@ struct NodeContext : LinkEnvironment {
   CustodyPolicy* policy = nullptr;  // Set by the role before the loop runs.
   CustodyCounters counters;
 
+  MonotonicTime get_time() const { return loop.get_time(); }
+  WallTime get_wall_time() const { return loop.get_wall_time(); }
   bool has_role(NodeId node, Role role) const {
     const NodeConfig* config = cluster.find_node(node);
     return config != nullptr && config->role == role;

@@ -1,7 +1,5 @@
 #include "messaging/peer_table.h"
 
-#include "core/split_mix.h"
-
 namespace obt {
 namespace {
 
@@ -15,23 +13,33 @@ void set_membership(std::set<NodeId>& nodes, NodeId node, bool is_member) {
 
 }  // namespace
 
-std::uint64_t compute_rendezvous_weight(NodeId key, NodeId candidate) {
-  return compute_split_mix(compute_split_mix(0, key), candidate);
-}
-
 void PeerTable::set_contact_state(NodeId peer, ContactState state) {
   const bool opens = state == ContactState::kOpen;
-  if (opens != is_open(peer)) change_times_[peer] = context_.loop.get_time();
+  const bool has_changed = opens != is_open(peer);
+  if (has_changed) change_times_[peer] = context_.loop.get_time();
   set_membership(open_peers_, peer, opens);
   set_membership(open_gateways_, peer, opens && context_.is_gateway(peer));
   set_membership(blind_peers_, peer, state == ContactState::kBlind);
   statuses_.erase(peer);
   contact_observers.notify_observers(peer, state);
+  if (has_changed && context_.is_gateway(peer)) ownership_observers.notify_observers();
 }
 
 void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
   statuses_[peer] = status;
+  if (context_.is_gateway(peer) && status.cannot_publish == can_publish(peer)) {
+    set_membership(impaired_gateways_, peer, status.cannot_publish);
+    ownership_observers.notify_observers();
+  }
   status_observers.notify_observers(peer, status);
+}
+
+void PeerTable::set_publishing(bool is_publishing) {
+  OBT_CHECK(context_.is_gateway(context_.self));
+  if (is_publishing == can_publish(context_.self)) return;
+  set_membership(impaired_gateways_, context_.self, !is_publishing);
+  publishing_observers.notify_observers();
+  ownership_observers.notify_observers();
 }
 
 Duration PeerTable::get_state_age(NodeId peer) const {
@@ -62,15 +70,28 @@ const PeerStatus* PeerTable::find_status(NodeId peer) const {
   return status == statuses_.end() ? nullptr : &status->second;
 }
 
-NodeId PeerTable::select_gateway(NodeId orbital_node) const {
-  NodeId owner = context_.is_gateway(context_.self) ? context_.self : kNoNode;
-  for (const NodeId gateway : open_gateways_) {
-    if (owner == kNoNode ||
-        compute_rendezvous_weight(orbital_node, gateway) > compute_rendezvous_weight(orbital_node, owner)) {
-      owner = gateway;
-    }
+const std::vector<NodeId>& PeerTable::get_gateway_ranking(NodeId orbital_node) const {
+  const ClusterConfig& cluster = context_.cluster;
+  if (std::exchange(ranked_node_count_, cluster.nodes.size()) != cluster.nodes.size()) {
+    gateway_rankings_ = rank_gateways(cluster.list_nodes(Role::kOrbital), cluster.list_nodes(Role::kArchive));
+    gateway_rankings_[kNoNode] = cluster.list_nodes(Role::kArchive);  // For every other id.
   }
-  return owner;
+  const auto ranking = gateway_rankings_.find(orbital_node);
+  return ranking != gateway_rankings_.end() ? ranking->second : gateway_rankings_.at(kNoNode);
+}
+
+NodeId PeerTable::select_gateway(NodeId orbital_node) const {
+  if (context_.is_orbital(context_.self)) {
+    const PeerStatus* status = find_status(select_relay_station());
+    return status != nullptr && context_.is_gateway(status->gateway) ? status->gateway : kNoNode;
+  }
+  NodeId last_choice = kNoNode;
+  for (const NodeId gateway : get_gateway_ranking(orbital_node)) {
+    if (gateway != context_.self && !open_gateways_.contains(gateway)) continue;
+    if (can_publish(gateway)) return gateway;
+    if (last_choice == kNoNode) last_choice = gateway;
+  }
+  return last_choice;
 }
 
 NodeId PeerTable::select_relay_station() const {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/observer_list.h"
+#include "messaging/gateway_assignment.h"
 #include "messaging/messages.h"
 #include "messaging/node_context.h"
 
@@ -15,6 +16,8 @@ class PeerTable {
 
   void set_contact_state(NodeId peer, ContactState state);
   void set_status(NodeId peer, const PeerStatus& status);
+  void set_publishing(bool is_publishing);  // Gateways only: whether this node can publish.
+  bool can_publish(NodeId gateway) const { return !impaired_gateways_.contains(gateway); }
 
   bool is_open(NodeId peer) const { return open_peers_.contains(peer); }
   const std::set<NodeId>& get_open_peers() const { return open_peers_; }
@@ -27,25 +30,32 @@ class PeerTable {
   // Counts only the time in which this node has heard some ground node, and so was not cut off itself.
   std::map<NodeId, Duration> list_silent_ground_nodes() const;
   const PeerStatus* find_status(NodeId peer) const;  // Of the open contact.
-  // Ground nodes only: the reachable gateway, this node included, that owns the orbital node; or kNoNode.
+  // The gateway that owns the orbital node, or kNoNode if none is reachable. On the ground it is the node's
+  // most
+  // preferred gateway among this node and those in contact; one that cannot publish is the last choice. An
+  // orbital node takes its relay station's choice.
   NodeId select_gateway(NodeId orbital_node) const;
   // Orbital nodes only: the station in contact that is most likely to reach other ground nodes, or kNoNode.
   NodeId select_relay_station() const;
 
   ObserverList<NodeId, ContactState> contact_observers;
   ObserverList<NodeId, const PeerStatus&> status_observers;
+  ObserverList<> ownership_observers;   // On the ground: select_gateway() may have other results.
+  ObserverList<> publishing_observers;  // can_publish() has changed for this node.
 
  private:
+  const std::vector<NodeId>& get_gateway_ranking(NodeId orbital_node) const;
+
   const NodeContext& context_;
   MonotonicTime start_time_;
   std::set<NodeId> open_peers_;
   std::set<NodeId> blind_peers_;
   std::set<NodeId> open_gateways_;
+  std::set<NodeId> impaired_gateways_;  // They last said that they cannot publish.
   std::map<NodeId, MonotonicTime> change_times_;
   std::map<NodeId, PeerStatus> statuses_;
+  mutable std::map<NodeId, std::vector<NodeId>> gateway_rankings_;
+  mutable std::size_t ranked_node_count_ = 0;  // Nodes can be added to a running cluster.
 };
-
-// Rendezvous hashing: `key` belongs to the candidate with the highest weight.
-std::uint64_t compute_rendezvous_weight(NodeId key, NodeId candidate);
 
 }  // namespace obt

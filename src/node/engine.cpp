@@ -153,7 +153,7 @@ class NodeEngine final : public Engine {
   CustodyAgent agent_;
   PlanDistributor plans_{agent_};
   HeapPrefaulter prefaulter_{agent_, plans_};
-  PassLog passes_{agent_};
+  PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<NodeRole> role_;
 };
 

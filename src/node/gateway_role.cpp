@@ -12,7 +12,7 @@ constexpr Duration kForwardedCommandPollInterval = 50ms;
 GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
-      shards_(agent_, demands_, archive),
+      shards_(agent_, replies_, demands_, archive),
       sources_(services),
       publication_(services, archive, statuses_, sources_, failures_, collector_),
       commands_(services, statuses_, sources_, failures_),
@@ -96,7 +96,7 @@ void GatewayRole::reply_when_applied(const TransferCommand& command, const Trans
 }
 
 std::vector<NodeSummary> GatewayRole::list_summaries() const {
-  std::vector<NodeSummary> summaries{summarize_storage(agent_)};
+  std::vector<NodeSummary> summaries{summarize_storage(agent_.context, agent_.storage)};
   for (const auto& [node, summary] : sources_.get_summaries()) summaries.push_back(summary);
   return summaries;
 }

@@ -49,9 +49,12 @@ class GatewayRole final : public TransferEndpoint {
 
   CustodyAgent& agent_;
   Catalog& catalog_;
-  StatusPublisher statuses_{agent_, catalog_, std::bind_front(&GatewayRole::describe_transfer, this)};
+  ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
+  StatusPublisher statuses_{agent_.context, agent_.router,
+                            agent_.ledger,  agent_.signals,
+                            catalog_,       std::bind_front(&GatewayRole::describe_transfer, this)};
   TransferFactory factory_{agent_.context};
-  DemandTable demands_{agent_};
+  DemandTable demands_{agent_, replies_};
   ShardServer shards_;
   SourceTracker sources_;
   FailureDetector failures_{agent_, sources_};

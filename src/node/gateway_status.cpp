@@ -71,7 +71,7 @@ void GatewayRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
     status.state = TransferState::kQueued;
     status.reason = {ReasonCode::kAbandonmentRequested,
                      fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason)};
-  } else if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
+  } else if (const std::optional<std::string> reason = replies_.find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
     status.reason = {ReasonCode::kObjectMissing, *reason};
   } else if (status.blocking_predecessor && status.state == TransferState::kQueued) {

@@ -23,8 +23,8 @@ HeapPrefaulter::HeapPrefaulter(CustodyAgent& agent, PlanDistributor& plans) : ag
   timer_.arm_after(0s);
   plans.change_observers.add_observer([this] { timer_.arm_after(0s); });
   if (!agent_.context.is_orbital(agent_.context.self)) return;
-  agent_.ledger.change_observers.add_observer([this](const CustodyEntry& entry) {
-    if (!timer_.is_armed() && entry.never_sent.count_bytes() >= kMinimumOrbitalBytes) timer_.arm_after(0s);
+  agent_.ledger.subscribe({EntryEvent::kCreated}, [this](const CustodyEntry& entry) {
+    if (!timer_.is_armed() && entry.get_payload_range().size() >= kMinimumOrbitalBytes) timer_.arm_after(0s);
   });
 }
 

@@ -5,10 +5,13 @@ namespace obt {
 OrbitalRole::OrbitalRole(const RoleServices& services)
     : agent_(services.agent),
       catalog_(services.catalog),
-      schedule_(services, statuses_),
+      schedule_(agent_.context, *agent_.link, agent_.peers, agent_.ledger, services.plans, statuses_),
       inbox_space_(services),
-      inbox_(services, statuses_, schedule_, registry_, inbox_space_),
-      refusals_(services, statuses_) {
+      inbox_(services, replies_, statuses_, schedule_, registry_, inbox_space_),
+      refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
+  registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);
+  });
   agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
   agent_.router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList& list) {
     if (!agent_.context.is_gateway(origin.node)) return;
@@ -45,7 +48,7 @@ void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback
 void OrbitalRole::abandon_push(CustodyEntry& entry) {
   registry_.revise_manifest(entry, [](Manifest& manifest) { manifest.state = TransferState::kAbandoned; });
   // If every range has left this node, the archive may have published the file, and it alone can decide.
-  if (entry.never_sent.empty()) return;
+  if (!downlink_.has_unsent_ranges(entry.id)) return;
   statuses_.publish_outcome(
       {.manifest = *entry.manifest, .state = TransferState::kAbandoned, .time = agent_.get_wall_time()});
   agent_.ledger.release_payload(entry);
@@ -61,7 +64,7 @@ void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 }
 
 std::vector<NodeSummary> OrbitalRole::list_summaries() const {
-  NodeSummary summary = summarize_storage(agent_);
+  NodeSummary summary = summarize_storage(agent_.context, agent_.storage);
   summary.push_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPush);
   summary.pull_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPull);
   return {summary};
@@ -81,11 +84,6 @@ IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) cons
   return agent_.ledger.get_held_ranges(entry) & entry.unite_ranges([](NodeId, const PeerProgress& progress) {
     return progress.is_claim_outdated ? IntervalSet() : progress.claim.replicated;
   });
-}
-
-NodeId OrbitalRole::get_gateway(NodeId) const {
-  const PeerStatus* status = agent_.peers.find_status(agent_.peers.select_relay_station());
-  return status != nullptr && agent_.context.is_gateway(status->gateway) ? status->gateway : kNoNode;
 }
 
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {

@@ -4,7 +4,7 @@
 #include "pull/sink/pull_planner.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
-#include "transfer/orbital/ground_reporter.h"
+#include "status/ground_reporter.h"
 
 namespace obt {
 
@@ -36,7 +36,7 @@ class OrbitalRole final : public TransferEndpoint {
   std::int64_t get_rank(const CustodyEntry& entry, NodeId) const override {
     return schedule_.get_rank(entry);
   }
-  NodeId get_gateway(NodeId orbital_node) const override;
+  NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
 
   void abandon_push(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
@@ -50,16 +50,24 @@ class OrbitalRole final : public TransferEndpoint {
 
   CustodyAgent& agent_;
   Catalog& catalog_;
-  StatusPublisher statuses_{agent_, catalog_, std::bind_front(&OrbitalRole::describe_transfer, this)};
+  ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
+  StatusPublisher statuses_{agent_.context, agent_.router,
+                            agent_.ledger,  agent_.signals,
+                            catalog_,       std::bind_front(&OrbitalRole::describe_transfer, this)};
   TransferSchedule schedule_;
-  TransferRegistry registry_{agent_, statuses_, schedule_};
+  TransferRegistry registry_{agent_.context, agent_.peers, agent_.ledger,
+                             agent_.claims,  statuses_,    schedule_};
   InboxSpace inbox_space_;
   Inbox inbox_;
   PushIntake intake_{agent_, statuses_, schedule_, registry_, inbox_space_};
-  DownlinkSelector downlink_{agent_, schedule_};
-  PullPlanner pull_planner_{agent_, statuses_, schedule_, inbox_, inbox_space_};
+  DownlinkSelector downlink_{agent_.context, *agent_.link,   agent_.peers, agent_.router, agent_.ledger,
+                             agent_.claims,  agent_.auditor, agent_.flows, schedule_};
+  PullPlanner pull_planner_{agent_, replies_, statuses_, schedule_, inbox_, inbox_space_};
   RefusalReporter refusals_;
-  GroundReporter reporter_{agent_, statuses_, refusals_, *this};
+  GroundReporter reporter_{
+      agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {
+        return list_summaries().front();
+      }};
   std::map<TransferId, std::string> push_failures_;  // As the gateway last reported them.
   std::optional<WallTime> last_signal_time_;
 };

@@ -53,7 +53,7 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   if (const std::optional<std::string> failure = inbox_.find_failure(entry)) {
     status.state = TransferState::kFailed;
     status.reason = {
-        find_missing_object_reason(entry) ? ReasonCode::kObjectMissing : ReasonCode::kContentInvalid,
+        replies_.find_missing_object_reason(entry) ? ReasonCode::kObjectMissing : ReasonCode::kContentInvalid,
         *failure};
   } else if (inbox_.is_waiting_for_storage(entry.id)) {
     status.reason = {

@@ -33,7 +33,7 @@ StationRole::StationRole(const RoleServices& services)
 }
 
 std::vector<NodeSummary> StationRole::list_summaries() const {
-  NodeSummary summary = summarize_storage(agent_);
+  NodeSummary summary = summarize_storage(agent_.context, agent_.storage);
   summary.push_backlog_bytes = forwarder_.get_backlog_bytes();
   return {summary};
 }
@@ -119,7 +119,7 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   status.custody_bytes = entry.get_claimed_ranges().count_bytes();
   const NodeId next_hop =
       entry.direction == Direction::kPush ? get_gateway(entry.orbital_node) : entry.orbital_node;
-  if (const std::optional<std::string> reason = find_missing_object_reason(entry)) {
+  if (const std::optional<std::string> reason = replies_.find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
     status.reason = {ReasonCode::kObjectMissing, *reason};
   } else if (agent_.peers.is_open(next_hop)) {

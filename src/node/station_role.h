@@ -42,11 +42,14 @@ class StationRole final : public NodeRole {
   CustodyAgent& agent_;
   Catalog& catalog_;
   PassLog& passes_;
-  StatusPublisher statuses_{agent_, catalog_, std::bind_front(&StationRole::describe_transfer, this)};
+  ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
+  StatusPublisher statuses_{agent_.context, agent_.router,
+                            agent_.ledger,  agent_.signals,
+                            catalog_,       std::bind_front(&StationRole::describe_transfer, this)};
   PushForwarder forwarder_{agent_};
-  DemandTable demands_{agent_};
-  ShardCache shard_cache_{agent_, demands_};
-  SignalMerger merger_{agent_};
+  DemandTable demands_{agent_, replies_};
+  ShardCache shard_cache_{agent_, replies_, demands_};
+  SignalMerger merger_{agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver};
   // Recently released pushes, so that their source does not take the release for a loss.
   std::set<TransferId> released_ids_;
   std::deque<std::pair<MonotonicTime, TransferId>> release_order_;

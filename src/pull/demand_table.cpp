@@ -7,7 +7,7 @@ IntervalSet clip_to_segments(const IntervalSet& ranges, const PayloadDescriptor&
                            descriptor);
 }
 
-DemandTable::DemandTable(CustodyAgent& agent) : agent_(agent) {
+DemandTable::DemandTable(CustodyAgent& agent, ReplyTable& replies) : agent_(agent), replies_(replies) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&DemandTable::handle_change, this));
   agent_.claims.signal_observers.add_observer(std::bind_front(&DemandTable::handle_signal, this));
   agent_.peers.contact_observers.add_observer(std::bind_front(&DemandTable::handle_contact_state, this));
@@ -28,27 +28,10 @@ void DemandTable::set_demand(NodeId peer, const Demand& demand) {
   for (const auto& [id, index] : affected) {
     CustodyEntry* entry = agent_.ledger.find_entry(id);
     if (entry == nullptr || entry->direction != Direction::kPull) continue;
-    if (select_reply(*entry, peer) != nullptr) renew_reply(*entry);
+    if (select_reply(*entry, peer) != nullptr) replies_.renew_reply(*entry);
     entry->peers[peer].in_flight &= get_demanded_ranges(*entry, peer);
     agent_.ledger.schedule_notification(*entry);
   }
-}
-
-// Receivers reject a reply whose key was retired. A gateway signs it again, and a station demands it again.
-void DemandTable::renew_reply(CustodyEntry& entry) {
-  const NodeContext& context = agent_.context;
-  const std::uint64_t generation = context.keys.get_generation();
-  if (std::exchange(entry.reply_key_generation, generation) == generation ||
-      verify_manifest_signature(*entry.reply, context.keys)) {
-    return;
-  }
-  if (context.is_gateway(context.self)) {
-    sign_manifest(*entry.reply, context.self, context.keys);
-  } else {
-    entry.reply.reset();
-  }
-  for (auto& [peer, progress] : entry.peers) progress.sent_manifest_revision = 0;
-  agent_.ledger.mark_changed(entry);
 }
 
 std::vector<DemandItem> DemandTable::list_items(NodeId peer, NodeId orbital_node) const {
@@ -65,7 +48,7 @@ const DemandItem* DemandTable::find_item(const CustodyEntry& entry, NodeId peer)
 
 const Manifest* DemandTable::select_reply(const CustodyEntry& entry, NodeId peer) const {
   const DemandItem* item = find_item(entry, peer);
-  return item != nullptr && item->is_reply_demanded && entry.reply ? &*entry.reply : nullptr;
+  return item != nullptr && item->is_reply_demanded ? replies_.find_reply(entry.id) : nullptr;
 }
 
 IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId peer) const {

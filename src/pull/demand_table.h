@@ -2,13 +2,14 @@
 #pragma once
 
 #include "custody/custody_agent.h"
+#include "pull/reply_table.h"
 #include "transfer/messages.h"
 
 namespace obt {
 
 class DemandTable {
  public:
-  explicit DemandTable(CustodyAgent& agent);
+  DemandTable(CustodyAgent& agent, ReplyTable& replies);
 
   void set_demand(NodeId peer, const Demand& demand);
   // The items that remain after the peer's acknowledgments.
@@ -28,12 +29,12 @@ class DemandTable {
   using Key = std::pair<NodeId, NodeId>;  // Orbital node and peer.
 
   const DemandItem* find_item(const CustodyEntry& entry, NodeId peer) const;
-  void renew_reply(CustodyEntry& entry);
   void handle_change(const CustodyEntry& entry);
   void handle_signal(NodeId peer, const CustodySignal& signal);
   void handle_contact_state(NodeId peer, ContactState state);
 
   CustodyAgent& agent_;
+  ReplyTable& replies_;
   std::map<Key, IndexedDemand> demands_;
 };
 

@@ -25,24 +25,28 @@ void clear_progress(TransferStatus& status) {
 
 }  // namespace
 
-NodeSummary summarize_storage(const CustodyAgent& agent) {
-  return {.node = agent.context.self,
-          .update_time = agent.get_wall_time(),
-          .plan_version = agent.context.plan->get_version(),
-          .capacity_bytes = agent.storage.get_capacity_bytes(),
-          .used_bytes = agent.storage.get_used_bytes(),
-          .evictable_bytes = agent.storage.get_evictable_bytes(),
-          .problems = agent.context.problems.list_problems(kReportedExampleCount)};
+NodeSummary summarize_storage(const NodeContext& context, const StorageBudget& storage) {
+  return {.node = context.self,
+          .update_time = context.get_wall_time(),
+          .plan_version = context.plan->get_version(),
+          .capacity_bytes = storage.get_capacity_bytes(),
+          .used_bytes = storage.get_used_bytes(),
+          .evictable_bytes = storage.get_evictable_bytes(),
+          .problems = context.problems.list_problems(kReportedExampleCount)};
 }
 
-StatusPublisher::StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describer describer)
-    : agent_(agent), catalog_(catalog), describer_(std::move(describer)) {
-  agent_.ledger.change_observers.add_observer(
-      [this](const CustodyEntry& entry) { schedule_update(entry.id); });
-  agent_.signals.released_holding_observers.add_observer(
-      std::bind_front(&StatusPublisher::send_final_notice, this));
+StatusPublisher::StatusPublisher(NodeContext& context, MessageRouter& router, Ledger& ledger,
+                                 SignalSender& signals, Catalog& catalog, Describer describer)
+    : context_(context),
+      router_(router),
+      ledger_(ledger),
+      catalog_(catalog),
+      describer_(std::move(describer)) {
+  ledger_.subscribe(kSendEvents | EntryEvents{EntryEvent::kCreated, EntryEvent::kRequestChanged},
+                    [this](const CustodyEntry& entry) { schedule_update(entry.id); });
+  signals.released_holding_observers.add_observer(std::bind_front(&StatusPublisher::send_final_notice, this));
   // A retry that arrives right after a restart must find its idempotency key, before the role is ready.
-  for (const auto& [id, entry] : agent_.ledger.get_entries()) {
+  for (const auto& [id, entry] : ledger_.get_entries()) {
     if (!entry.manifest) continue;
     TransferStatus status = describe_manifest(*entry.manifest);
     status.idempotency_key = entry.idempotency_key;
@@ -64,14 +68,14 @@ TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const 
   if (const Content* content = entry.find_content()) status.content = *content;
   status.idempotency_key = entry.idempotency_key;
   status.priority = entry.requested_priority.value_or(status.priority);
-  set_custodian(status, agent_.context.self, agent_.ledger.get_held_ranges(entry));
+  set_custodian(status, context_.self, ledger_.get_held_ranges(entry));
   for (const auto& [peer, progress] : entry.peers) set_custodian(status, peer, progress.claim.ranges);
   describer_(entry, status);
   if (status.state == TransferState::kFailed || is_behind_failure(status)) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
   }
-  update_lateness(status, agent_.get_wall_time());
+  update_lateness(status, context_.get_wall_time());
   return status;
 }
 
@@ -109,7 +113,7 @@ void StatusPublisher::finalize_status(TransferStatus status, TransferState state
   status.state = state;
   if (state == TransferState::kVisible) {
     status.sequence = sequence;
-    status.path = format_visible_path(agent_.context.cluster, status);
+    status.path = format_visible_path(context_.cluster, status);
   } else if (state == TransferState::kAbandoned) {
     status.reason = {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
   } else {
@@ -122,8 +126,8 @@ void StatusPublisher::finalize_status(TransferStatus status, TransferState state
 
 void StatusPublisher::reply_when_final(const TransferId& id, StatusCallback callback) {
   waiting_callers_.emplace(id, std::move(callback));
-  agent_.context.loop.schedule_callback(agent_.get_time() + kFinalReplyTimeout,
-                                        [this, id] { answer_waiting_callers(id); });
+  context_.loop.schedule_callback(context_.get_time() + kFinalReplyTimeout,
+                                  [this, id] { answer_waiting_callers(id); });
 }
 
 void StatusPublisher::answer_waiting_callers(const TransferId& id) {
@@ -134,8 +138,7 @@ void StatusPublisher::reply_when_durable(const TransferId& id, StatusCallback ca
   publish_status(id);
   std::optional<TransferStatus> status = catalog_.find_status(id);
   if (!status) throw Error(ErrorCode::kNotFound, "transfer {} is not known to this node", to_string(id));
-  agent_.ledger.commit_changes(
-      [status = std::move(*status), callback = std::move(callback)] { callback(status); });
+  ledger_.commit_changes([status = std::move(*status), callback = std::move(callback)] { callback(status); });
 }
 
 bool StatusPublisher::reply_if_repeated(const Submission& submission, const StatusCallback& callback) {
@@ -146,10 +149,10 @@ bool StatusPublisher::reply_if_repeated(const Submission& submission, const Stat
 }
 
 void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) {
-  if (!agent_.context.is_gateway(agent_.context.self) && !agent_.context.is_gateway(recipient)) return;
+  if (!context_.is_gateway(context_.self) && !context_.is_gateway(recipient)) return;
   const std::optional<TransferStatus> status = catalog_.find_status(id);
   if (!status || !status->final_time) return;
-  agent_.router.send_message(
+  router_.send_message(
       recipient, FinalNotice{id, status->orbital_node, status->state, status->sequence, *status->final_time},
       kPiggybackDelay);
 }
@@ -158,9 +161,7 @@ void StatusPublisher::track_failure(const TransferStatus& status) {
   const std::pair key(StreamKey(status.orbital_node, status.direction, status.stream), status.id);
   const bool has_changed = status.state == TransferState::kFailed ? failed_transfers_.insert(key).second
                                                                   : failed_transfers_.erase(key) > 0;
-  if (!has_changed) return;
-  for (const CustodyEntry* entry : agent_.ledger.list_entries(status.orbital_node))
-    schedule_update(entry->id);
+  if (has_changed) schedule_updates(status.orbital_node);
 }
 
 bool StatusPublisher::is_behind_failure(const TransferStatus& status) const {
@@ -170,7 +171,7 @@ bool StatusPublisher::is_behind_failure(const TransferStatus& status) const {
 }
 
 void StatusPublisher::publish_status(const TransferId& id) {
-  const CustodyEntry* entry = agent_.ledger.find_entry(id);
+  const CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr || catalog_.has_final_status(id)) return;
   TransferStatus status = describe_entry(*entry);
   if (status.deadline && status.deadline_status != DeadlineStatus::kLate &&
@@ -190,7 +191,7 @@ void StatusPublisher::publish_updates() {
 }
 
 void StatusPublisher::handle_deadlines() {
-  const WallTime now = agent_.get_wall_time();
+  const WallTime now = context_.get_wall_time();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     schedule_update(deadlines_.extract(deadlines_.begin()).value().second);
   }

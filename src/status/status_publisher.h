@@ -1,7 +1,9 @@
 // Keeps the catalog's statuses in step with the ledger.
 #pragma once
 
-#include "custody/custody_agent.h"
+#include "custody/ledger_scan.h"
+#include "custody/signal_sender.h"
+#include "custody/storage_budget.h"
 #include "publication/publisher.h"
 #include "status/catalog.h"
 #include "status/fleet_records.h"
@@ -15,9 +17,12 @@ class StatusPublisher {
   // Adds the role's knowledge to a status that has the manifest's fields and the custodians.
   using Describer = std::function<void(const CustodyEntry&, TransferStatus&)>;
 
-  StatusPublisher(CustodyAgent& agent, Catalog& catalog, Describer describer);
+  StatusPublisher(NodeContext& context, MessageRouter& router, Ledger& ledger, SignalSender& signals,
+                  Catalog& catalog, Describer describer);
 
   void schedule_update(const TransferId& id);
+  void schedule_updates() { scan_.start(); }
+  void schedule_updates(NodeId orbital_node) { scan_.start(orbital_node); }
   TransferStatus describe_entry(const CustodyEntry& entry) const;
   // `status` has its final state. Sets the fields that follow from it.
   void publish_final_status(TransferStatus status, WallTime final_time);
@@ -44,17 +49,20 @@ class StatusPublisher {
   void handle_deadlines();
   void answer_waiting_callers(const TransferId& id);
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  MessageRouter& router_;
+  Ledger& ledger_;
   Catalog& catalog_;
   Describer describer_;
   std::set<TransferId> stale_ids_;
   std::set<std::pair<StreamKey, TransferId>> failed_transfers_;
   std::multimap<TransferId, StatusCallback> waiting_callers_;
   std::set<std::pair<WallTime, TransferId>> deadlines_;
-  Timer update_timer_{agent_.context.loop, [this] { publish_updates(); }};
-  Timer deadline_timer_{agent_.context.loop, [this] { handle_deadlines(); }};
+  LedgerScan scan_{context_.loop, ledger_, [this](const CustodyEntry& entry) { schedule_update(entry.id); }};
+  Timer update_timer_{context_.loop, [this] { publish_updates(); }};
+  Timer deadline_timer_{context_.loop, [this] { handle_deadlines(); }};
 };
 
-NodeSummary summarize_storage(const CustodyAgent& agent);
+NodeSummary summarize_storage(const NodeContext& context, const StorageBudget& storage);
 
 }  // namespace obt

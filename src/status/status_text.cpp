@@ -50,11 +50,6 @@ void describe_complete_payload(TransferStatus& status, const Reason& activity) {
   status.reason = status.blocking_predecessor ? explain_blocking(*status.blocking_predecessor) : activity;
 }
 
-std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry) {
-  if (!entry.reply || entry.find_content() != nullptr) return std::nullopt;
-  return fmt::format("the object \"{}\" does not exist in the archive", entry.reply->name);
-}
-
 void update_lateness(TransferStatus& status, WallTime now) {
   if (!is_final(status.state) && status.deadline && *status.deadline <= now)
     status.deadline_status = DeadlineStatus::kLate;

@@ -23,7 +23,6 @@ std::string explain_overtaking(const TransferId& visible_id);
 std::string explain_lost_predecessor(const TransferId& predecessor);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.
 void describe_complete_payload(TransferStatus& status, const Reason& activity);
-std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry);
 
 // Sets the deadline status of a pending transfer to kLate if its deadline is not after `now`.
 void update_lateness(TransferStatus& status, WallTime now);

@@ -1,13 +1,10 @@
 // The control messages of pulls, fork resolution and fleet operation. docs/custody.md describes their use.
 #pragma once
 
-#include "messaging/messages.h"
-#include "status/fleet_records.h"
-#include "status/transfer_status.h"
+#include "status/messages.h"
 
 namespace obt {
 
-inline constexpr std::size_t kMaximumItemsPerMessage = 256;
 inline constexpr std::size_t kMaximumDemandItems =
     2 * kMaximumItemsPerMessage;  // For ranges, and for replies.
 inline constexpr std::size_t kMaximumCommandsPerMessage = 64;
@@ -54,45 +51,6 @@ struct ManifestQuery {
   OBT_FIELDS(nonce, orbital_node, stream)
 };
 
-// What only the orbital node knows about a pending transfer.
-struct SourceStatus {
-  TransferId id;
-  TransferState state = TransferState::kQueued;
-  Reason reason;
-  std::uint64_t custody_bytes = 0;
-  std::uint64_t single_copy_bytes = 0;
-  std::vector<CustodianStatus> custodians;
-  std::optional<WallTime> eta;
-  DeadlineStatus deadline_status = DeadlineStatus::kNone;
-  IntervalSet lost_ranges;  // Of a push: the node lacks them, and knows no custodian for them.
-  std::optional<TransferId> blocking_predecessor;
-  bool is_submitted_since_boot = false;  // So it is newer than every transfer that the node has lost.
-
-  OBT_FIELDS(id, state, reason, custody_bytes, single_copy_bytes, custodians, eta, deadline_status,
-             lost_ranges, blocking_predecessor, is_submitted_since_boot)
-};
-
-// From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.
-struct NodeReport {
-  static constexpr MessageType kType = MessageType::kNodeReport;
-  NodeSummary summary;
-  std::vector<PassRecord> passes;
-  std::vector<SourceStatus> source_statuses;
-
-  OBT_FIELDS(summary, passes, source_statuses)
-};
-
-// From an orbital node to its gateway. If its disk was wiped or rolled back, it has forgotten the contacts
-// between these two times, which are on its own clock.
-struct BootReport {
-  static constexpr MessageType kType = MessageType::kBootReport;
-  WallTime last_contact_time;  // When the last contact that the disk recorded before the boot ended.
-  WallTime boot_time;
-  std::uint64_t repair_bytes = 0;  // Since the boot.
-
-  OBT_FIELDS(last_contact_time, boot_time, repair_bytes)
-};
-
 // Asks a gateway for a PullAuditReply once the sender knows every pending pull of its stream.
 struct PullAuditRequest {
   static constexpr MessageType kType = MessageType::kPullAuditRequest;
@@ -128,14 +86,6 @@ struct CommandList {
   std::vector<TransferCommand> commands;
 
   OBT_FIELDS(commands)
-};
-
-// Between gateways: transfers of the sender's orbital nodes. From an orbital node: its refusals.
-struct StatusList {
-  static constexpr MessageType kType = MessageType::kStatusList;
-  std::vector<TransferStatus> statuses;
-
-  OBT_FIELDS(statuses)
 };
 
 inline DigestPrefix get_digest_prefix(const Sha256Digest& digest) {

@@ -1,8 +1,9 @@
 // What the engine needs from each of the three roles, and what it gives them.
 #pragma once
 
+#include "custody/custody_agent.h"
+#include "status/pass_log.h"
 #include "status/status_publisher.h"
-#include "transfer/pass_log.h"
 #include "transfer/plan_distributor.h"
 
 namespace obt {
@@ -19,6 +20,10 @@ struct RoleServices {
     return {context.cluster, context.self, context.loop, context.random, file_system, context.store};
   }
 };
+
+inline NodeSummary summarize_storage(const CustodyAgent& agent) {
+  return summarize_storage(agent.context, agent.storage);
+}
 
 class NodeRole : public CustodyPolicy {
  public:

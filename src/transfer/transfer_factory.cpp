@@ -82,15 +82,6 @@ bool is_provably_newer(const TransferId& id, const TransferId& other_id) {
   return id > other_id && (have_same_process_tag(id, other_id) || names_other_process);
 }
 
-BitRate estimate_planned_rate(const NodeContext& context, NodeId orbital_node, Direction direction) {
-  std::optional<BitRate> lowest_rate;
-  for (const Contact& contact : list_sample_contacts(context, orbital_node)) {
-    const BitRate rate = direction == Direction::kPush ? contact.downlink : contact.uplink;
-    if (rate > BitRate{}) lowest_rate = std::min(rate, lowest_rate.value_or(rate));
-  }
-  return lowest_rate.value_or(BitRate::from_mbps(direction == Direction::kPush ? 300 : 20));
-}
-
 std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction) {
   const BitRate rate = estimate_planned_rate(context, orbital_node, direction);
   if (rate < BitRate::from_mbps(100) || has_only_short_passes(context, orbital_node))

@@ -1,7 +1,7 @@
 // Turns a user's submission into the id and the manifest of a new transfer.
 #pragma once
 
-#include "messaging/node_context.h"
+#include "messaging/planned_rate.h"
 #include "status/submission.h"
 
 namespace obt {
@@ -36,8 +36,6 @@ bool have_same_process_tag(const TransferId& first, const TransferId& second);
 // or by one that had read an id of that process from its disk.
 bool is_provably_newer(const TransferId& id, const TransferId& other_id);
 
-// The lowest positive rate in the node's next contacts, or a typical rate if the plan has run out.
-BitRate estimate_planned_rate(const NodeContext& context, NodeId orbital_node, Direction direction);
 // Smaller segments waste less of a slow link at a cutoff, and larger ones spend less on headers.
 std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction);
 

@@ -12,7 +12,8 @@ constexpr std::size_t kPrefetchContactCount = 8;
 
 }  // namespace
 
-ShardCache::ShardCache(CustodyAgent& agent, DemandTable& demands) : agent_(agent), demands_(demands) {
+ShardCache::ShardCache(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands)
+    : agent_(agent), replies_(replies), demands_(demands) {
   agent_.router.add_handler<Demand>(std::bind_front(&ShardCache::handle_demand, this));
   agent_.router.add_handler<PrefetchList>(std::bind_front(&ShardCache::handle_prefetch_list, this));
   agent_.peers.contact_observers.add_observer(std::bind_front(&ShardCache::handle_contact_state, this));
@@ -150,8 +151,7 @@ Demand ShardCache::compute_demand(NodeId orbital_node) {
     IntervalSet missing = ranges;
     if (entry != nullptr) missing -= agent_.ledger.get_held_ranges(*entry) | entry->receiving;
     missing = missing.get_prefix(limit_bytes);
-    const bool lacks_reply =
-        source.is_reply_demanded && !(entry != nullptr && entry->reply && entry->reply->content);
+    const bool lacks_reply = source.is_reply_demanded && !(entry != nullptr && entry->announced_content);
     if (const auto item = std::ranges::find(demand.items, source.id, &DemandItem::id);
         item != demand.items.end()) {
       item->ranges |= missing;

@@ -7,7 +7,7 @@ namespace obt {
 
 class ShardCache {
  public:
-  ShardCache(CustodyAgent& agent, DemandTable& demands);
+  ShardCache(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands);
 
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
 
@@ -35,6 +35,7 @@ class ShardCache {
   void send_demand(NodeId orbital_node, Demand demand);
 
   CustodyAgent& agent_;
+  ReplyTable& replies_;
   DemandTable& demands_;
   std::map<NodeId, NodeState> nodes_;
   std::set<NodeId> stale_nodes_;

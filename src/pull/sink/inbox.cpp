@@ -2,9 +2,10 @@
 
 namespace obt {
 
-Inbox::Inbox(const RoleServices& services, StatusPublisher& statuses, TransferSchedule& schedule,
-             TransferRegistry& registry, InboxSpace& space)
+Inbox::Inbox(const RoleServices& services, ReplyTable& replies, StatusPublisher& statuses,
+             TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space)
     : agent_(services.agent),
+      replies_(replies),
       catalog_(services.catalog),
       statuses_(statuses),
       schedule_(schedule),
@@ -136,7 +137,7 @@ void Inbox::handle_change(CustodyEntry& entry) {
   if (entry.direction != Direction::kPull || entry.is_closed()) return;
   if (!entry.manifest->content && entry.find_content() != nullptr && !awaits_predecessor_size(entry))
     admit_content(entry, *entry.find_content());
-  const bool is_reply_overdue = !entry.reply && !entry.manifest->content &&
+  const bool is_reply_overdue = !replies_.find_reply(entry.id) && !entry.manifest->content &&
                                 schedule_.get_booking(entry.id).deadline_status != DeadlineStatus::kNone;
   if (is_reply_overdue) {
     if (const auto reason = schedule_.find_refusal_reason(*entry.manifest, /*payload_bytes=*/1))
@@ -151,7 +152,8 @@ bool Inbox::awaits_predecessor_size(const CustodyEntry& entry) const {
          std::any_of(open_pulls_.lower_bound({entry.manifest->stream, 0, {}}),
                      open_pulls_.lower_bound(get_position(entry)), [this](const StreamPosition& position) {
                        const CustodyEntry& other = *agent_.ledger.find_entry(std::get<TransferId>(position));
-                       return !other.manifest->content && (!other.reply || other.reply->content);
+                       return !other.manifest->content &&
+                              (!replies_.find_reply(other.id) || other.announced_content);
                      });
 }
 
@@ -331,7 +333,7 @@ bool Inbox::admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& d
 
 std::optional<std::string> Inbox::find_failure(const CustodyEntry& entry) const {
   if (const auto failure = failures_.find(entry.id); failure != failures_.end()) return failure->second;
-  return find_missing_object_reason(entry);
+  return replies_.find_missing_object_reason(entry);
 }
 
 void Inbox::handle_outcome(const PublicationOutcome& outcome) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "publication/publisher.h"
+#include "pull/reply_table.h"
 #include "pull/sink/pull_recovery.h"
 #include "transfer/orbital/inbox_space.h"
 #include "transfer/orbital/transfer_registry.h"
@@ -10,8 +11,8 @@ namespace obt {
 
 class Inbox final : private PublisherClient {
  public:
-  Inbox(const RoleServices& services, StatusPublisher& statuses, TransferSchedule& schedule,
-        TransferRegistry& registry, InboxSpace& space);
+  Inbox(const RoleServices& services, ReplyTable& replies, StatusPublisher& statuses,
+        TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space);
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
   // Takes over a pull that was ordered from the ground, or that this node lost with its disk.
@@ -64,6 +65,7 @@ class Inbox final : private PublisherClient {
   bool copy_if_held(const CustodyEntry& entry);
 
   CustodyAgent& agent_;
+  ReplyTable& replies_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;

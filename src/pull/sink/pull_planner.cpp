@@ -16,9 +16,9 @@ constexpr std::uint64_t kLinkBytesPerDemandByte =
 
 }  // namespace
 
-PullPlanner::PullPlanner(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule,
-                         Inbox& inbox, InboxSpace& space)
-    : agent_(agent), statuses_(statuses), inbox_(inbox), space_(space) {
+PullPlanner::PullPlanner(CustodyAgent& agent, ReplyTable& replies, StatusPublisher& statuses,
+                         TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
+    : agent_(agent), replies_(replies), statuses_(statuses), inbox_(inbox), space_(space) {
   schedule.order_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
   agent_.ledger.change_observers.add_observer([this](const CustodyEntry& entry) {
     if (entry.direction == Direction::kPull) schedule_update(/*is_urgent=*/entry.find_content() == nullptr);
@@ -120,9 +120,10 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   for (const CustodyEntry* entry : pulls) {
     DemandItem item{.id = entry->id, .is_reply_demanded = !entry->manifest->content};
     // Only the first pull is granted before its size is known: its reservation can displace no other.
-    const bool may_grant = item.is_reply_demanded ? entry == pulls.front() && !entry->reply && held_digests &&
-                                                        !inbox_.has_unreserved_pulls()
-                                                  : space_.is_reserved(entry->id);
+    const bool may_grant = item.is_reply_demanded
+                               ? entry == pulls.front() && !replies_.find_reply(entry->id) && held_digests &&
+                                     !inbox_.has_unreserved_pulls()
+                               : space_.is_reserved(entry->id);
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);
       item.ranges = previous_grants[entry->id] & grantable;

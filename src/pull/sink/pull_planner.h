@@ -7,8 +7,8 @@ namespace obt {
 
 class PullPlanner {
  public:
-  PullPlanner(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule, Inbox& inbox,
-              InboxSpace& space);
+  PullPlanner(CustodyAgent& agent, ReplyTable& replies, StatusPublisher& statuses, TransferSchedule& schedule,
+              Inbox& inbox, InboxSpace& space);
 
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
 
@@ -36,6 +36,7 @@ class PullPlanner {
   void send_prefetch_list(const std::vector<CustodyEntry*>& pulls);
 
   CustodyAgent& agent_;
+  ReplyTable& replies_;
   StatusPublisher& statuses_;
   Inbox& inbox_;
   InboxSpace& space_;

@@ -11,8 +11,8 @@ constexpr Duration kLookupInterval = 900ms;  // A missing object may be put at a
 
 }  // namespace
 
-ShardServer::ShardServer(CustodyAgent& agent, DemandTable& demands, Archive& archive)
-    : agent_(agent), archive_(archive) {
+ShardServer::ShardServer(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands, Archive& archive)
+    : agent_(agent), replies_(replies), archive_(archive) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&ShardServer::resolve_if_due, this));
   agent_.ledger.release_observers.add_observer(
       [this](const CustodyEntry& entry) { lookup_times_.erase(entry.id); });
@@ -26,8 +26,7 @@ ShardServer::ShardServer(CustodyAgent& agent, DemandTable& demands, Archive& arc
 }
 
 void ShardServer::resolve_if_due(const CustodyEntry& entry) {
-  if (entry.direction != Direction::kPull || !entry.manifest || entry.is_closed() ||
-      (entry.reply && entry.reply->content))
+  if (entry.direction != Direction::kPull || !entry.manifest || entry.is_closed() || entry.announced_content)
     return;
   const auto lookup = lookup_times_.find(entry.id);
   if (lookup == lookup_times_.end() || agent_.get_time() - lookup->second >= kLookupInterval)
@@ -58,7 +57,7 @@ void ShardServer::issue_reply(CustodyEntry& entry, std::optional<Content> conten
   reply.state = reply.content ? TransferState::kActive : TransferState::kFailed;
   reply.revision = reply.content ? 2 : 1;
   sign_manifest(reply, agent_.context.self, agent_.context.keys);
-  agent_.ledger.merge_manifest(entry, reply);
+  replies_.merge_reply(entry, reply);
   if (reply.content) lookup_times_.erase(entry.id);
 }
 

@@ -8,7 +8,7 @@ namespace obt {
 
 class ShardServer {
  public:
-  ShardServer(CustodyAgent& agent, DemandTable& demands, Archive& archive);
+  ShardServer(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands, Archive& archive);
 
   // Looks the object up unless the pull has its reply, then calls back.
   void resolve_request(const CustodyEntry& entry, const std::function<void()>& callback);
@@ -19,6 +19,7 @@ class ShardServer {
   void issue_reply(CustodyEntry& entry, std::optional<Content> content);
 
   CustodyAgent& agent_;
+  ReplyTable& replies_;
   Archive& archive_;
   std::map<TransferId, MonotonicTime> lookup_times_;  // Of the pulls whose object has not been found.
 };

@@ -34,6 +34,11 @@ PushForwarder::PushForwarder(CustodyAgent& agent)
   agent_.ledger.change_observers.add_observer(std::bind_front(&PushForwarder::handle_change, this));
   agent_.receiver.stored_observers.add_observer(
       std::bind_front(&PushForwarder::handle_stored_fragment, this));
+  agent_.ledger.drop_observers.add_observer([this](const CustodyEntry& entry, const IntervalSet& ranges) {
+    if (!pins_.contains(entry.id)) return;
+    pins_.edit(entry).pinned -= ranges;
+    pins_.edit(entry).standby -= ranges;
+  });
   agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
     for (ByteTotal* total : {&pinned_bytes_, &unforwarded_bytes_, &unreplicated_bytes_})
       total->set_bytes(entry.id, 0);
@@ -67,7 +72,7 @@ void PushForwarder::handle_change(CustodyEntry& entry) {
   if (entry.direction != Direction::kPush) return;
 
   const IntervalSet unreplicated = get_unreplicated_ranges(entry);
-  pinned_bytes_.set_bytes(entry.id, entry.pinned.count_bytes());
+  pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
   unforwarded_bytes_.set_bytes(entry.id, get_unforwarded_ranges(entry).count_bytes());
   unreplicated_bytes_.set_bytes(entry.id, unreplicated.count_bytes());
   topology_.set_replica_station_required(unreplicated_bytes_.get_total() > 0);
@@ -79,10 +84,10 @@ void PushForwarder::handle_change(CustodyEntry& entry) {
 
 void PushForwarder::handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range) {
   if (!agent_.context.is_station(peer)) return;
-  entry.pinned.add_range(range);
-  entry.standby.add_range(range);
-  entry.peers[peer].claim.ranges.add_range(range);
-  pinned_bytes_.set_bytes(entry.id, entry.pinned.count_bytes());
+  pins_.edit(entry).pinned.add_range(range);
+  pins_.edit(entry).standby.add_range(range);
+  agent_.claims.add_implied_claim(entry, peer, range);
+  pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
   agent_.ledger.mark_changed(entry);
 }
 
@@ -90,7 +95,8 @@ IntervalSet PushForwarder::get_unforwarded_ranges(const CustodyEntry& entry) con
   return agent_.ledger.get_held_ranges(entry) -
          entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
            const Claim& claim = progress.claim;
-           if (topology_.is_forwarding(peer)) return (claim.ranges - claim.standby) & entry.standby;
+           if (topology_.is_forwarding(peer))
+             return (claim.ranges - claim.standby) & pins_.get(entry.id).standby;
            return agent_.context.is_gateway(peer) && topology_.is_live(peer) ? claim.ranges : IntervalSet();
          });
 }
@@ -98,11 +104,12 @@ IntervalSet PushForwarder::get_unforwarded_ranges(const CustodyEntry& entry) con
 IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) const {
   const bool is_handover = is_draining_ && topology_.has_gateway();
   if (entry.is_closed() || (topology_.has_gateway() && !is_handover)) return {};
-  const IntervalSet& required = is_handover ? entry.pinned : agent_.ledger.get_held_ranges(entry);
+  const IntervalSet& required =
+      is_handover ? pins_.get(entry.id).pinned : agent_.ledger.get_held_ranges(entry);
   return required - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     if (!topology_.is_live(peer)) return IntervalSet();
     if (agent_.context.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
-    return progress.claim.replicated | (progress.claim.ranges & entry.standby);
+    return progress.claim.replicated | (progress.claim.ranges & pins_.get(entry.id).standby);
   });
 }
 
@@ -117,7 +124,7 @@ IntervalSet PushForwarder::get_second_copies(const CustodyEntry& entry) const {
 
 // An unpinned range was never signalled as replicated, so its source still has it.
 IntervalSet PushForwarder::select_evictable_ranges(const CustodyEntry& entry) const {
-  return (agent_.ledger.get_held_ranges(entry) - entry.pinned - get_unforwarded_ranges(entry)) &
+  return (agent_.ledger.get_held_ranges(entry) - pins_.get(entry.id).pinned - get_unforwarded_ranges(entry)) &
          get_second_copies(entry);
 }
 
@@ -126,10 +133,10 @@ void PushForwarder::pin_replicated_ranges() {
     CustodyEntry* entry = agent_.ledger.find_entry(id);
     if (entry == nullptr || is_draining_) continue;
     const IntervalSet candidates =
-        (agent_.ledger.get_held_ranges(*entry) & get_second_copies(*entry)) - entry->pinned;
+        (agent_.ledger.get_held_ranges(*entry) & get_second_copies(*entry)) - pins_.get(entry->id).pinned;
     const bool is_idle = agent_.get_time() - entry->activity_time >= kPinInterval;
     IntervalSet runs;
-    for (const Range run : candidates | entry->pinned) {
+    for (const Range run : candidates | pins_.get(entry->id).pinned) {
       if (is_idle || run.size() >= kMinimumPinnedRunSegments * entry->descriptor->segment_bytes)
         runs.add_range(run);
     }
@@ -137,8 +144,8 @@ void PushForwarder::pin_replicated_ranges() {
         (runs & candidates).get_prefix(get_pinnable_bytes() / kMaximumSegmentBytes * kMaximumSegmentBytes);
     if (ranges != candidates) pin_candidates_.insert(id);
     if (ranges.empty()) continue;
-    entry->pinned |= ranges;
-    pinned_bytes_.set_bytes(id, entry->pinned.count_bytes());
+    pins_.edit(*entry).pinned |= ranges;
+    pinned_bytes_.set_bytes(id, pins_.get(entry->id).pinned.count_bytes());
     agent_.ledger.mark_changed(*entry);
     replication_observers.notify_observers(*entry);
   }
@@ -164,9 +171,9 @@ IntervalSet PushForwarder::select_ranges(const CustodyEntry& entry, NodeId peer)
 }
 
 void PushForwarder::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {
-  claim.replicated = entry.pinned & claim.ranges;
+  claim.replicated = pins_.get(entry.id).pinned & claim.ranges;
   if (!agent_.context.is_orbital(recipient)) {
-    claim.standby = entry.standby;
+    claim.standby = pins_.get(entry.id).standby;
     if (is_draining_) claim.replicated.clear();
     return;
   }

@@ -1,6 +1,7 @@
 // Moves a station's pushes to their gateway, and keeps a second ground copy of each range until it is final.
 #pragma once
 
+#include "custody/entry_table.h"
 #include "push/relay/ground_topology.h"
 
 namespace obt {
@@ -24,6 +25,13 @@ class PushForwarder {
   ObserverList<const CustodyEntry&> replication_observers;
 
  private:
+  struct Pins {
+    IntervalSet pinned;
+    IntervalSet standby;
+
+    OBT_FIELDS(pinned, standby)
+  };
+
   void handle_change(CustodyEntry& entry);
   void handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range);
   IntervalSet get_unforwarded_ranges(const CustodyEntry& entry) const;
@@ -33,6 +41,7 @@ class PushForwarder {
 
   CustodyAgent& agent_;
   GroundTopology topology_{agent_};
+  StoredEntryTable<Pins> pins_{agent_.ledger, RecordSection::kPins};
   bool is_draining_;
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;

@@ -22,43 +22,54 @@ Duration compute_repair_timeout(Duration resend_time, bool is_known_partitioned)
 
 }  // namespace
 
-DownlinkSelector::DownlinkSelector(CustodyAgent& agent, TransferSchedule& schedule)
-    : agent_(agent), schedule_(schedule) {
-  agent_.ledger.change_observers.add_observer([this](const CustodyEntry& entry) {
-    for (const NodeId station : list_stations()) agent_.get_flow(station).offer_entry(entry);
+DownlinkSelector::DownlinkSelector(NodeContext& context, LinkLayer& link, PeerTable& peers,
+                                   MessageRouter& router, Ledger& ledger, ClaimTracker& claims,
+                                   ClaimAuditor& auditor, FlowTable& flows, TransferSchedule& schedule)
+    : context_(context),
+      link_(link),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      claims_(claims),
+      auditor_(auditor),
+      flows_(flows),
+      schedule_(schedule) {
+  flows_.sent_observers.add_observer([this](const CustodyEntry& entry, Range range) {
+    if (unsent_ranges_.contains(entry.id)) unsent_ranges_.edit(entry).remove_range(range);
   });
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
+  ledger_.subscribe(kSendEvents, [this](const CustodyEntry& entry) {
+    for (const NodeId station : list_stations()) flows_.get_flow(station).offer_entry(entry);
+  });
+  peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
   schedule_.order_observers.add_observer([this] {
-    for (const NodeId station : list_stations()) agent_.get_flow(station).update_ranks();
+    for (const NodeId station : list_stations()) flows_.get_flow(station).update_ranks();
   });
-  agent_.claims.signal_observers.add_observer([this](NodeId custodian, const CustodySignal& signal) {
-    if (!agent_.context.is_gateway(custodian) || signal.query_nonce == 0) return;
-    if (agent_.auditor.is_query_recent(signal.query_nonce)) revoke_silent_custodians(signal);
+  claims_.signal_observers.add_observer([this](NodeId custodian, const CustodySignal& signal) {
+    if (!context_.is_gateway(custodian) || signal.query_nonce == 0) return;
+    if (auditor_.is_query_recent(signal.query_nonce)) revoke_silent_custodians(signal);
     resend_missing_manifests(custodian, signal);
   });
 }
 
 std::vector<NodeId> DownlinkSelector::list_stations() const {
   std::vector<NodeId> stations;
-  std::ranges::merge(agent_.peers.get_open_peers(), agent_.peers.get_blind_peers(),
-                     std::back_inserter(stations));
+  std::ranges::merge(peers_.get_open_peers(), peers_.get_blind_peers(), std::back_inserter(stations));
   return stations;
 }
 
 // Sending blind puts ranges in doubt, so it must not compete with a contact that is known to work.
 bool DownlinkSelector::is_usable(NodeId station) const {
-  return !schedule_.is_withheld(station) &&
-         (agent_.peers.is_open(station) || agent_.peers.get_open_peers().empty());
+  return !schedule_.is_withheld(station) && (peers_.is_open(station) || peers_.get_open_peers().empty());
 }
 
 void DownlinkSelector::offer_all_entries() {
   for (const NodeId station : list_stations()) {
-    OutboundFlow& flow = agent_.get_flow(station);
+    OutboundFlow& flow = flows_.get_flow(station);
     if (!is_usable(station)) flow.discard_read_ahead();
-    for (const auto& [id, entry] : agent_.ledger.get_entries()) flow.offer_entry(entry);
-    const Duration age = agent_.peers.get_state_age(station);
-    if (agent_.peers.is_open(station) && age < kMergeTimeout) offer_timer_.arm_after(kMergeTimeout - age);
+    for (const auto& [id, entry] : ledger_.get_entries()) flow.offer_entry(entry);
+    const Duration age = peers_.get_state_age(station);
+    if (peers_.is_open(station) && age < kMergeTimeout) offer_timer_.arm_after(kMergeTimeout - age);
   }
 }
 
@@ -77,7 +88,7 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
 
 IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId station) const {
   if (entry.direction != Direction::kPush || !is_usable(station)) return {};
-  IntervalSet ranges = agent_.ledger.get_held_ranges(entry);
+  IntervalSet ranges = ledger_.get_held_ranges(entry);
   for (const auto& [peer, progress] : entry.peers) {
     ranges -= progress.claim.ranges | progress.in_flight | progress.unconfirmed;
   }
@@ -86,16 +97,14 @@ IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId st
 
 IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, NodeId station) const {
   if (entry.direction != Direction::kPush || !is_usable(station)) return {};
-  const bool is_merge_overdue =
-      agent_.peers.is_open(station) && agent_.peers.get_state_age(station) >= kMergeTimeout;
+  const bool is_merge_overdue = peers_.is_open(station) && peers_.get_state_age(station) >= kMergeTimeout;
   IntervalSet blind;
   IntervalSet cut_off;
-  IntervalSet eligible =
-      agent_.ledger.get_held_ranges(entry) - entry.get_progress(station).sent_in_blind_window;
+  IntervalSet eligible = ledger_.get_held_ranges(entry) - entry.get_progress(station).sent_in_blind_window;
   for (const auto& [peer, progress] : entry.peers) {
     // A station in contact answers an audit within one round trip.
     IntervalSet resendable;
-    if (!agent_.peers.is_open(peer))
+    if (!peers_.is_open(peer))
       resendable = is_merge_overdue ? progress.blind | progress.cut_off : progress.blind;
     blind |= progress.blind;
     cut_off |= progress.cut_off;
@@ -110,7 +119,7 @@ IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, 
 void DownlinkSelector::revoke_silent_custodians(const CustodySignal& gateway_reply) {
   if (gateway_reply.silent_nodes.empty()) return;
   std::map<NodeId, std::uint64_t> exclusive_bytes;
-  for (const auto& [id, entry] : agent_.ledger.get_entries()) {
+  for (const auto& [id, entry] : ledger_.get_entries()) {
     const IntervalSet safe = entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
       return gateway_reply.silent_nodes.contains(peer) ? IntervalSet() : progress.claim.ranges;
     });
@@ -120,19 +129,19 @@ void DownlinkSelector::revoke_silent_custodians(const CustodySignal& gateway_rep
           ((progress.claim.ranges | (progress.unconfirmed - progress.blind)) - safe).count_bytes();
     }
   }
-  const BitRate rate = estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPush);
+  const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
   for (const auto& [custodian, size_bytes] : exclusive_bytes) {
     const Duration ground_silence = gateway_reply.silent_nodes.at(custodian);
-    const Duration silence = std::min(ground_silence, agent_.peers.get_silence(custodian));
-    const bool is_known_partitioned = agent_.link->get_status(custodian).last_heard_time &&
+    const Duration silence = std::min(ground_silence, peers_.get_silence(custodian));
+    const bool is_known_partitioned = link_.get_status(custodian).last_heard_time &&
                                       ground_silence > silence + kSilenceDetectionSkew && size_bytes > 0;
     if (silence < compute_repair_timeout(*compute_transmission_time(size_bytes, rate), is_known_partitioned))
       continue;
     spdlog::warn("event=custodian_revoked custodian={} silence_s={:.1f} repair_bytes={}",
-                 agent_.context.get_name(custodian), to_seconds(silence), size_bytes);
+                 context_.get_name(custodian), to_seconds(silence), size_bytes);
     for (const Holding& holding : gateway_reply.holdings) {
-      CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
-      if (entry != nullptr && entry->peers.contains(custodian)) agent_.claims.revoke_claim(*entry, custodian);
+      CustodyEntry* entry = ledger_.find_entry(holding.id);
+      if (entry != nullptr && entry->peers.contains(custodian)) claims_.revoke_claim(*entry, custodian);
     }
   }
 }
@@ -141,7 +150,7 @@ void DownlinkSelector::revoke_silent_custodians(const CustodySignal& gateway_rep
 void DownlinkSelector::resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply) {
   std::vector<CustodyEntry*> entries;
   for (const Holding& holding : gateway_reply.holdings) {
-    CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
+    CustodyEntry* entry = ledger_.find_entry(holding.id);
     if (entry != nullptr && holding.manifest_revision < entry->get_manifest_revision() &&
         select_manifest(*entry, kNoNode) == nullptr) {
       entries.push_back(entry);
@@ -149,7 +158,7 @@ void DownlinkSelector::resend_missing_manifests(NodeId gateway, const CustodySig
   }
   ManifestList list;
   append_manifests(list, entries);  // The next audit finds the rest.
-  if (!list.manifests.empty()) agent_.router.send_message(gateway, list);
+  if (!list.manifests.empty()) router_.send_message(gateway, list);
 }
 
 }  // namespace obt

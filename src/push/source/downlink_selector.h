@@ -1,13 +1,23 @@
 // Chooses which ranges and manifests an orbital node sends to which station.
 #pragma once
 
+#include "custody/claim_auditor.h"
+#include "custody/claim_tracker.h"
+#include "custody/entry_table.h"
+#include "custody/flow_table.h"
 #include "transfer/orbital/transfer_schedule.h"
 
 namespace obt {
 
 class DownlinkSelector {
  public:
-  DownlinkSelector(CustodyAgent& agent, TransferSchedule& schedule);
+  DownlinkSelector(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router,
+                   Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor, FlowTable& flows,
+                   TransferSchedule& schedule);
+
+  void add_new_push(const CustodyEntry& entry) { unsent_ranges_.edit(entry) = entry.get_payload_range(); }
+  // Whether this process accepted the push and has never sent some range of it.
+  bool has_unsent_ranges(const TransferId& id) const { return !unsent_ranges_.get(id).empty(); }
 
   // The CustodyPolicy answers of an orbital node.
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId station) const;
@@ -21,9 +31,17 @@ class DownlinkSelector {
   void revoke_silent_custodians(const CustodySignal& gateway_reply);
   void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  LinkLayer& link_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  ClaimTracker& claims_;
+  ClaimAuditor& auditor_;
+  FlowTable& flows_;
   TransferSchedule& schedule_;
-  Timer offer_timer_{agent_.context.loop, [this] { offer_all_entries(); }};
+  EntryTable<IntervalSet> unsent_ranges_{ledger_};
+  Timer offer_timer_{context_.loop, [this] { offer_all_entries(); }};
 };
 
 }  // namespace obt

@@ -66,7 +66,6 @@ void PushIntake::commit_push(const Writer& writer, const StatusCallback& callbac
   agent_.context.store.adopt_payload(writer);
   append_to_stream(manifest);
   CustodyEntry& entry = registry_.register_transfer(manifest, submission.idempotency_key);
-  entry.never_sent = entry.get_payload_range();
   statuses_.reply_when_durable(entry.id, callback);
 }
 

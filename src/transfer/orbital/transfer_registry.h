@@ -1,6 +1,7 @@
 // Creates and revises the manifests that an orbital node signs.
 #pragma once
 
+#include "custody/claim_tracker.h"
 #include "transfer/orbital/transfer_schedule.h"
 #include "transfer/transfer_factory.h"
 
@@ -8,7 +9,8 @@ namespace obt {
 
 class TransferRegistry {
  public:
-  TransferRegistry(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule);
+  TransferRegistry(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+                   StatusPublisher& statuses, TransferSchedule& schedule);
 
   Manifest create_manifest(Direction direction, const Submission& submission,
                            const std::optional<TransferId>& earlier_id = std::nullopt);
@@ -18,13 +20,16 @@ class TransferRegistry {
   // Records a transfer that is refused, and so is in no stream.
   void record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
 
+  ObserverList<const CustodyEntry&> registration_observers;
+
  private:
   void renew_signatures();
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  Ledger& ledger_;
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;
-  TransferFactory factory_{agent_.context};
+  TransferFactory factory_{context_};
   std::optional<std::uint64_t> key_generation_;
   Signature key_fingerprint_;  // Of the key that signed the stored manifests.
 };

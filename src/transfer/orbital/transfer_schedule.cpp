@@ -41,41 +41,44 @@ std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
 
 }  // namespace
 
-TransferSchedule::TransferSchedule(const RoleServices& services, StatusPublisher& statuses)
-    : agent_(services.agent),
+TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
+                                   PlanDistributor& plans, StatusPublisher& statuses)
+    : context_(context),
+      link_(link),
+      peers_(peers),
+      ledger_(ledger),
       statuses_(statuses),
-      scheduler_(create_scheduler(agent_.context.cluster, agent_.context.self)) {
+      scheduler_(create_scheduler(context.cluster, context.self)) {
   const auto adopt_plan = [this] {
-    scheduler_->set_plan(agent_.context.plan);
+    scheduler_->set_plan(context_.plan);
     handle_change(0s);
   };
   adopt_plan();
-  services.plans.change_observers.add_observer(adopt_plan);
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) {
+  plans.change_observers.add_observer(adopt_plan);
+  peers_.contact_observers.add_observer([this](NodeId, ContactState) {
     observe_contacts();
     handle_change(scale_interval(0s));
   });
-  agent_.peers.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
+  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
     scheduler_->observe_station(
-        agent_.get_wall_time(), station,
+        context_.get_wall_time(), station,
         {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes, status.backhaul});
   });
-  agent_.ledger.change_observers.add_observer(
-      [this](const CustodyEntry&) { handle_change(scale_interval(kContactUpdateInterval)); });
-  agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
+  ledger_.subscribe(kHoldingEvents,
+                    [this](const CustodyEntry&) { handle_change(scale_interval(kContactUpdateInterval)); });
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     bookings_.erase(entry.id);
     ranks_.erase(entry.id);
   });
 }
 
 Duration TransferSchedule::scale_interval(Duration interval) const {
-  return std::max(interval, kIntervalPerEntry * std::ssize(agent_.ledger.get_entries()));
+  return std::max(interval, kIntervalPerEntry * std::ssize(ledger_.get_entries()));
 }
 
 void TransferSchedule::add_entry(const CustodyEntry& entry) {
   const bool is_ordinary = !entry.manifest->deadline && entry.manifest->priority <= 0;
-  if (!is_ordinary || agent_.ledger.get_entries().size() <= kLongQueueLength)
-    update_direction(entry.direction);
+  if (!is_ordinary || ledger_.get_entries().size() <= kLongQueueLength) update_direction(entry.direction);
 }
 
 std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest& manifest,
@@ -86,7 +89,8 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
   demands.resize(std::max(demands.size(), index + 1));
   demands[index] = {manifest.id,   manifest.stream,   payload_bytes,
                     payload_bytes, manifest.priority, manifest.deadline};
-  const Schedule schedule = scheduler_->compute_schedule(agent_.get_wall_time(), manifest.direction, demands);
+  const Schedule schedule =
+      scheduler_->compute_schedule(context_.get_wall_time(), manifest.direction, demands);
   const Booking& booking = *std::ranges::find(schedule.bookings, index, &Booking::demand_index);
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
   return fmt::format("the planned contacts lack the capacity for {} bytes before the deadline {}; {}",
@@ -110,12 +114,12 @@ std::uint64_t TransferSchedule::get_backlog_bytes(Direction direction) const {
 
 std::uint64_t TransferSchedule::count_crossed_bytes(const CustodyEntry& entry) const {
   return entry.direction == Direction::kPush ? entry.get_claimed_ranges().count_bytes()
-                                             : agent_.ledger.get_held_ranges(entry).count_bytes();
+                                             : ledger_.get_held_ranges(entry).count_bytes();
 }
 
 std::vector<const CustodyEntry*> TransferSchedule::list_open_entries(Direction direction) const {
   std::vector<const CustodyEntry*> entries;
-  for (const auto& [id, entry] : agent_.ledger.get_entries()) {
+  for (const auto& [id, entry] : ledger_.get_entries()) {
     if (entry.direction == direction && !entry.is_closed()) entries.push_back(&entry);
   }
   std::ranges::stable_sort(entries, {}, &CustodyEntry::submission_index);
@@ -133,7 +137,7 @@ std::vector<TransferDemand> TransferSchedule::list_demands(
         {entry->id, manifest.stream, size_bytes, size_bytes - count_crossed_bytes(*entry), manifest.priority,
          manifest.deadline,
          manifest.deadline && get_booking(entry->id).deadline_status == DeadlineStatus::kOnTrack,
-         count_in_flight_bytes(*entry, agent_.peers)});
+         count_in_flight_bytes(*entry, peers_)});
   }
   return demands;
 }
@@ -141,28 +145,28 @@ std::vector<TransferDemand> TransferSchedule::list_demands(
 // The receive rate shows the capacity of the uplink only while a backlog of pulls has kept it full.
 BitRate TransferSchedule::measure_uplink(const LinkStatus& link) const {
   const Duration busy_time =
-      std::min(agent_.peers.get_state_age(link.peer), agent_.get_time() - last_short_pull_backlog_time_);
+      std::min(peers_.get_state_age(link.peer), context_.get_time() - last_short_pull_backlog_time_);
   if (busy_time < kUplinkSaturationTime || link.loss_fraction >= 1) return {};
   return BitRate::from_mbps(link.receive_rate.to_mbps() / (1 - link.loss_fraction));
 }
 
 void TransferSchedule::observe_contacts() {
-  const BitRate planned_uplink = estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPull);
+  const BitRate planned_uplink = estimate_planned_rate(context_, context_.self, Direction::kPull);
   if (get_backlog_bytes(Direction::kPull) <= compute_capacity_bytes(planned_uplink, kUplinkSaturationTime)) {
-    last_short_pull_backlog_time_ = agent_.get_time();
+    last_short_pull_backlog_time_ = context_.get_time();
   }
-  const WallTime now = agent_.get_wall_time();
+  const WallTime now = context_.get_wall_time();
   std::vector<OpenContact> contacts;
-  for (const NodeId station : agent_.peers.get_open_peers()) {
-    const LinkStatus link = agent_.link->get_status(station);
-    contacts.push_back({station, now - agent_.peers.get_state_age(station), link.send_rate,
-                        measure_uplink(link), link.loss_fraction});
+  for (const NodeId station : peers_.get_open_peers()) {
+    const LinkStatus link = link_.get_status(station);
+    contacts.push_back({station, now - peers_.get_state_age(station), link.send_rate, measure_uplink(link),
+                        link.loss_fraction});
   }
   scheduler_->observe_contacts(now, contacts);
 }
 
 void TransferSchedule::handle_change(Duration update_delay) {
-  last_change_time_ = agent_.get_time();
+  last_change_time_ = context_.get_time();
   update_timer_.arm_after(update_delay);
 }
 
@@ -170,10 +174,10 @@ void TransferSchedule::update_bookings() {
   observe_contacts();
   update_direction(Direction::kPush);
   update_direction(Direction::kPull);
-  if (agent_.ledger.get_entries().empty()) return;
-  const Duration unchanged_time = withheld_stations_.empty() ? agent_.get_time() - last_change_time_ : 0s;
+  if (ledger_.get_entries().empty()) return;
+  const Duration unchanged_time = withheld_stations_.empty() ? context_.get_time() - last_change_time_ : 0s;
   const Duration minimum_interval =
-      agent_.peers.get_open_peers().empty() ? kIdleUpdateInterval : kContactUpdateInterval;
+      peers_.get_open_peers().empty() ? kIdleUpdateInterval : kContactUpdateInterval;
   update_timer_.arm_after(scale_interval(
       std::clamp(unchanged_time / kUnchangedTimePerInterval, minimum_interval, kMaximumUpdateInterval)));
 }
@@ -181,7 +185,7 @@ void TransferSchedule::update_bookings() {
 void TransferSchedule::update_direction(Direction direction) {
   const std::vector<const CustodyEntry*> entries = list_open_entries(direction);
   const std::vector<TransferDemand> demands = list_demands(entries);
-  const Schedule schedule = scheduler_->compute_schedule(agent_.get_wall_time(), direction, demands);
+  const Schedule schedule = scheduler_->compute_schedule(context_.get_wall_time(), direction, demands);
 
   std::uint64_t& backlog_bytes = backlog_bytes_[static_cast<std::size_t>(direction)] = 0;
   std::vector<const CustodyEntry*> entries_in_send_order;
@@ -204,13 +208,14 @@ void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking
   if (!has_size && booking.deadline_status == DeadlineStatus::kOnTrack)
     booking.deadline_status = DeadlineStatus::kNone;
   Booking& known = bookings_[entry.id];
-  if (is_similar_eta(known.eta, booking.eta, agent_.get_wall_time()) &&
+  if (is_similar_eta(known.eta, booking.eta, context_.get_wall_time()) &&
       known.deadline_status == booking.deadline_status) {
     return;
   }
   known = booking;
   statuses_.schedule_update(entry.id);
-  if (!has_size) agent_.ledger.schedule_notification(entry);  // The inbox may refuse it.
+  booking_observers.notify_observers(entry);
+  if (!has_size) ledger_.schedule_notification(entry);  // The inbox may refuse it.
 }
 
 // Ranks change only when the order does, because each change rebuilds the send queues. Assigned ranks are

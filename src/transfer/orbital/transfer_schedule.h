@@ -1,14 +1,17 @@
 // Keeps an orbital node's bookings current: the send order, ETAs and deadline statuses.
 #pragma once
 
+#include "custody/ledger.h"
 #include "routing/scheduler.h"
-#include "transfer/node_role.h"
+#include "status/status_publisher.h"
+#include "transfer/plan_distributor.h"
 
 namespace obt {
 
 class TransferSchedule {
  public:
-  TransferSchedule(const RoleServices& services, StatusPublisher& statuses);
+  TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
+                   PlanDistributor& plans, StatusPublisher& statuses);
 
   // Books a new transfer: at once, unless it is an ordinary one at the end of a long queue.
   void add_entry(const CustodyEntry& entry);
@@ -21,6 +24,7 @@ class TransferSchedule {
   std::uint64_t get_backlog_bytes(Direction direction) const;
   std::uint64_t count_crossed_bytes(const CustodyEntry& entry) const;
 
+  ObserverList<const CustodyEntry&> booking_observers;  // Its ETA or its deadline status has changed.
   ObserverList<> order_observers;
   ObserverList<> withholding_observers;
 
@@ -36,7 +40,10 @@ class TransferSchedule {
   void assign_ranks(const std::vector<const CustodyEntry*>& entries_in_send_order);
   Duration scale_interval(Duration interval) const;
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  LinkLayer& link_;
+  PeerTable& peers_;
+  Ledger& ledger_;
   StatusPublisher& statuses_;
   std::unique_ptr<Scheduler> scheduler_;
   std::unordered_map<TransferId, Booking> bookings_;
@@ -45,7 +52,7 @@ class TransferSchedule {
   std::array<std::uint64_t, 2> backlog_bytes_{};
   MonotonicTime last_short_pull_backlog_time_;
   MonotonicTime last_change_time_;
-  Timer update_timer_{agent_.context.loop, [this] { update_bookings(); }};
+  Timer update_timer_{context_.loop, [this] { update_bookings(); }};
 };
 
 }  // namespace obt

@@ -1,7 +1,8 @@
 // The recent actual space contacts of one node, or those that stations reported to a gateway.
 #pragma once
 
-#include "custody/custody_agent.h"
+#include "custody/bundle_receiver.h"
+#include "custody/claim_tracker.h"
 #include "status/fleet_records.h"
 
 namespace obt {
@@ -10,7 +11,8 @@ class PassLog {
  public:
   using History = std::map<std::tuple<WallTime, NodeId, NodeId>, PassRecord>;  // By start, node and station.
 
-  explicit PassLog(CustodyAgent& agent);
+  PassLog(NodeContext& context, LinkLayer& link, PeerTable& peers, BundleReceiver& receiver,
+          ClaimTracker& claims);
 
   void merge_pass(const PassRecord& pass);
   std::vector<PassRecord> list_passes() const;
@@ -23,7 +25,8 @@ class PassLog {
   void count_bytes(NodeId peer, Direction direction, std::uint64_t size_bytes);
   void append_open_passes(std::vector<PassRecord>& passes) const;
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  LinkLayer& link_;
   std::map<NodeId, PassRecord> open_passes_;
   History history_;
   WallTime history_start_;  // The latest end of a pass that was dropped from history_.

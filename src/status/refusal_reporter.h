@@ -1,13 +1,16 @@
 // Tells the gateway of transfers that were refused at submission, for which no manifest is ever sent.
 #pragma once
 
-#include "transfer/node_role.h"
+#include "custody/ledger.h"
+#include "messaging/message_router.h"
+#include "status/status_publisher.h"
 
 namespace obt {
 
 class RefusalReporter {
  public:
-  RefusalReporter(const RoleServices& services, StatusPublisher& statuses);
+  RefusalReporter(NodeContext& context, MessageRouter& router, Ledger& ledger, const Catalog& catalog,
+                  StatusPublisher& statuses);
 
   void send_refusals(NodeId gateway);  // Repeats each until it is acknowledged.
   void acknowledge_refusal(const TransferId& id);
@@ -16,7 +19,9 @@ class RefusalReporter {
   void add_refusal(const TransferId& id);
   void save_ids();
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  MessageRouter& router_;
+  Ledger& ledger_;
   const Catalog& catalog_;
   std::vector<TransferId> unacknowledged_ids_;  // Oldest first.
 };

@@ -1,8 +1,8 @@
-#include "transfer/pass_log.h"
+#include "status/pass_log.h"
 
 #include <spdlog/spdlog.h>
 
-#include "transfer/messages.h"
+#include "status/messages.h"
 
 namespace obt {
 namespace {
@@ -12,12 +12,14 @@ constexpr std::size_t kFleetHistoryLimit = 8192;
 
 }  // namespace
 
-PassLog::PassLog(CustodyAgent& agent) : agent_(agent) {
-  agent_.peers.contact_observers.add_observer(std::bind_front(&PassLog::handle_contact_state, this));
-  agent_.receiver.stored_observers.add_observer([this](NodeId peer, const CustodyEntry& entry, Range range) {
+PassLog::PassLog(NodeContext& context, LinkLayer& link, PeerTable& peers, BundleReceiver& receiver,
+                 ClaimTracker& claims)
+    : context_(context), link_(link) {
+  peers.contact_observers.add_observer(std::bind_front(&PassLog::handle_contact_state, this));
+  receiver.stored_observers.add_observer([this](NodeId peer, const CustodyEntry& entry, Range range) {
     count_bytes(peer, entry.direction, range.size());
   });
-  agent_.claims.acknowledgment_observers.add_observer(
+  claims.acknowledgment_observers.add_observer(
       [this](NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges) {
         // A station also signals the shards that it has prefetched, which have not crossed the link.
         if ((entry.direction == Direction::kPull) == (peer == entry.orbital_node)) {
@@ -28,7 +30,7 @@ PassLog::PassLog(CustodyAgent& agent) : agent_(agent) {
 
 void PassLog::merge_pass(const PassRecord& pass) {
   history_[{pass.start, pass.node, pass.station}] = pass;
-  const bool is_gateway = agent_.context.is_gateway(agent_.context.self);
+  const bool is_gateway = context_.is_gateway(context_.self);
   if (history_.size() > (is_gateway ? kFleetHistoryLimit : kNodeHistoryLimit)) {
     history_start_ = std::max(history_start_, history_.extract(history_.begin()).mapped().end);
   }
@@ -48,22 +50,22 @@ std::vector<PassRecord> PassLog::take_updates() {
 }
 
 void PassLog::append_open_passes(std::vector<PassRecord>& passes) const {
-  for (const auto& [peer, pass] : open_passes_) passes.emplace_back(pass).end = agent_.get_wall_time();
+  for (const auto& [peer, pass] : open_passes_) passes.emplace_back(pass).end = context_.get_wall_time();
 }
 
 void PassLog::handle_contact_state(NodeId peer, ContactState state) {
-  const NodeContext& context = agent_.context;
+  const NodeContext& context = context_;
   const bool is_in_orbit = context.is_orbital(context.self);
   if (state == ContactState::kOpen && (is_in_orbit || context.is_orbital(peer))) {
     spdlog::info("event=pass_opened peer={}", context.get_name(peer));
     open_passes_[peer] = {.node = is_in_orbit ? context.self : peer,
                           .station = is_in_orbit ? peer : context.self,
-                          .start = agent_.get_wall_time(),
+                          .start = context_.get_wall_time(),
                           .is_open = true};
   } else if (auto closed = open_passes_.extract(peer)) {
     PassRecord& pass = closed.mapped();
-    const MonotonicTime now = agent_.get_time();
-    pass.end = agent_.get_wall_time() - (now - agent_.link->get_status(peer).last_heard_time.value_or(now));
+    const MonotonicTime now = context_.get_time();
+    pass.end = context_.get_wall_time() - (now - link_.get_status(peer).last_heard_time.value_or(now));
     pass.is_open = false;
     spdlog::info("event=pass_closed peer={} downlink_bytes={} uplink_bytes={}", context.get_name(peer),
                  pass.downlink_bytes, pass.uplink_bytes);

@@ -1,15 +1,18 @@
 // Tells the gateway, during contacts, how an orbital node's transfers stand.
 #pragma once
 
-#include "transfer/messages.h"
-#include "transfer/orbital/refusal_reporter.h"
+#include "custody/ledger.h"
+#include "messaging/message_router.h"
+#include "status/messages.h"
+#include "status/refusal_reporter.h"
 
 namespace obt {
 
 class GroundReporter {
  public:
-  GroundReporter(CustodyAgent& agent, StatusPublisher& statuses, RefusalReporter& refusals,
-                 const NodeRole& role);
+  GroundReporter(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                 StatusPublisher& statuses, RefusalReporter& refusals,
+                 std::function<NodeSummary()> summarize_node);
 
  private:
   void record_contact_end();
@@ -17,16 +20,19 @@ class GroundReporter {
   void send_report();
   SourceStatus describe_source_status(const CustodyEntry& entry) const;
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
   StatusPublisher& statuses_;
   RefusalReporter& refusals_;
-  const NodeRole& role_;
+  std::function<NodeSummary()> summarize_node_;
   BootReport boot_report_;
   bool has_released_transfer_ = false;  // Since the last contact ended.
   NodeId gateway_ = kNoNode;
   std::set<TransferId> unreported_ids_;
   TransferId cursor_;
-  Timer report_timer_{agent_.context.loop, [this] { send_report(); }};
+  Timer report_timer_{context_.loop, [this] { send_report(); }};
 };
 
 }  // namespace obt

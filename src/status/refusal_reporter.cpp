@@ -1,7 +1,7 @@
-#include "transfer/orbital/refusal_reporter.h"
+#include "status/refusal_reporter.h"
 
+#include "status/messages.h"
 #include "store/node_records.h"
-#include "transfer/messages.h"
 
 namespace obt {
 namespace {
@@ -12,12 +12,15 @@ constexpr std::size_t kRefusalsPerMessage = 8;
 
 }  // namespace
 
-RefusalReporter::RefusalReporter(const RoleServices& services, StatusPublisher& statuses)
-    : agent_(services.agent),
-      catalog_(services.catalog),
-      unacknowledged_ids_(read_node_record<std::vector<TransferId>>(agent_.context.store, kRecordName)) {
+RefusalReporter::RefusalReporter(NodeContext& context, MessageRouter& router, Ledger& ledger,
+                                 const Catalog& catalog, StatusPublisher& statuses)
+    : context_(context),
+      router_(router),
+      ledger_(ledger),
+      catalog_(catalog),
+      unacknowledged_ids_(read_node_record<std::vector<TransferId>>(context.store, kRecordName)) {
   statuses.final_observers.add_observer([this](const TransferStatus& status) {
-    if (status.state == TransferState::kRefused && agent_.ledger.find_entry(status.id) == nullptr)
+    if (status.state == TransferState::kRefused && ledger_.find_entry(status.id) == nullptr)
       add_refusal(status.id);
   });
 }
@@ -28,7 +31,7 @@ void RefusalReporter::send_refusals(NodeId gateway) {
     if (list.statuses.size() == kRefusalsPerMessage) break;
     if (auto status = catalog_.find_status(id)) list.statuses.push_back(*std::move(status));
   }
-  if (!list.statuses.empty()) agent_.router.send_message(gateway, list);
+  if (!list.statuses.empty()) router_.send_message(gateway, list);
 }
 
 void RefusalReporter::acknowledge_refusal(const TransferId& id) {
@@ -42,6 +45,6 @@ void RefusalReporter::add_refusal(const TransferId& id) {
   save_ids();
 }
 
-void RefusalReporter::save_ids() { put_node_record(agent_.context.store, kRecordName, unacknowledged_ids_); }
+void RefusalReporter::save_ids() { put_node_record(context_.store, kRecordName, unacknowledged_ids_); }
 
 }  // namespace obt

@@ -1,7 +1,7 @@
-#include "transfer/orbital/ground_reporter.h"
+#include "status/ground_reporter.h"
 
+#include "messaging/planned_rate.h"
 #include "store/node_records.h"
-#include "transfer/transfer_factory.h"
 
 namespace obt {
 namespace {
@@ -14,22 +14,25 @@ constexpr std::string_view kLastContactRecord = "last_contact_time";
 
 }  // namespace
 
-GroundReporter::GroundReporter(CustodyAgent& agent, StatusPublisher& statuses, RefusalReporter& refusals,
-                               const NodeRole& role)
-    : agent_(agent),
+GroundReporter::GroundReporter(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                               StatusPublisher& statuses, RefusalReporter& refusals,
+                               std::function<NodeSummary()> summarize_node)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
       statuses_(statuses),
       refusals_(refusals),
-      role_(role),
-      boot_report_{read_node_record<WallTime>(agent.context.store, kLastContactRecord),
-                   agent.get_wall_time()} {
+      summarize_node_(std::move(summarize_node)),
+      boot_report_{read_node_record<WallTime>(context.store, kLastContactRecord), context.get_wall_time()} {
   statuses_.update_observers.add_observer(
       [this](const TransferStatus& status) { unreported_ids_.insert(status.id); });
-  agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     unreported_ids_.erase(entry.id);
     has_released_transfer_ = true;
   });
-  agent_.peers.status_observers.add_observer([this](NodeId, const PeerStatus&) { handle_gateway_change(); });
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState state) {
+  peers_.status_observers.add_observer([this](NodeId, const PeerStatus&) { handle_gateway_change(); });
+  peers_.contact_observers.add_observer([this](NodeId, ContactState state) {
     if (state == ContactState::kClosed) record_contact_end();
     handle_gateway_change();
   });
@@ -37,37 +40,37 @@ GroundReporter::GroundReporter(CustodyAgent& agent, StatusPublisher& statuses, R
 
 // An idle node writes nothing. An older time only makes a gateway wait for more stations.
 void GroundReporter::record_contact_end() {
-  if (std::exchange(has_released_transfer_, false) || !agent_.ledger.get_entries().empty())
-    put_node_record(agent_.context.store, kLastContactRecord, agent_.get_wall_time());
+  if (std::exchange(has_released_transfer_, false) || !ledger_.get_entries().empty())
+    put_node_record(context_.store, kLastContactRecord, context_.get_wall_time());
 }
 
 void GroundReporter::handle_gateway_change() {
-  const NodeId gateway = role_.get_gateway(agent_.context.self);
+  const NodeId gateway = peers_.select_gateway(context_.self);
   if (std::exchange(gateway_, gateway) == gateway || gateway == kNoNode) return;
-  for (const auto& [id, entry] : agent_.ledger.get_entries()) unreported_ids_.insert(id);
+  for (const auto& [id, entry] : ledger_.get_entries()) unreported_ids_.insert(id);
   report_timer_.arm_after(0s);
 }
 
 void GroundReporter::send_report() {
   if (gateway_ == kNoNode) return;
-  const BitRate rate = estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPush);
+  const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
   std::uint64_t budget_bytes =
       std::clamp(compute_capacity_bytes(rate, kLinkTimePerReport), kMinimumReportBytes, kMaximumReportBytes);
-  NodeReport report{.summary = role_.list_summaries().front()};
+  NodeReport report{.summary = summarize_node_()};
   while (!unreported_ids_.empty() && budget_bytes > 0) {
     // The cursor keeps the transfers that change often from starving the others.
     auto next_id = unreported_ids_.upper_bound(cursor_);
     if (next_id == unreported_ids_.end()) next_id = unreported_ids_.begin();
     cursor_ = unreported_ids_.extract(next_id).value();
-    const CustodyEntry& entry = *agent_.ledger.find_entry(cursor_);
+    const CustodyEntry& entry = *ledger_.find_entry(cursor_);
     if (entry.is_tentative || entry.is_closed()) continue;
     report.source_statuses.push_back(describe_source_status(entry));
     budget_bytes = subtract_saturating(budget_bytes, encode_tagged(report.source_statuses.back()).size());
   }
-  agent_.router.send_message(gateway_, report);
+  router_.send_message(gateway_, report);
   refusals_.send_refusals(gateway_);
-  boot_report_.repair_bytes = agent_.context.counters.repair_bytes;
-  agent_.router.send_message(gateway_, boot_report_);
+  boot_report_.repair_bytes = context_.counters.repair_bytes;
+  router_.send_message(gateway_, boot_report_);
   report_timer_.arm_after(kReportInterval);
 }
 
@@ -85,7 +88,7 @@ SourceStatus GroundReporter::describe_source_status(const CustodyEntry& entry) c
   source_status.blocking_predecessor = status.blocking_predecessor;
   if (entry.direction == Direction::kPush) {
     source_status.lost_ranges =
-        entry.get_payload_range() - agent_.ledger.get_held_ranges(entry) - entry.get_claimed_ranges();
+        entry.get_payload_range() - ledger_.get_held_ranges(entry) - entry.get_claimed_ranges();
   }
   return source_status;
 }

@@ -1,0 +1,22 @@
+// Which gateway owns which orbital node. Every ground node computes it alone, from cluster.toml.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/units.h"
+
+namespace obt {
+
+// Rendezvous hashing: `key` prefers the candidate with the highest weight.
+std::uint64_t compute_rendezvous_weight(NodeId key, NodeId candidate);
+
+// Returns all gateways for each orbital node, in order of preference. The first available one owns the node.
+//
+// No gateway is the first choice of more than its share of the nodes, rounded up, and the nodes of one
+// gateway have different second choices. The order does not depend on which gateways are available, so
+// gateways that disagree on that never forward in a cycle.
+std::map<NodeId, std::vector<NodeId>> rank_gateways(std::vector<NodeId> orbital_nodes,
+                                                    std::vector<NodeId> gateways);
+
+}  // namespace obt

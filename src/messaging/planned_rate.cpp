@@ -1,0 +1,22 @@
+#include "messaging/planned_rate.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kSampledContactCount = 4;
+constexpr BitRate kTypicalDownlink = BitRate::from_mbps(300);
+constexpr BitRate kTypicalUplink = BitRate::from_mbps(20);
+
+}  // namespace
+
+BitRate estimate_planned_rate(const NodeContext& context, NodeId node, Direction direction) {
+  std::optional<BitRate> lowest_rate;
+  for (const Contact& contact :
+       context.plan->list_upcoming_contacts(node, context.get_wall_time(), kSampledContactCount)) {
+    const BitRate rate = direction == Direction::kPush ? contact.downlink : contact.uplink;
+    if (rate > BitRate{}) lowest_rate = std::min(rate, lowest_rate.value_or(rate));
+  }
+  return lowest_rate.value_or(direction == Direction::kPush ? kTypicalDownlink : kTypicalUplink);
+}
+
+}  // namespace obt

@@ -1,0 +1,11 @@
+// The rate that the plan lets a node expect of its space links.
+#pragma once
+
+#include "messaging/node_context.h"
+
+namespace obt {
+
+// The lowest positive rate in the next contacts of `node`, or a typical rate if the plan has run out.
+BitRate estimate_planned_rate(const NodeContext& context, NodeId node, Direction direction);
+
+}  // namespace obt

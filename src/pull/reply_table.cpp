@@ -1,0 +1,40 @@
+#include "pull/reply_table.h"
+
+namespace obt {
+
+ReplyTable::ReplyTable(NodeContext& context, Ledger& ledger, BundleReceiver& receiver)
+    : context_(context), ledger_(ledger) {
+  receiver.reply_observers.add_observer(std::bind_front(&ReplyTable::merge_reply, this));
+  for (auto& [id, entry] : ledger.get_entries()) entry.announced_content = replies_.get(id).content;
+}
+
+void ReplyTable::merge_reply(CustodyEntry& entry, const Manifest& reply) {
+  if (const Manifest* known = find_reply(entry.id); known != nullptr && known->revision >= reply.revision)
+    return;
+  replies_.edit(entry) = reply;
+  verified_key_generations_.edit(entry) = context_.keys.get_generation();
+  ledger_.announce_content(entry, reply.content);
+}
+
+void ReplyTable::renew_reply(CustodyEntry& entry) {
+  const std::uint64_t generation = context_.keys.get_generation();
+  if (std::exchange(verified_key_generations_.edit(entry), generation) == generation ||
+      verify_manifest_signature(replies_.get(entry.id), context_.keys)) {
+    return;
+  }
+  if (context_.is_gateway(context_.self)) {
+    sign_manifest(replies_.edit(entry), context_.self, context_.keys);
+  } else {
+    replies_.erase(entry);
+  }
+  for (auto& [peer, progress] : entry.peers) progress.sent_manifest_revision = 0;
+  ledger_.announce_content(entry, replies_.get(entry.id).content);
+}
+
+std::optional<std::string> ReplyTable::find_missing_object_reason(const CustodyEntry& entry) const {
+  const Manifest* reply = find_reply(entry.id);
+  if (reply == nullptr || entry.find_content() != nullptr) return std::nullopt;
+  return fmt::format("the object \"{}\" does not exist in the archive", reply->name);
+}
+
+}  // namespace obt

@@ -1,0 +1,59 @@
+// The control messages that report the state of nodes and transfers. docs/custody.md describes their use.
+#pragma once
+
+#include "messaging/messages.h"
+#include "status/fleet_records.h"
+#include "status/transfer_status.h"
+
+namespace obt {
+
+inline constexpr std::size_t kMaximumItemsPerMessage = 256;
+
+// What only the orbital node knows about a pending transfer.
+struct SourceStatus {
+  TransferId id;
+  TransferState state = TransferState::kQueued;
+  Reason reason;
+  std::uint64_t custody_bytes = 0;
+  std::uint64_t single_copy_bytes = 0;
+  std::vector<CustodianStatus> custodians;
+  std::optional<WallTime> eta;
+  DeadlineStatus deadline_status = DeadlineStatus::kNone;
+  IntervalSet lost_ranges;  // Of a push: the node lacks them, and knows no custodian for them.
+  std::optional<TransferId> blocking_predecessor;
+  bool is_submitted_since_boot = false;  // So it is newer than every transfer that the node has lost.
+
+  OBT_FIELDS(id, state, reason, custody_bytes, single_copy_bytes, custodians, eta, deadline_status,
+             lost_ranges, blocking_predecessor, is_submitted_since_boot)
+};
+
+// From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.
+struct NodeReport {
+  static constexpr MessageType kType = MessageType::kNodeReport;
+  NodeSummary summary;
+  std::vector<PassRecord> passes;
+  std::vector<SourceStatus> source_statuses;
+
+  OBT_FIELDS(summary, passes, source_statuses)
+};
+
+// From an orbital node to its gateway. If its disk was wiped or rolled back, it has forgotten the contacts
+// between these two times, which are on its own clock.
+struct BootReport {
+  static constexpr MessageType kType = MessageType::kBootReport;
+  WallTime last_contact_time;  // When the last contact that the disk recorded before the boot ended.
+  WallTime boot_time;
+  std::uint64_t repair_bytes = 0;  // Since the boot.
+
+  OBT_FIELDS(last_contact_time, boot_time, repair_bytes)
+};
+
+// Between gateways: transfers of the sender's orbital nodes. From an orbital node: its refusals.
+struct StatusList {
+  static constexpr MessageType kType = MessageType::kStatusList;
+  std::vector<TransferStatus> statuses;
+
+  OBT_FIELDS(statuses)
+};
+
+}  // namespace obt
