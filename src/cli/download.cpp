@@ -24,16 +24,18 @@ class TemporaryDirectory {
   }
   ~TemporaryDirectory() {
     std::error_code ignored_error;
-    std::filesystem::remove_all(path_, ignored_error);
+    if (!is_kept_) std::filesystem::remove_all(path_, ignored_error);
     interrupts_.unblock_signals();
   }
 
+  void keep_contents() { is_kept_ = true; }
   Path get_path() const { return path_; }
   bool is_interrupted() const { return interrupts_.wait_for_signal(0s); }
 
  private:
   SignalDescriptor interrupts_{SIGINT, SIGTERM, SIGHUP};
   std::string path_;
+  bool is_kept_ = false;
 };
 
 void download_verified(ApiClient& client, const Json& transfer, const ByteSink& sink) {
@@ -49,6 +51,19 @@ void download_verified(ApiClient& client, const Json& transfer, const ByteSink& 
               transfer["sha256"].get<std::string>());
 }
 
+// NFS and FUSE lack RENAME_NOREPLACE, so this reserves the name with an empty entry, and replaces that.
+void move_download(FileSystem& file_system, const Path& staged_path, const Path& destination,
+                   RenameMode rename_mode) {
+  if (rename_mode == RenameMode::kNoReplace) {
+    if (!std::filesystem::is_directory(staged_path)) {
+      file_system.open_file(destination, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+    } else if (!file_system.create_directory(destination)) {
+      throw Error(ErrorCode::kAlreadyExists, "{} exists", destination.string());
+    }
+  }
+  file_system.rename_path(staged_path, destination, RenameMode::kReplace);
+}
+
 }  // namespace
 
 void download_to_path(ApiClient& client, const Json& transfer, const Path& destination,
@@ -56,7 +71,7 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   PosixFileSystem file_system;
   const Path directory = std::filesystem::absolute(destination).parent_path();
   std::filesystem::create_directories(directory);
-  const TemporaryDirectory staging(directory);
+  TemporaryDirectory staging(directory);
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
   Path staged_path = staging.get_path() / "content";
   const auto file = file_system.open_file(staged_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
@@ -74,7 +89,13 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   } else {
     file->sync_data();
   }
-  file_system.rename_path(staged_path, destination, rename_mode);
+  try {
+    move_download(file_system, staged_path, destination, rename_mode);
+  } catch (const Error& error) {
+    staging.keep_contents();
+    throw Error(error.get_code(), "{}; the verified download is kept as {}", error.what(),
+                staged_path.string());
+  }
   file_system.sync_directory(directory);
 }
 
