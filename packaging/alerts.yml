@@ -8,10 +8,22 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: ObtStreamBlocked
-        expr: obt_blocked_streams > 0
+        expr: max by (node, stream) (obt_problem{kind="blocked_stream"})
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A failed transfer blocks its stream. See obt status --state failed."}
+        annotations:
+          summary: "A failed transfer blocks stream {{ $labels.stream }} of {{ $labels.node }}."
+          description: "obt status, on an archive node, prints the command that unblocks it."
+      # Every kind of problem that has no alert of its own. The metric supplies the severity.
+      - alert: ObtProblem
+        expr: >-
+          max by (kind, severity, node) (obt_problem{
+          kind!~"blocked_stream|transfer_refused|deadline_at_risk|storage_nearly_full",
+          kind!~"missed_pass|data_with_one_copy|plan_running_out"})
+        for: 1m
+        annotations:
+          summary: "{{ $labels.node }} has the problem {{ $labels.kind }}."
+          description: "obt status, on an archive node, prints its cause and its remedy."
       - alert: ObtTransferRefused
         expr: delta(obt_transfers{state="refused"}[6h]) > 0
         labels: {severity: warning}

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http_server.h"
+#include "api/overview.h"
 #include "api/parameters.h"
 #include "api/transfer_json.h"
 #include "node/node_runtime.h"
@@ -25,6 +26,8 @@ struct ApiCall {
   JsonWriter describe_paging(const CatalogPage& page) const;
 };
 
+// Throws kInvalidArgument for a request without a length, whose body would otherwise count as empty.
+void check_body_declared(const HttpRequest& request);
 void read_body_to_end(const HttpRequest& request, const ByteSink& sink);
 // Throws kInvalidArgument for a longer body, before reading it if its length is known.
 std::string read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes);
@@ -62,6 +65,7 @@ HttpResponse download_content(const ApiCall& call);
 HttpResponse verify_content(const ApiCall& call);
 
 // monitoring_handlers.cpp
+Overview collect_overview(const ApiCall& call);
 HttpResponse check_health(const ApiCall& call);
 HttpResponse show_metrics(const ApiCall& call);
 HttpResponse show_dashboard(const ApiCall& call);

@@ -6,6 +6,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "api/json.h"
 #include "core/units.h"
 
 namespace obt {
@@ -28,6 +29,11 @@ class SocketStream {
   void set_read_timeout(std::optional<Duration> timeout) {
     read_deadline_.reset();
     if (timeout) read_deadline_ = std::chrono::steady_clock::now() + *timeout;
+  }
+
+  void set_reset_on_close(bool should_reset) const {
+    const linger option{.l_onoff = should_reset};
+    setsockopt(socket_, SOL_SOCKET, SO_LINGER, &option, sizeof option);
   }
 
   bool is_connected() const { return !wait_for_event(POLLRDHUP, 0s); }
@@ -86,6 +92,11 @@ class SocketStream {
   std::optional<MonotonicTime> read_deadline_;
 };
 
+struct InvalidRequest {
+  http::status status;
+  std::string message;
+};
+
 // One request and its response.
 class Exchange {
  public:
@@ -94,23 +105,36 @@ class Exchange {
     parser_.body_limit(UINT64_MAX);
   }
 
+  // Returns whether the connection can carry another request.
+  bool serve_request(const HttpServer::Handler& handler) {
+    try {
+      return write_response(handler(read_request()));
+    } catch (const InvalidRequest& error) {
+      is_framing_valid_ = false;
+      return write_response({.status = static_cast<unsigned>(error.status),
+                             .body = format_json({{"error", error.message}}) + '\n'});
+    }
+  }
+
+ private:
   HttpRequest read_request() {
     stream_.set_read_timeout(kIdleTimeout);
-    http::read_header(stream_, buffer_, parser_);
+    read_header();
     // A pipe that feeds a push may stall for any time. TCP keep-alive detects a dead client.
     stream_.set_read_timeout(std::nullopt);
     const auto& header = parser_.get();
-    needs_continue_ = beast::iequals(header[http::field::expect], "100-continue");
+    needs_continue_ = !is_http_1_0() && beast::iequals(header[http::field::expect], "100-continue");
+    check_body_encoding();
     if (!parser_.chunked()) remaining_bytes_ = parser_.content_length().value_or(0);
     return {.method = is_head_request() ? "GET" : std::string(header.method_string()),
             .target = parse_target(std::string(header.target())),
             .authorization = std::string(header[http::field::authorization]),
             .body_bytes = remaining_bytes_,
+            .declares_body = parser_.chunked() || parser_.content_length().has_value(),
             .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
             .is_connected = [this] { return stream_.is_connected(); }};
   }
 
-  // Returns whether the connection can carry another request.
   bool write_response(HttpResponse response) {
     http::response<http::string_body> message(static_cast<http::status>(response.status), 11);
     message.set(http::field::content_type, response.content_type);
@@ -119,6 +143,8 @@ class Exchange {
     message.keep_alive(is_body_read() && parser_.keep_alive());
     if (is_head_request()) {
       http::write(stream_, message);
+    } else if (response.write_body && is_http_1_0()) {
+      write_until_close(message, response);
     } else if (response.write_body) {
       write_chunked(message, response);
     } else {
@@ -130,9 +156,40 @@ class Exchange {
     return message.keep_alive();
   }
 
- private:
   bool is_head_request() const { return parser_.get().method() == http::verb::head; }
-  bool is_body_read() const { return remaining_bytes_ == 0 || parser_.is_done(); }
+  bool is_body_read() const { return is_framing_valid_ && (remaining_bytes_ == 0 || parser_.is_done()); }
+
+  bool is_http_1_0() const { return parser_.get().version() == 10; }
+
+  void read_header() {
+    beast::error_code error;
+    http::read_header(stream_, buffer_, parser_, error);
+    if (!error) return;
+    if (error.category() != make_error_code(http::error::end_of_stream).category() ||
+        error == http::error::end_of_stream || error == http::error::partial_message) {
+      throw beast::system_error(error);
+    }
+    throw InvalidRequest{http::status::bad_request, "the request header is invalid: " + error.message()};
+  }
+
+  // Storing a body that is encoded in any other way would store bytes that the client did not mean.
+  void check_body_encoding() const {
+    for (const auto& field : parser_.get()) {
+      const std::string text = std::string(field.name_string()) + ": " + std::string(field.value());
+      if (field.name() == http::field::transfer_encoding &&
+          (is_http_1_0() || !beast::iequals(field.value(), "chunked"))) {
+        throw InvalidRequest{http::status::not_implemented,
+                             text + " is not supported; use Content-Length, or chunked in HTTP/1.1"};
+      }
+      if ((field.name() == http::field::content_encoding && !beast::iequals(field.value(), "identity")) ||
+          field.name() == http::field::content_range ||
+          (field.name() == http::field::content_type &&
+           to_lower_case(text).starts_with("content-type: multipart/form-data"))) {
+        throw InvalidRequest{http::status::unsupported_media_type,
+                             text + " is not supported; the body must be the whole, unencoded content"};
+      }
+    }
+  }
 
   std::size_t read_body(MutableByteView bytes) {
     if (is_body_read()) return 0;
@@ -177,11 +234,22 @@ class Exchange {
     boost::asio::write(stream_, http::make_chunk_last());
   }
 
+  void write_until_close(http::response<http::string_body>& message, const HttpResponse& response) {
+    message.keep_alive(false);
+    http::write(stream_, message);
+    stream_.set_reset_on_close(true);  // An orderly close would pass a truncated body off as complete.
+    response.write_body([this](ByteView bytes) {
+      boost::asio::write(stream_, boost::asio::buffer(bytes.data(), bytes.size()));
+    });
+    stream_.set_reset_on_close(false);
+  }
+
   SocketStream& stream_;
   beast::flat_buffer& buffer_;
   http::request_parser<http::buffer_body> parser_;
   std::optional<std::uint64_t> remaining_bytes_;  // Of a body that is not chunked.
   bool needs_continue_ = false;
+  bool is_framing_valid_ = true;
 };
 
 }  // namespace
@@ -191,7 +259,7 @@ void serve_requests(int socket, const HttpServer::Handler& handler) {
   beast::flat_buffer buffer(2 * kBodyReadBytes);
   for (bool is_reusable = true; is_reusable;) {
     Exchange exchange(stream, buffer);
-    is_reusable = exchange.write_response(handler(exchange.read_request()));
+    is_reusable = exchange.serve_request(handler);
   }
 }
 

@@ -16,6 +16,7 @@ struct HttpRequest {
   HttpTarget target;
   std::string authorization;
   std::optional<std::uint64_t> body_bytes;  // nullopt for a chunked body.
+  bool declares_body = false;               // It has Content-Length or is chunked. Otherwise body_bytes is 0.
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
   ByteSource read_body;
   std::function<bool()> is_connected;

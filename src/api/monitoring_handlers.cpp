@@ -9,16 +9,6 @@ namespace {
 constexpr std::ptrdiff_t kMaximumPastPassCount = 1500;
 constexpr std::ptrdiff_t kMaximumFuturePassCount = 500;
 
-Overview collect_overview(const ApiCall& call) {
-  const NodeConfig& self = call.node.get_self();
-  NodeSnapshot snapshot = call.get_snapshot();
-  const NodeId participant = self.role == Role::kArchive ? call.get_node_parameter() : self.id;
-  std::vector<TimelinePass> passes = build_timeline(
-      snapshot, std::max(call.node.get_start_time(), snapshot.pass_history_start), participant);
-  return build_overview(std::move(snapshot), std::move(passes), call.node.get_catalog(),
-                        call.get_name_lookup());
-}
-
 std::span<const TimelinePass> select_nearest_passes(const Overview& overview) {
   const std::vector<TimelinePass>& passes = overview.passes;
   const auto next = std::ranges::upper_bound(passes, overview.snapshot.time, {}, &TimelinePass::get_start);
@@ -52,6 +42,16 @@ Json describe_nodes(const ApiCall& call, const NodeSnapshot& snapshot) {
 
 }  // namespace
 
+Overview collect_overview(const ApiCall& call) {
+  const NodeConfig& self = call.node.get_self();
+  NodeSnapshot snapshot = call.get_snapshot();
+  const NodeId participant = self.role == Role::kArchive ? call.get_node_parameter() : self.id;
+  std::vector<TimelinePass> passes = build_timeline(
+      snapshot, std::max(call.node.get_start_time(), snapshot.pass_history_start), participant);
+  return build_overview(std::move(snapshot), std::move(passes), call.node.get_catalog(),
+                        call.get_name_lookup());
+}
+
 HttpResponse check_health(const ApiCall& call) {
   call.node.run_on_engine([](Engine&) {});  // A stalled loop fails the check by timeout.
   const NodeConfig& self = call.node.get_self();
@@ -79,7 +79,7 @@ HttpResponse show_overview(const ApiCall& call) {
        {"time", overview.snapshot.time},
        {"counts", describe_state_counts(overview.counts)},
        {"single_copy_bytes", overview.single_copy_bytes},
-       {"problems", describe_problems(overview)},
+       {"problems", describe_problems(overview.problems, call.get_name_lookup())},
        {"nodes", describe_nodes(call, overview.snapshot)},
        {"passes", describe_passes(select_nearest_passes(overview), call.get_name_lookup())}});
 }

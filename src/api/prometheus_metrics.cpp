@@ -34,13 +34,27 @@ void add_transfer_metrics(MetricSet& metrics, const Overview& overview) {
   for (const auto& [state, count] : counts.items())
     metrics.add_gauge("transfers", "Transfers on record.", count, {{"state", state}});
   metrics.add_gauge("blocked_streams", "Streams that hold a failed transfer.",
-                    overview.blocked_streams.count);
+                    overview.problems.count_problems(kBlockedStream));
   metrics.add_gauge("deadlines_at_risk", "Unfinished transfers that are infeasible or late.",
-                    overview.deadlines_at_risk.count);
+                    overview.problems.count_problems(kDeadlineAtRisk));
   metrics.add_gauge("single_copy_bytes", "Pushed bytes that exist on one machine only.",
                     overview.single_copy_bytes);
   metrics.add_gauge("single_copy_age_seconds", "Age of the oldest push with such bytes.",
                     to_seconds(overview.oldest_single_copy_age));
+}
+
+// /metrics needs no token, so it shows no message, and no subject but the name of a blocked stream.
+void add_problem_metrics(MetricSet& metrics, const ProblemList& problems,
+                         const NodeNameLookup& get_node_name) {
+  for (const ProblemGroup& group : problems.get_groups()) {
+    for (const Problem& problem : group.examples) {
+      metrics.add_gauge("problem", "1 for each kind of problem that a node has.", 1,
+                        {{"kind", group.kind},
+                         {"severity", std::string(to_string(group.severity))},
+                         {"node", get_node_name(problem.node)},
+                         {"stream", group.kind == kBlockedStream.name ? problem.subject : ""}});
+    }
+  }
 }
 
 void add_storage_metrics(MetricSet& metrics, const NodeSummary& node, const std::string& name) {
@@ -84,9 +98,10 @@ std::string format_prometheus_metrics(const Overview& overview, const NodeNameLo
   const NodeSnapshot& snapshot = overview.snapshot;
   MetricSet metrics;
   add_transfer_metrics(metrics, overview);
+  add_problem_metrics(metrics, overview.problems, get_node_name);
   for (const NodeSummary& node : snapshot.nodes) add_storage_metrics(metrics, node, get_node_name(node.node));
   metrics.add_gauge("missed_passes", "Planned passes of the last 6 hours without a reported contact.",
-                    overview.missed_passes.count);
+                    overview.problems.count_problems(kMissedPass));
   metrics.add_gauge("plan_remaining_seconds", "Time until the last planned contact ends.",
                     to_seconds(overview.plan_remaining));
   metrics.add_gauge("plan_info", "The plan in use.", 1,

@@ -40,7 +40,8 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 
 HttpResponse list_transfers(const ApiCall& call) {
   CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
-  NodeSnapshot snapshot = call.get_snapshot();
+  Overview overview = collect_overview(call);
+  NodeSnapshot& snapshot = overview.snapshot;
   const NodeNameLookup get_node_name = call.get_name_lookup();
   const NodeSummary& summary = snapshot.nodes.front();
   // A status may predate a pause of this process, or be mirrored from a gateway that has stopped.
@@ -53,7 +54,8 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("storage", Json{{"capacity_bytes", summary.capacity_bytes},
                                      {"used_bytes", summary.used_bytes},
                                      {"evictable_bytes", summary.evictable_bytes}});
-  document.add_field("counts", describe_state_counts(call.node.get_catalog().get_counts()));
+  document.add_field("counts", describe_state_counts(overview.counts));
+  document.add_field("problems", describe_problems(overview.problems, get_node_name));
   return make_listing_response(std::move(document), "transfers", std::move(page.statuses),
                                [get_node_name, snapshot = std::move(snapshot)](const TransferStatus& status) {
                                  JsonWriter transfer = describe_transfer(status, get_node_name);

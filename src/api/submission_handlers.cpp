@@ -50,6 +50,7 @@ HttpResponse make_submission_response(const ApiCall& call, const TransferStatus&
 
 HttpResponse push_file(const ApiCall& call) {
   Submission submission = parse_submission(call.query);
+  check_body_declared(call.request);
   submission.size_bytes = call.request.body_bytes;
   const PushStart start = begin_push(call, submission);
   if (const auto* writer = std::get_if<std::shared_ptr<IngestWriter>>(&start)) {

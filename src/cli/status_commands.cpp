@@ -3,6 +3,7 @@
 
 #include "api/parameters.h"
 #include "cli/commands.h"
+#include "cli/problem_text.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
 #include "cli/transfer_wait.h"
@@ -55,7 +56,7 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
   const bool has_two_tables = query["state"].empty() && !options.limit;
   if (has_two_tables) query["state"] = "queued,active,failed";
   const Json page = client.get_json("/v1/status", query);
-  fmt::print("{}", format_node_summary(page));
+  fmt::print("{}{}", format_node_summary(page), format_problems(page["problems"]));
   if (has_two_tables) {
     query["state"] = "visible,refused,abandoned";
     query["limit"] = std::to_string(kRecentFinalRowCount);

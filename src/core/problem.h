@@ -13,6 +13,10 @@ namespace obt {
 
 enum class Severity { kWarning, kCritical, kMaximum = kCritical };  // kCritical: data is at risk or stopped.
 
+constexpr std::string_view to_string(Severity severity) {
+  return severity == Severity::kCritical ? "critical" : "warning";
+}
+
 // The component that detects a kind defines it as a constant. docs/operations.md lists every kind.
 struct ProblemKind {
   std::string_view name;  // In snake case. It is a metric label and part of the API.
@@ -23,9 +27,10 @@ struct Problem {
   std::string subject;    // Distinguishes the problems of one kind: a stream, a peer's name or a path.
   NodeId node = kNoNode;  // The node that it concerns, if that is not the one that reports it.
   std::string message;
-  std::string remedy;  // What the operator can do. A command in it works as shown.
+  std::string remedy;       // What the operator can do. A command in it works as shown.
+  std::string transfer_id;  // If it concerns one transfer.
 
-  OBT_FIELDS(subject, node, message, remedy)
+  OBT_FIELDS(subject, node, message, remedy, transfer_id)
 };
 
 struct ProblemGroup {

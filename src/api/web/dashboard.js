@@ -73,10 +73,10 @@ function showTransfer(id) {
   refreshPage();
 }
 
-function renderProblem({ kind, count, examples }) {
+function renderProblem({ kind, severity, count, examples }) {
   const shownExamples = state.expandedKinds.has(kind) ? examples : examples.slice(0, COLLAPSED_EXAMPLE_COUNT);
-  const lines = shownExamples.map(({ node, id, message }) => createElement("div", {},
-    node && [renderLink(node, () => selectNode(node)), ": "], message,
+  const lines = shownExamples.map(({ node, id, message, remedy }) => createElement("div", {},
+    node && [renderLink(node, () => selectNode(node)), ": "], message, remedy && `. ${remedy}`,
     id && [" ", renderLink("Details", () => showTransfer(id))]));
   const remainder = `and ${formatCount(count - lines.length)} more`;
   const expandProblem = () => {
@@ -84,7 +84,7 @@ function renderProblem({ kind, count, examples }) {
     refreshPage();
   };
   if (lines.length < count) lines.push(lines.length < examples.length ? renderLink(remainder, expandProblem) : remainder);
-  return [renderBadge(kind === "blocked_stream" ? "bad" : "warning", kind.replaceAll("_", " ")), lines];
+  return [renderBadge(severity === "critical" ? "bad" : "warning", kind.replaceAll("_", " ")), lines];
 }
 
 const getPinnedBytes = (node) => Math.max(0, node.used_bytes - node.evictable_bytes) || 0;
