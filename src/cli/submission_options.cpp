@@ -1,7 +1,5 @@
 #include "cli/submission_options.h"
 
-#include "cli/upload.h"
-
 namespace obt {
 namespace {
 
@@ -41,8 +39,7 @@ Submission SubmissionOptions::create_submission() const {
   return submission;
 }
 
-Json push_path(ApiClient& client, const Path& path, Submission submission) {
-  const Upload upload = open_upload(path);
+Json push_upload(ApiClient& client, const Upload& upload, Submission submission) {
   if (submission.name.empty()) submission.name = upload.name;
   submission.is_directory = upload.is_directory;
   submission.size_bytes = upload.size_bytes;

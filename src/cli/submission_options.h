@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/client_session.h"
+#include "cli/upload.h"
 
 namespace obt {
 
@@ -15,7 +16,7 @@ struct SubmissionOptions {
   Submission create_submission() const;  // A relative deadline counts from this call.
 };
 
-// Pushes a file, a directory or standard input ("-"). An empty submission.name is taken from the path.
-Json push_path(ApiClient& client, const Path& path, Submission submission);
+// An empty submission.name is taken from the upload.
+Json push_upload(ApiClient& client, const Upload& upload, Submission submission);
 
 }  // namespace obt

@@ -72,8 +72,9 @@ ExitStatus report_submission(ClientSession& session, Json transfer,
 ExitStatus run_push(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
   try {
-    return report_submission(session, push_path(session.client, options.path, options.create_submission()),
-                             wait_deadline);
+    return report_submission(
+        session, push_upload(session.client, open_upload(options.path), options.create_submission()),
+        wait_deadline);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kStorageExhausted) throw;
     fmt::print(stderr, "obt: refused: {}\n", error.what());
