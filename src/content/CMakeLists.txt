@@ -1,1 +1,4 @@
-add_layer(content LAYERS manifest PACKAGES libarchive libzstd)
+add_layer(content LAYERS manifest PACKAGES libarchive libzstd bzip3 libhwy)
+# g++ 12 vectorizes their plain loops only at -O3.
+set_source_files_properties(floats/low_rank_prediction.cpp floats/master_codec.cpp floats/symbol_tables.cpp
+                            PROPERTIES COMPILE_OPTIONS -O3)

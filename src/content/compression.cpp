@@ -20,7 +20,7 @@ std::size_t check_result(std::size_t result) {
 
 }  // namespace
 
-bool is_compressible(ByteView sample) {
+bool is_sample_compressible(ByteView sample) {
   const Buffer output = Buffer::allocate(ZSTD_compressBound(sample.size()));
   const std::size_t compressed_bytes =
       check_result(ZSTD_compress(output.data(), output.size(), sample.data(), sample.size(), kSampleLevel));

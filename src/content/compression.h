@@ -7,7 +7,7 @@
 
 namespace obt {
 
-bool is_compressible(ByteView sample);
+bool is_sample_compressible(ByteView sample);
 
 class Compressor {
  public:

@@ -108,7 +108,7 @@ class CompressingShardWriter final : public ShardWriter {
       throw Error(ErrorCode::kInvalidArgument, "object {} exceeds the limit of {} bytes", object_,
                   kMaximumPayloadBytes);
     }
-    if (offset == 0 && is_compressible(chunk))
+    if (offset == 0 && is_sample_compressible(chunk))
       compressor_.emplace([this](ByteView bytes) { append_payload(bytes); });
     if (!compressor_) return append_payload(chunk);
     content_hasher_.append_bytes(chunk);

@@ -10,8 +10,10 @@ foreach(source ${fuzzer_sources})
   add_executable(${name} ${source} fuzz_main.cpp)
   target_link_libraries(${name} PRIVATE fuzz_support -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name})
-  file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name}_corpus)
+  set(prefix ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  file(MAKE_DIRECTORY ${prefix}_corpus)
   # Leaks are still reported at exit. A check after each input took most of the time of engine_fuzzer.
-  add_test(NAME ${name} COMMAND ${name} ${name}_corpus -max_total_time=${FUZZ_SECONDS} -max_len=16384
-                                -timeout=30 -detect_leaks=0 -artifact_prefix=${name}-)
+  add_test(NAME ${name} COMMAND ${name} ${prefix}_corpus -max_total_time=${FUZZ_SECONDS} -max_len=16384
+                                -timeout=30 -detect_leaks=0 -artifact_prefix=${prefix}-
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()

@@ -1,0 +1,123 @@
+#include "content/containers/container_parser.h"
+
+#include <charconv>
+
+#include "content/containers/pickle_scanner.h"
+#include "content/containers/safetensors_header.h"
+#include "content/floats/bit_stream.h"
+
+namespace obt {
+namespace {
+
+// Only sizes are read here. libarchive would consume the stream, whose every byte the encoder needs.
+constexpr std::size_t kTarBlockBytes = 512;
+constexpr std::size_t kTarSizeOffset = 124;
+constexpr std::size_t kTarSizeBytes = 12;
+constexpr std::size_t kTarMagicOffset = 257;
+
+constexpr std::string_view kZipEntrySignature = "PK\3\4";
+constexpr std::size_t kZipHeaderBytes = 30;
+constexpr std::size_t kZipSearchBytes = 4096;
+// The indexes of 16-bit fields in a ZIP entry's header.
+constexpr std::size_t kZipMethodIndex = 4;
+constexpr std::size_t kZipNameSizeIndex = 13;
+constexpr std::size_t kZipExtraSizeIndex = 14;
+
+// The field is octal, or from 8 GiB big-endian with the highest bit set.
+std::uint64_t parse_tar_size(ByteView field) {
+  constexpr std::size_t kSignificantBytes = 7;
+  std::uint64_t size = 0;
+  if (field.front() > INT8_MAX) {
+    for (const std::uint8_t byte : field.last(kSignificantBytes)) size = size << 8 | byte;
+  } else {
+    std::from_chars(as_text(field).begin(), as_text(field).end(), size, 8);
+  }
+  return size;
+}
+
+}  // namespace
+
+Region ContainerParser::parse_region() {
+  const std::uint64_t offset = input_.get_offset();
+  if (offset == 0 || offset == file_end_) {
+    state_ = State::kFileStart;
+    file_end_ = UINT64_MAX;
+    queued_regions_.clear();
+    storages_.clear();
+    if (const std::optional<Region> header = parse_tar_header(-offset % kTarBlockBytes)) return *header;
+  }
+  Region region = parse_file_region();
+  region.size_bytes = std::min(region.size_bytes, file_end_ - offset);
+  OBT_CHECK(region.size_bytes > 0);
+  return region;
+}
+
+Region ContainerParser::parse_file_region() {
+  if (state_ == State::kFileStart) {
+    state_ = State::kFileRemainder;
+    if (const std::optional<Region> entry = parse_zip_entry()) return *entry;
+    queue_safetensors_regions();
+  }
+  if (!queued_regions_.empty()) {
+    Region region = std::move(queued_regions_.front());
+    queued_regions_.pop_front();
+    return region;
+  }
+  if (state_ == State::kFileRemainder) return {UINT64_MAX};
+  const std::optional<Region> entry = parse_zip_entry();
+  return entry ? *entry : skip_to_zip_entry();
+}
+
+std::optional<Region> ContainerParser::parse_tar_header(std::size_t padding_bytes) {
+  const ByteView bytes = input_.peek_bytes(padding_bytes + kTarBlockBytes);
+  if (bytes.size() < padding_bytes + kTarBlockBytes) return std::nullopt;
+  const ByteView header = bytes.last(kTarBlockBytes);
+  if (!as_text(header.subspan(kTarMagicOffset)).starts_with("ustar")) return std::nullopt;
+  has_found_container_ = true;
+  file_end_ =
+      input_.get_offset() + bytes.size() + parse_tar_size(header.subspan(kTarSizeOffset, kTarSizeBytes));
+  return Region{bytes.size()};
+}
+
+void ContainerParser::queue_safetensors_regions() {
+  std::uint64_t end = 0;
+  for (auto& [begin, tensor] : peek_safetensors_header(input_)) {
+    if (begin < end) continue;
+    if (begin > end) queued_regions_.push_back({begin - end});
+    end = begin + tensor.size_bytes;
+    queued_regions_.push_back({end - begin, std::move(tensor)});
+    has_found_container_ = true;
+  }
+}
+
+// Recognizes the entries ARCHIVE/data.pkl and ARCHIVE/data/KEY. Their headers do not state their sizes.
+std::optional<Region> ContainerParser::parse_zip_entry() {
+  ByteView header = input_.peek_bytes(kZipHeaderBytes);
+  if (header.size() < kZipHeaderBytes || !as_text(header).starts_with(kZipEntrySignature) ||
+      load_element<std::uint16_t>(header, kZipMethodIndex) != 0) {
+    return std::nullopt;
+  }
+  const std::size_t name_bytes = load_element<std::uint16_t>(header, kZipNameSizeIndex);
+  const std::size_t header_bytes =
+      kZipHeaderBytes + name_bytes + load_element<std::uint16_t>(header, kZipExtraSizeIndex);
+  const std::string_view name =
+      as_text(input_.peek_bytes(kZipHeaderBytes + name_bytes).subspan(kZipHeaderBytes));
+  if (name.ends_with("/data.pkl")) {
+    PickleScan scan = scan_pickle(input_, header_bytes);
+    storages_ = std::move(scan.storages);
+    state_ = State::kTorchArchive;
+    has_found_container_ = true;
+    return Region{scan.end_distance};
+  }
+  const auto storage = storages_.extract(std::string(name.substr(name.rfind('/') + 1)));
+  if (!storage || storage.mapped().size_bytes == 0) return std::nullopt;
+  queued_regions_.push_back({storage.mapped().size_bytes, storage.mapped()});
+  return Region{header_bytes};
+}
+
+Region ContainerParser::skip_to_zip_entry() {
+  const std::size_t distance = as_text(input_.peek_bytes(kZipSearchBytes)).find(kZipEntrySignature, 1);
+  return {std::min(distance, kZipSearchBytes - kZipEntrySignature.size())};
+}
+
+}  // namespace obt

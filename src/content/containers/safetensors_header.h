@@ -1,0 +1,14 @@
+// The header of a safetensors file: its size in 8 bytes, then a JSON object with one member for each tensor.
+#pragma once
+
+#include <map>
+
+#include "content/containers/input_stream.h"
+#include "content/containers/tensor.h"
+
+namespace obt {
+
+// The tensors by their distance from the stream's position. Empty if no safetensors file starts there.
+std::map<std::uint64_t, Tensor> peek_safetensors_header(InputStream& input);
+
+}  // namespace obt

@@ -1,0 +1,121 @@
+#include "content/floats/float_codec.h"
+
+#include <algorithm>
+
+#include "content/floats/float_kernels.h"
+#include "content/floats/outlier_list.h"
+#include "core/rounding.h"
+
+namespace obt {
+namespace {
+
+// The elements after the last whole group of rANS states are stored verbatim.
+FloatModel create_model(FloatType type, std::size_t size_bytes, ByteView base) {
+  const std::size_t count = size_bytes / get_element_bytes(type);
+  if (count < kMinimumFloatCount)
+    throw Error(ErrorCode::kMalformedData, "a float block cannot have element_count={}", count);
+  OBT_CHECK(base.empty() || base.size() == size_bytes);
+  return {.type = type,
+          .element_count = count - count % count_rans_states(count),
+          .base = base.empty() ? nullptr : base.data()};
+}
+
+int count_contexts(const FloatModel& model) {
+  return model.base != nullptr ? kDifferenceContextCount : kStandaloneContextCount;
+}
+
+int get_maximum_zero_bits(FloatType type) {
+  return get_float_format(type).mantissa_bits - kMinimumMantissaBits;
+}
+
+// The bits that are set in any element.
+std::uint64_t unite_elements(ByteView elements, std::size_t element_bytes) {
+  std::uint64_t bits = unite_bits(elements);
+  for (std::size_t width = 32; width >= 8 * element_bytes; width /= 2)
+    bits = (bits | bits >> width) & ((std::uint64_t{1} << width) - 1);
+  return bits;
+}
+
+// Finds the bits that no element uses, as in fp32 tensors that were converted from bf16.
+void find_unused_bits(FloatModel& model, const std::uint8_t* elements) {
+  const std::size_t element_bytes = get_element_bytes(model.type);
+  const std::uint64_t sign_bit = std::uint64_t{1} << (8 * element_bytes - 1);
+  std::uint64_t bits = unite_elements({elements, kMinimumFloatCount * element_bytes}, element_bytes);
+  if ((bits & sign_bit) != 0 && (bits & 1) != 0) return;
+  for (const std::uint8_t* version : {elements, model.base}) {
+    if (version != nullptr)
+      bits |= unite_elements({version, model.element_count * element_bytes}, element_bytes);
+  }
+  model.is_signed = (bits & sign_bit) != 0;
+  model.zero_bits = std::min(std::countr_zero(bits), get_maximum_zero_bits(model.type));
+}
+
+// Owns the arrays that a FloatModel points to.
+struct ElementParameters {
+  std::unique_ptr<std::int16_t[]> scales;
+  std::unique_ptr<std::int16_t[]> predicted_changes;
+};
+
+ElementParameters attach_parameters(FloatModel& model, const MatrixScales& scales,
+                                    const std::optional<LowRankPrediction>& prediction) {
+  ElementParameters parameters{expand_scales(scales), prediction ? expand_prediction(*prediction) : nullptr};
+  model.scales = parameters.scales.get();
+  model.predicted_changes = parameters.predicted_changes.get();
+  return parameters;
+}
+
+}  // namespace
+
+Bytes encode_floats(const FloatMatrix& matrix, ByteView base) {
+  const std::size_t element_bytes = get_element_bytes(matrix.type);
+  FloatModel model = create_model(matrix.type, matrix.elements.size(), base);
+  model.column_count = std::min(matrix.column_count, model.element_count);
+  find_unused_bits(model, matrix.elements.data());
+  const auto [means, fit] = measure_matrix(model, matrix.elements.data());
+  const MatrixScales scales = quantize_scales(means);
+  const auto prediction = fit ? quantize_fit(*fit, scales, means.exponent_bias) : std::nullopt;
+  const ElementParameters parameters = attach_parameters(model, scales, prediction);
+  const TokenizedElements tokenized = tokenize_elements(model, matrix.elements.data());
+
+  BitWriter writer;
+  writer.write_golomb(static_cast<std::uint32_t>(model.type));
+  writer.write_golomb(model.column_count - 1);
+  writer.write_golomb(model.zero_bits);
+  writer.write_bits(model.is_signed, 1);
+  write_scales(writer, scales);
+  writer.write_bits(prediction.has_value(), 1);
+  if (prediction) write_prediction(writer, *prediction);
+  const SymbolTable table =
+      write_symbol_tables(writer, {tokenized.tokens.get(), model.element_count}, count_contexts(model));
+  write_outliers(writer, tokenized.outlier_indexes,
+                 matrix.elements.first(model.element_count * element_bytes), element_bytes);
+  for (const std::uint8_t byte : matrix.elements.subspan(model.element_count * element_bytes))
+    writer.write_bits(byte, 8);
+  Bytes body = writer.take_bytes();
+  const Buffer stream = encode_tokens(model, tokenized, table);
+  body.insert(body.end(), stream.data(), stream.data() + stream.size());
+  return body;
+}
+
+void decode_floats(ByteView body, ByteView base, MutableByteView elements) {
+  BitReader reader(body);
+  const auto type =
+      static_cast<FloatType>(reader.read_golomb(static_cast<std::uint32_t>(FloatType::kMaximum)));
+  FloatModel model = create_model(type, elements.size(), base);
+  model.column_count = reader.read_golomb(model.element_count - 1) + 1;
+  model.zero_bits = reader.read_golomb(get_maximum_zero_bits(type));
+  model.is_signed = reader.read_bits(1) == 1;
+  const std::size_t row_count = divide_rounding_up(model.element_count, model.column_count);
+  const MatrixScales scales = read_scales(reader, row_count, model.column_count);
+  std::optional<LowRankPrediction> prediction;
+  if (reader.read_bits(1) == 1) prediction = read_prediction(reader, row_count, model.column_count);
+  const ElementParameters parameters = attach_parameters(model, scales, prediction);
+  const SymbolTable table = read_symbol_tables(reader, count_contexts(model));
+  const OutlierList outliers(reader, model.element_count, get_element_bytes(type));
+  for (std::uint8_t& byte : elements.subspan(model.element_count * get_element_bytes(type)))
+    byte = reader.read_bits(8);
+  decode_elements(model, table, reader.get_remaining_bytes(), elements.data());
+  outliers.overwrite_elements(elements);
+}
+
+}  // namespace obt

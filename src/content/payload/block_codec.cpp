@@ -1,0 +1,163 @@
+#include "content/payload/block_codec.h"
+
+#include <cstring>
+
+#include "content/floats/float_codec.h"
+#include "content/floats/master_codec.h"
+#include "content/payload/byte_codecs.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kSampleCount = 509;  // Prime, so that the samples fall in different columns.
+constexpr std::size_t kTrialElementCount = 16384;
+// Differences are smaller than normally distributed values from a correlation of 0.5, which flips this share
+// of the signs.
+constexpr double kMaximumSignChangeFraction = 1.0 / 3;
+constexpr double kMaximumUnsignedFraction = 0.02;
+constexpr std::int64_t kSmallMasterChange = 1 << 14;  // In units of the last place.
+
+struct Candidate {
+  BlockMethod method = BlockMethod::kRaw;
+  Bytes body;
+};
+
+// Fractions of the sampled elements.
+struct ChangeSample {
+  double nonzero = 0;
+  double negative = 0;
+  double sign_changes = 0;
+  double small_changes = 0;
+};
+
+ChangeSample sample_changes(const FloatMatrix& matrix, ByteView base) {
+  const std::size_t element_bytes = get_element_bytes(matrix.type);
+  const std::int64_t sign_bit = std::int64_t{1} << (8 * element_bytes - 1);
+  constexpr double kShare = 1.0 / kSampleCount;
+  ChangeSample sample;
+  for (std::size_t index = 0; index < kSampleCount; ++index) {
+    const std::size_t offset = base.size() / element_bytes * index / kSampleCount * element_bytes;
+    std::int64_t element = 0;
+    std::int64_t base_element = 0;
+    std::memcpy(&element, &matrix.elements[offset], element_bytes);
+    std::memcpy(&base_element, &base[offset], element_bytes);
+    sample.nonzero += kShare * (element != 0);
+    sample.negative += kShare * (element >= sign_bit);
+    sample.sign_changes += kShare * ((element ^ base_element) >= sign_bit);
+    sample.small_changes += kShare * (std::abs(element - base_element) < kSmallMasterChange);
+  }
+  return sample;
+}
+
+bool is_base_useful(FloatMatrix matrix, ByteView base) {
+  if (base.empty()) return false;
+  const ChangeSample sample = sample_changes(matrix, base);
+  if (sample.negative > kMaximumUnsignedFraction * sample.nonzero)
+    return sample.sign_changes < kMaximumSignChangeFraction * sample.nonzero;
+  base = base.first(std::min(base.size(), kTrialElementCount * get_element_bytes(matrix.type)));
+  matrix.elements = matrix.elements.first(base.size());
+  return encode_floats(matrix, base).size() < encode_floats(matrix, {}).size();
+}
+
+std::optional<Candidate> encode_from_twin(const InputBlock& block, ByteView twin) {
+  const ByteView bytes = block.bytes.get_view();
+  if (block.type == FloatType::kFp32 && bytes.size() == 2 * twin.size() &&
+      get_element_bytes(block.twin_type) == 2) {
+    if (std::optional<Bytes> body = encode_master(block.twin_type, bytes, twin))
+      return Candidate{BlockMethod::kMasterFromTwin, *std::move(body)};
+  } else if (get_element_bytes(*block.type) == 2 && 2 * bytes.size() == twin.size()) {
+    if (std::optional<Bytes> body = encode_weights(*block.type, bytes, twin))
+      return Candidate{BlockMethod::kWeightsFromTwin, *std::move(body)};
+  }
+  return std::nullopt;
+}
+
+Candidate select_smaller(Candidate first, Candidate second) {
+  return first.body.size() <= second.body.size() ? std::move(first) : std::move(second);
+}
+
+Candidate encode_float_block(const InputBlock& block, ByteView base, ByteView twin) {
+  const FloatMatrix matrix{*block.type, block.column_count, block.bytes.get_view()};
+  if (std::optional<Candidate> candidate = encode_from_twin(block, twin)) {
+    const bool is_base_closer = candidate->method == BlockMethod::kMasterFromTwin && !base.empty() &&
+                                sample_changes(matrix, base).small_changes > 0.5;
+    if (!is_base_closer) return *std::move(candidate);
+    return select_smaller(*std::move(candidate), {BlockMethod::kBaseDifference, encode_floats(matrix, base)});
+  }
+  if (is_base_useful(matrix, base)) return {BlockMethod::kBaseDifference, encode_floats(matrix, base)};
+  return {BlockMethod::kFloats, encode_floats(matrix, {})};
+}
+
+// Returns nullopt for incompressible bytes.
+std::optional<Candidate> select_candidate(const InputBlock& block, const BlockReferences& references,
+                                          BlockMethod other_method) {
+  const ByteView bytes = block.bytes.get_view();
+  if (as_text(bytes) == as_text(references.base.get_view())) return Candidate{BlockMethod::kBaseCopy};
+  if (as_text(bytes) == as_text(references.twin.get_view())) return Candidate{BlockMethod::kTwinCopy};
+  if (block.type) {
+    Candidate candidate = encode_float_block(block, references.base.get_view(), references.twin.get_view());
+    // The float models do not see repetition, as in masks, position tables and dequantized weights.
+    if (candidate.body.size() < estimate_compressed_fraction(bytes) * bytes.size()) return candidate;
+    return select_smaller(std::move(candidate), {BlockMethod::kZstd, compress_zstd(bytes)});
+  }
+  if (!is_compressible(bytes)) return std::nullopt;
+  if (other_method == BlockMethod::kBzip3 && !block.is_tensor)
+    return Candidate{BlockMethod::kBzip3, compress_bzip3(bytes)};
+  return Candidate{BlockMethod::kZstd, compress_zstd(bytes)};
+}
+
+void copy_whole_block(ByteView source, MutableByteView output) {
+  if (source.size() != output.size())
+    throw Error(ErrorCode::kMalformedData, "a block of {} bytes cannot copy {}", output.size(),
+                source.size());
+  std::ranges::copy(source, output.begin());
+}
+
+void decode_body(const EncodedBlock& block, ByteView base, ByteView twin, MutableByteView output) {
+  switch (block.header.method) {
+    case BlockMethod::kRaw:
+      return copy_whole_block(block.body, output);
+    case BlockMethod::kZstd:
+      return decompress_zstd(block.body, output);
+    case BlockMethod::kBzip3:
+      return decompress_bzip3(block.body, output);
+    case BlockMethod::kFloats:
+      return decode_floats(block.body, {}, output);
+    case BlockMethod::kBaseCopy:
+      return copy_whole_block(base, output);
+    case BlockMethod::kBaseDifference:
+      return decode_floats(block.body, base, output);
+    case BlockMethod::kTwinCopy:
+      return copy_whole_block(twin, output);
+    case BlockMethod::kWeightsFromTwin:
+      return decode_weights(block.body, twin, output);
+    case BlockMethod::kMasterFromTwin:
+      return decode_master(block.body, twin, output);
+  }
+}
+
+}  // namespace
+
+EncodedBlock encode_block(const InputBlock& block, std::uint32_t crc, const BlockReferences& references,
+                          BlockMethod other_method) {
+  const ByteView bytes = block.bytes.get_view();
+  std::optional<Candidate> candidate = select_candidate(block, references, other_method);
+  if (!candidate || candidate->body.size() >= bytes.size())
+    candidate = {BlockMethod::kRaw, Bytes(bytes.begin(), bytes.end())};
+  const BlockHeader header{.method = candidate->method,
+                           .size_bytes = static_cast<std::uint32_t>(bytes.size()),
+                           .crc = crc,
+                           .body_bytes = static_cast<std::uint32_t>(candidate->body.size())};
+  return {header, std::move(candidate->body)};
+}
+
+Buffer decode_block(const EncodedBlock& block, const BlockReferences& references) {
+  Buffer output = Buffer::allocate(block.header.size_bytes);
+  decode_body(block, references.base.get_view(), references.twin.get_view(), output.get_view());
+  if (const std::uint32_t crc = compute_crc32c(output.get_view()); crc != block.header.crc)
+    throw Error(ErrorCode::kMalformedData, "a block decodes to crc={:08x}; expected {:08x}", crc,
+                block.header.crc);
+  return output;
+}
+
+}  // namespace obt

@@ -1,0 +1,60 @@
+// Cuts a file into the blocks that are encoded, so that each holds part of one tensor or of none.
+#pragma once
+
+#include <unordered_map>
+
+#include "content/containers/container_parser.h"
+#include "content/payload/block_format.h"
+
+namespace obt {
+
+// Bounds the encoder's tables. Later blocks, from about 256 GiB, serve as neither twins nor bases.
+inline constexpr std::size_t kMaximumIndexedBlockCount = 1 << 18;
+inline constexpr std::size_t kByteBlockBytes = kMebibyte;
+
+struct InputBlock {
+  std::uint64_t offset = 0;
+  Buffer bytes;
+  std::uint64_t key = 0;  // Equal for the same part of the same tensor in successive checkpoints.
+  bool is_tensor = false;
+  std::optional<FloatType> type;
+  std::size_t column_count = 0;
+  // A guess, from the first elements. The twin has no twin itself.
+  std::optional<std::uint64_t> twin_offset;
+  FloatType twin_type = FloatType::kBf16;
+};
+
+class BlockReader {
+ public:
+  // other_block_bytes is the size of the blocks outside tensors.
+  BlockReader(ByteSource source, std::size_t other_block_bytes)
+      : input_(std::move(source)), other_block_bytes_(other_block_bytes) {}
+
+  bool is_at_end() { return input_.is_at_end(); }
+  InputBlock read_block();  // Requires !is_at_end().
+  bool has_found_container() const { return parser_.has_found_container(); }
+
+ private:
+  struct Twin {
+    std::uint64_t offset = 0;
+    FloatType type = FloatType::kBf16;
+    std::uint32_t element_count = 0;
+  };
+
+  void start_region_if_due();
+  InputBlock read_other_block();
+  InputBlock read_tensor_block();
+  std::size_t match_twin(InputBlock& block, std::size_t element_count);
+
+  InputStream input_;
+  ContainerParser parser_{input_};
+  const std::size_t other_block_bytes_;
+  Region region_;
+  std::uint64_t unread_bytes_ = 0;  // Of region_.
+  std::uint64_t tensor_key_ = 0;
+  std::unordered_map<std::uint64_t, std::uint32_t> occurrence_counts_;  // By a tensor's name and size.
+  std::unordered_map<std::uint64_t, Twin> twins_;                       // By fingerprint.
+  std::optional<std::uint64_t> last_twin_offset_;
+};
+
+}  // namespace obt

@@ -1,0 +1,60 @@
+// Turns a file into a payload in one pass, in parallel and in bounded memory. Every block is decoded again
+// and compared with the bytes that were hashed.
+#pragma once
+
+#include "content/bulk_file.h"
+#include "content/payload/block_format.h"
+#include "manifest/hash_chain.h"
+
+namespace obt {
+
+struct IndexedBlock {
+  std::uint64_t key = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t size_bytes = 0;
+  std::uint32_t crc = 0;
+
+  OBT_FIELDS(key, offset, size_bytes, crc)
+};
+
+// An earlier version of the file. A block that cannot be read, or fails its CRC, is not used.
+struct EncodingBase {
+  std::vector<IndexedBlock> index;
+  RangeReader read_range;
+};
+
+// Where the encoder keeps a checkpoint's bytes, to read twins back. Both are thread-safe. A write that fails
+// must not throw: it costs only the ratio.
+struct FileCopy {
+  std::function<void(std::uint64_t offset, ByteView bytes)> write_range;
+  RangeReader read_range;
+};
+
+struct EncoderOptions {
+  BlockMethod other_method = BlockMethod::kZstd;  // For data outside tensors.
+  int thread_count = 0;                           // 0: only the caller's thread.
+  std::optional<EncodingBase> base;
+  std::optional<FileCopy> copy;
+};
+
+struct PayloadSink {
+  ByteSink append_bytes;
+  // The hasher of the payload so far. While the payload equals the file, it spares a second SHA-256.
+  std::function<Sha256Hasher()> copy_hasher;
+};
+
+struct EncodedFile {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t verbatim_bytes = 0;    // The payload starts with this much of the file, and then has blocks.
+  std::optional<Sha256Digest> sha256;  // Absent if the payload is the file.
+  bool uses_base = false;
+  std::vector<IndexedBlock> index;  // Empty unless the file has tensors and was written to the copy.
+};
+
+// Rethrows the exceptions of `source` and `sink`, which it calls on the caller's thread only.
+EncodedFile encode_file(const ByteSource& source, const PayloadSink& sink, EncoderOptions options);
+
+// Throws kMalformedData for a range beyond the end of the file.
+RangeReader create_range_reader(std::shared_ptr<File> file);
+
+}  // namespace obt

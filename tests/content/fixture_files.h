@@ -1,0 +1,36 @@
+// Reads tests/content/fixtures, relative to the repository's root.
+#pragma once
+
+#include <fstream>
+
+#include "content/tar_packer.h"
+#include "core/file_operations.h"
+#include "simulation/simulated_file_system.h"
+
+namespace obt {
+
+inline const Path kFixtureDirectory = "tests/content/fixtures";
+
+inline Bytes read_fixture(const Path& name) {
+  Bytes bytes(std::filesystem::file_size(kFixtureDirectory / name));
+  std::ifstream(kFixtureDirectory / name).read(reinterpret_cast<char*>(bytes.data()), bytes.size());
+  return bytes;
+}
+
+inline Bytes pack_files(const std::map<std::string, Bytes>& files) {
+  SimulatedFileSystem disk(1);
+  for (const auto& [name, bytes] : files) replace_file_durably(disk, "/" + name, bytes);
+  Bytes archive;
+  TarPacker(disk, "/").write_archive(
+      [&](ByteView bytes) { archive.insert(archive.end(), bytes.begin(), bytes.end()); });
+  return archive;
+}
+
+inline Bytes pack_fixture(const Path& directory) {
+  std::map<std::string, Bytes> files;
+  for (const auto& entry : std::filesystem::directory_iterator(kFixtureDirectory / directory))
+    files[entry.path().filename()] = read_fixture(directory / entry.path().filename());
+  return pack_files(files);
+}
+
+}  // namespace obt
