@@ -65,11 +65,13 @@ bool is_ambiguous_number(std::string_view text, char field_separator) {
           text.size() == 5);
 }
 
+Error make_ambiguity_error(std::string_view number) {
+  return {ErrorCode::kInvalidArgument,
+          "'{}' is ambiguous: write it without a thousands separator, or without three decimals", number};
+}
+
 double parse_spreadsheet_number(std::string_view text, char field_separator) {
-  if (is_ambiguous_number(text, field_separator)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "'{}' is ambiguous: write it without a thousands separator, or without three decimals", text);
-  }
+  if (is_ambiguous_number(text, field_separator)) throw make_ambiguity_error(text);
   std::string digits(text);
   const std::size_t comma_index = text.find(',');
   const std::size_t point_index = text.find('.');
@@ -88,7 +90,31 @@ std::uint64_t parse_spreadsheet_count(std::string_view text, char field_separato
     if (field_separator != ',' && has_digit_grouping(text, separator)) std::erase(digits, separator);
   }
   const double count = parse_spreadsheet_number(digits, field_separator);
-  return static_cast<std::uint64_t>(check_range("the value", count, 0, kMaximumCount));
+  if (count < 0 || count > kMaximumCount)
+    throw Error(ErrorCode::kInvalidArgument, "the value {} is outside 0 to {}", text, kMaximumCount);
+  return static_cast<std::uint64_t>(count);
+}
+
+// The number in "1,5 GB" or "4E+10".
+std::string_view get_leading_number(std::string_view text) {
+  return trim_whitespace(text.substr(0, text.find_first_not_of("0123456789+-.,eE ")));
+}
+
+// Returns parse(text), after rewriting a leading number that has a decimal comma or digit grouping.
+auto parse_spreadsheet_quantity(std::string_view text, char field_separator, const auto& parse) {
+  const std::string_view number = get_leading_number(text);
+  if (number.find_first_of(",. ") == number.npos || number.starts_with('-')) return parse(text);
+  return parse(
+      fmt::format("{}{}", parse_spreadsheet_number(number, field_separator), text.substr(number.size())));
+}
+
+Duration parse_spreadsheet_duration(std::string_view text, char field_separator) {
+  // In the locales of semicolon-separated files, "10.800" is three hours.
+  if (field_separator == ';' && has_digit_grouping(text, '.') && get_leading_number(text) == text)
+    throw make_ambiguity_error(text);
+  const std::vector<std::string> parts = split_csv_line(text, ':');
+  if (parts.size() == 3) return parse_duration(fmt::format("{}h{}m{}s", parts[0], parts[1], parts[2]));
+  return parse_spreadsheet_quantity(text, field_separator, parse_duration);
 }
 
 // A row that starts with a failed formula must not be skipped as a comment.
@@ -163,9 +189,22 @@ class TableReader {
 
 }  // namespace
 
+std::size_t CsvRow::find_column(std::string_view column) const {
+  if (const auto entry = header_.cached_indexes.find(column); entry != header_.cached_indexes.end())
+    return entry->second;
+  const std::string name = normalize_column(column);
+  if (std::ranges::count(header_.columns, name) > 1)
+    throw Error(ErrorCode::kInvalidArgument, "duplicate column {}", column);
+  return header_.cached_indexes[std::string(column)] =
+             std::ranges::find(header_.columns, name) - header_.columns.begin();
+}
+
+bool CsvRow::has_column(std::string_view column) const {
+  return find_column(column) < header_.columns.size();
+}
+
 std::string_view CsvRow::get_text(std::string_view column) const {
-  const std::size_t index =
-      std::ranges::find(header_.columns, normalize_column(column)) - header_.columns.begin();
+  const std::size_t index = find_column(column);
   return index < fields_.size() ? std::string_view(fields_[index]) : std::string_view();
 }
 
@@ -178,6 +217,36 @@ std::string_view CsvRow::get_required_text(std::string_view column) const {
 double CsvRow::get_number(std::string_view column) const {
   return parse_field(
       column, [&](std::string_view text) { return parse_spreadsheet_number(text, header_.separator); });
+}
+
+double CsvRow::get_number(std::string_view column, double minimum, double maximum,
+                          std::string_view unit) const {
+  const double value = get_number(column);
+  if (value >= minimum && value <= maximum) return value;
+  const std::string suffix = unit.empty() ? "" : fmt::format(" {}", unit);
+  throw Error(ErrorCode::kInvalidArgument, "column {0}: {1}{2} is outside {3} to {4}{2}", column,
+              get_text(column), suffix, minimum, maximum);
+}
+
+BitRate CsvRow::get_mbps(std::string_view column) const {
+  return convert_mbps(get_number(column, 0, kMaximumMbps, kMegabitsPerSecond.name));
+}
+
+std::uint64_t CsvRow::get_byte_size(std::string_view column) const {
+  return parse_field(column, [&](std::string_view text) {
+    return parse_spreadsheet_quantity(text, header_.separator, parse_byte_size);
+  });
+}
+
+Duration CsvRow::get_duration(std::string_view column) const {
+  return parse_field(
+      column, [&](std::string_view text) { return parse_spreadsheet_duration(text, header_.separator); });
+}
+
+bool CsvRow::get_boolean(std::string_view column) const {
+  static constexpr auto kSpellings =
+      std::to_array<std::string_view>({"false", "true", "no", "yes", "0", "1", "n", "y"});
+  return parse_field(column, [](std::string_view text) { return parse_choice(text, kSpellings) % 2 == 1; });
 }
 
 std::uint64_t CsvRow::get_count(std::string_view column) const {

@@ -6,15 +6,19 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "config/text_file.h"
 #include "core/error.h"
+#include "core/units.h"
 
 namespace obt {
 
 struct CsvHeader {
   char separator = ',';
   std::vector<std::string> columns;  // Normalized names.
+  mutable std::map<std::string, std::size_t, std::less<>>
+      cached_indexes;  // By the name that the reader uses.
 };
 
 // Errors are kInvalidArgument and name the column.
@@ -25,8 +29,18 @@ class CsvRow {
 
   std::size_t get_line_number() const { return line_number_; }
   std::string_view get_text(std::string_view column) const;  // Empty if the column or the field is absent.
+  bool has_column(std::string_view column) const;
+  bool has_value(std::string_view column) const { return !get_text(column).empty(); }
   std::string_view get_required_text(std::string_view column) const;
   double get_number(std::string_view column) const;  // Accepts a decimal comma and digit grouping.
+  // The error quotes the field as the file has it, followed by `unit`.
+  double get_number(std::string_view column, double minimum, double maximum,
+                    std::string_view unit = {}) const;
+  BitRate get_mbps(std::string_view column) const;
+  // These take the spellings of get_number(), with or without a unit. A duration may also be H:MM:SS.
+  std::uint64_t get_byte_size(std::string_view column) const;
+  Duration get_duration(std::string_view column) const;
+  bool get_boolean(std::string_view column) const;  // True or false, yes or no, 1 or 0.
   // From 0 to 10^15, rounded down. In a file that may have decimal commas, "20.000" and "20,000" are 20000.
   std::uint64_t get_count(std::string_view column) const;
 
@@ -41,6 +55,8 @@ class CsvRow {
   }
 
  private:
+  std::size_t find_column(std::string_view column) const;  // The column count if it is absent.
+
   const CsvHeader& header_;
   std::span<const std::string> fields_;
   std::size_t line_number_;

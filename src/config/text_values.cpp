@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <set>
 #include <sstream>
@@ -22,7 +23,6 @@ constexpr int kMinimumYear = 1970;
 constexpr int kMaximumYear = 2200;
 constexpr double kMaximumDurationSeconds = 50 * 365 * 86400.0;
 constexpr double kMaximumByteSize = 9e18;
-constexpr double kMaximumMbps = 1e6;
 
 constexpr std::array kUnambiguousDateFormats = {"%FT",       "%F ",       "%Y/%m/%d-",  "%d %b %Y ",
                                                 "%Y/%m/%d ", "%d-%b-%Y ", "%b %d, %Y ", "%d.%m.%Y ",
@@ -86,14 +86,33 @@ class FormatMatcher {
   std::istringstream stream_;
 };
 
+bool is_supported_date(date::year_month_day day) {
+  return day.ok() && day.year() >= date::year(kMinimumYear) && day.year() <= date::year(kMaximumYear);
+}
+
+// In `pattern`, 0 stands for any digit.
+bool matches_pattern(std::string_view text, std::string_view pattern) {
+  return std::ranges::equal(text, pattern, {}, [](char c) { return c >= '0' && c <= '9' ? '0' : c; });
+}
+
+// A year and a day of the year. "%j" would accept the month "2027-02", and day 366 of a common year.
+std::optional<date::sys_days> match_ordinal_date(std::string_view text) {
+  constexpr std::array kPatterns = {"0000-000T", "0000-000 ", "0000/000 ", "0000-000/"};
+  if (std::ranges::none_of(kPatterns, std::bind_front(matches_pattern, text))) return std::nullopt;
+  const date::year year(parse_integer<int>(text.substr(0, 4)));
+  const date::year_month_day day(date::sys_days(year / 1 / 1) +
+                                 date::days(parse_integer<int>(text.substr(5, 3)) - 1));
+  return is_supported_date(day) && day.year() == year ? std::optional<date::sys_days>(day) : std::nullopt;
+}
+
 // Returns each possible reading. `text` ends with the separator that precedes the time of day.
 std::set<date::sys_days> match_date(std::string_view text) {
+  if (const std::optional<date::sys_days> day = match_ordinal_date(text)) return {*day};
   FormatMatcher matcher(text);
   std::set<date::sys_days> readings;
   const auto add_reading = [&](const char* format) {
     const date::year_month_day day = matcher.match_format(format).value_or(TimeFields{}).values.ymd;
-    if (day.ok() && day.year() >= date::year(kMinimumYear) && day.year() <= date::year(kMaximumYear))
-      readings.insert(day);
+    if (is_supported_date(day)) readings.insert(day);
   };
   for (const char* format : kUnambiguousDateFormats) {
     add_reading(format);
@@ -124,6 +143,21 @@ std::size_t find_time_of_day(std::string_view text) {
   return text.substr(0, colon_index).find_last_not_of("0123456789") + 1;
 }
 
+// The fast path for what format_time() writes, because a plan can have millions of times.
+std::optional<WallTime> match_canonical_time(std::string_view text) {
+  const bool has_milliseconds = matches_pattern(text, "0000-00-00T00:00:00.000Z");
+  if (!has_milliseconds && !matches_pattern(text, "0000-00-00T00:00:00Z")) return std::nullopt;
+  const auto parse_digits = [&](std::size_t index, std::size_t count = 2) {
+    return parse_integer<int>(text.substr(index, count));
+  };
+  const date::year_month_day day = date::year(parse_digits(0, 4)) / parse_digits(5) / parse_digits(8);
+  const Duration hours = parse_digits(11) * 1h;
+  const Duration minutes = parse_digits(14) * 1min;
+  const Duration seconds = parse_digits(17) * 1s + (has_milliseconds ? parse_digits(20, 3) : 0) * 1ms;
+  if (!is_supported_date(day) || hours >= 24h || minutes >= 1h || seconds >= 1min) return std::nullopt;
+  return date::sys_days(day) + hours + minutes + seconds;
+}
+
 }  // namespace
 
 std::string_view trim_whitespace(std::string_view text) {
@@ -150,7 +184,17 @@ double check_range(std::string_view label, double value, double minimum, double 
   throw Error(ErrorCode::kInvalidArgument, "{} {} is outside {} to {}", label, value, minimum, maximum);
 }
 
-BitRate parse_mbps(std::string_view text) { return convert_mbps(parse_number(text)); }
+BitRate parse_rate(std::string_view text, RateUnit unit) {
+  const double value = parse_number(text);
+  const double maximum = kMaximumMbps * kMegabitsPerSecond.bits_per_second / unit.bits_per_second;
+  if (value < 0 || value > maximum) {
+    throw Error(ErrorCode::kInvalidArgument, "the rate {0} {1} is outside 0 to {2} {1}",
+                trim_whitespace(text), unit.name, maximum);
+  }
+  return {static_cast<std::uint64_t>(std::llround(value * unit.bits_per_second))};
+}
+
+BitRate parse_mbps(std::string_view text) { return parse_rate(text, kMegabitsPerSecond); }
 
 BitRate convert_mbps(double mbps) {
   check_range("the rate", mbps, 0, kMaximumMbps);
@@ -159,6 +203,7 @@ BitRate convert_mbps(double mbps) {
 
 WallTime parse_time(std::string_view text) {
   text = trim_whitespace(text);
+  if (const std::optional<WallTime> time = match_canonical_time(text)) return *time;
   const std::size_t hour_index = find_time_of_day(text);
   const std::set<date::sys_days> days = match_date(text.substr(0, hour_index));
   const std::optional<Duration> time_of_day = match_time_of_day(text.substr(hour_index));

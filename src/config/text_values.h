@@ -18,6 +18,15 @@ std::string to_lower_case(std::string_view text);  // ASCII letters only.
 double parse_number(std::string_view text);  // Finite.
 // Returns `value`, or throws "LABEL VALUE is outside MINIMUM to MAXIMUM".
 double check_range(std::string_view label, double value, double minimum, double maximum);
+
+struct RateUnit {
+  std::string_view name;
+  double bits_per_second = 1;
+};
+inline constexpr RateUnit kMegabitsPerSecond = {"Mbit/s", 1e6};
+inline constexpr double kMaximumMbps = 1e6;
+
+BitRate parse_rate(std::string_view text, RateUnit unit);
 BitRate parse_mbps(std::string_view text);
 BitRate convert_mbps(double mbps);  // Rejects a rate outside 0 to 1 Tbit/s.
 // ISO 8601, and the other unambiguous spellings of a date and a time. UTC unless it has an offset.

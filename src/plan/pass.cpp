@@ -2,10 +2,12 @@
 
 namespace obt {
 
-std::vector<Pass> group_passes(const ContactPlan& plan) {
+std::vector<Pass> group_passes(const ContactPlan& plan) { return group_passes(plan.get_contacts()); }
+
+std::vector<Pass> group_passes(std::span<const Contact> rows_by_start) {
   std::vector<Pass> passes;
   std::map<std::pair<NodeId, NodeId>, std::size_t> latest_pass_indexes;
-  for (Contact row : plan.get_contacts()) {
+  for (Contact row : rows_by_start) {
     if (row.end <= row.start) continue;
     const auto [entry, is_first] = latest_pass_indexes.try_emplace({row.node, row.station});
     if (is_first || passes[entry->second].end < row.start) {
@@ -18,6 +20,28 @@ std::vector<Pass> group_passes(const ContactPlan& plan) {
     pass.rows.push_back(row);
   }
   return passes;
+}
+
+std::vector<Contact> list_pass_rows(std::span<const Pass> passes) {
+  std::vector<Contact> rows;
+  for (const Pass& pass : passes) rows.insert(rows.end(), pass.rows.begin(), pass.rows.end());
+  return rows;
+}
+
+Pass clip_pass(const Pass& pass, WallTime start, WallTime end) {
+  Pass clipped{pass.node, pass.station, std::max(start, pass.start), std::min(end, pass.end)};
+  for (Contact row : pass.rows) {
+    row.start = std::max(row.start, start);
+    row.end = std::min(row.end, end);
+    if (row.start < row.end) clipped.rows.push_back(row);
+  }
+  return clipped;
+}
+
+double compute_pass_bytes(const Pass& pass, BitRate Contact::*rate) {
+  double size_bytes = 0;
+  for (const Contact& row : pass.rows) size_bytes += compute_capacity_bytes(row.*rate, row.end - row.start);
+  return size_bytes;
 }
 
 }  // namespace obt

@@ -12,9 +12,16 @@ struct Pass {
   WallTime start;
   WallTime end;
   std::vector<Contact> rows;  // Each starts where the previous one ends.
+
+  bool operator==(const Pass&) const = default;
 };
 
 // Sorted by start. Where rows of one pair overlap, the earlier row applies.
 std::vector<Pass> group_passes(const ContactPlan& plan);
+std::vector<Pass> group_passes(std::span<const Contact> rows_by_start);
+std::vector<Contact> list_pass_rows(std::span<const Pass> passes);
+
+Pass clip_pass(const Pass& pass, WallTime start, WallTime end);       // Has no rows if nothing remains.
+double compute_pass_bytes(const Pass& pass, BitRate Contact::*rate);  // Of whole IP packets.
 
 }  // namespace obt

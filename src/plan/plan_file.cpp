@@ -18,25 +18,26 @@ PlanRow parse_plan_row(const CsvRow& fields) {
               .station = std::string(fields.get_required_text("station")),
               .start = fields.parse_field("start", parse_time),
               .end = fields.parse_field("end", parse_time),
-              .downlink = convert_mbps(fields.get_number("downlink_mbps")),
-              .uplink = convert_mbps(fields.get_number("uplink_mbps")),
+              .downlink = fields.get_mbps("downlink_mbps"),
+              .uplink = fields.get_mbps("uplink_mbps"),
               .line_number = fields.get_line_number()};
-  validate_contact_interval(row.start, row.end);
+  if (row.end <= row.start) throw make_interval_error(fields.get_text("start"), fields.get_text("end"));
   return row;
 }
 
 }  // namespace
 
-void validate_contact_interval(WallTime start, WallTime end) {
-  if (end <= start) {
-    throw Error(ErrorCode::kInvalidArgument, "end {} is not after start {}", format_time(end),
-                format_time(start));
-  }
+Error make_interval_error(std::string_view start_text, std::string_view end_text) {
+  return {ErrorCode::kInvalidArgument, "end {} is not after start {}", end_text, start_text};
+}
+
+void visit_plan_rows(const TextSource& source, const std::function<void(PlanRow)>& handle_row) {
+  read_csv_table(source, kColumns, [&](const CsvRow& fields) { handle_row(parse_plan_row(fields)); });
 }
 
 std::vector<PlanRow> read_plan_rows(const TextSource& source) {
   std::vector<PlanRow> rows;
-  read_csv_table(source, kColumns, [&](const CsvRow& fields) { rows.push_back(parse_plan_row(fields)); });
+  visit_plan_rows(source, [&](PlanRow row) { rows.push_back(std::move(row)); });
   return rows;
 }
 

@@ -17,7 +17,8 @@ struct PlanRow {
   std::size_t line_number = 0;  // 0 if it was not read from plan.csv.
 };
 
-void validate_contact_interval(WallTime start, WallTime end);
+Error make_interval_error(std::string_view start_text, std::string_view end_text);
+void visit_plan_rows(const TextSource& source, const std::function<void(PlanRow)>& handle_row);
 std::vector<PlanRow> read_plan_rows(const TextSource& source);
 // Returns version 0. If `local_node` is an orbital node, only its own rows are parsed and kept.
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster,

@@ -16,9 +16,7 @@ Duration compute_period(const ContactPlan& plan) {
 std::map<NodeId, double> compute_capacities(const ClusterConfig& cluster, const std::vector<Pass>& passes,
                                             BitRate Contact::*rate, Duration period, double loss_fraction) {
   const auto compute_volume = [&](const Pass& pass) {
-    double volume = 0;
-    for (const Contact& row : pass.rows) volume += compute_capacity_bytes(row.*rate, row.end - row.start);
-    return volume * (1 - loss_fraction);
+    return compute_pass_bytes(pass, rate) * (1 - loss_fraction);
   };
   std::map<NodeId, double> station_volumes;
   for (const Pass& pass : passes) station_volumes[pass.station] += compute_volume(pass);

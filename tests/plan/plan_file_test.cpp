@@ -43,7 +43,7 @@ TEST(PlanFileTest, ReportsLineAndCause) {
       {"gs,sat" + kTimes + "1,1", ":2: column node: 'gs' has the role station, expected orbital"},
       {"sat,gs" + kTimes + "1", ":2: column uplink_mbps is empty"},
       {"sat,gs" + kTimes + "1,0,2", ":2: the row has 7 fields"},
-      {"sat,gs" + kTimes + "-1,1", ":2: the rate -1 is outside"},
+      {"sat,gs" + kTimes + "-1,1", ":2: column downlink_mbps: -1 Mbit/s is outside"},
       {"#REF!,gs" + kTimes + "1,1", ":2: the first field is the spreadsheet error #REF!"},
       {"sat,gs" + kTimes + "nan,1", ":2: column downlink_mbps: 'nan' is not a number"},
       {"sat,gs,2027-01-18 12:01,2027-01-18 12:00,1,1", "is not after start"},

@@ -12,6 +12,7 @@ class GmatReader {
 
   void read_file(const Path& path) {
     read_text_lines(path, std::bind_front(&GmatReader::handle_line, this));
+    finish_sampled_passes();
     if (!has_event_count_) table_.check_end_of_file(path);
     if (!observer_.empty() && block_row_count_ > 0) {
       throw Error(ErrorCode::kInvalidArgument,
@@ -29,6 +30,7 @@ class GmatReader {
                                   : to_lower_case(trim_report_line(line.substr(0, colon_index)));
     const std::string_view value = trim_report_line(line.substr(colon_index + 1));
     if (label == "target") {
+      finish_sampled_passes();
       target_ = value;
     } else if (label == "observer") {
       observer_ = value;
@@ -46,8 +48,28 @@ class GmatReader {
       throw Error(ErrorCode::kInvalidArgument, "no '{}:' line precedes this row",
                   target_.empty() ? "Target" : "Observer");
     }
+    if (!row.pass_number.empty()) return add_sample(station, row);
     builder_.add_pass(target_, station, row.start, row.end);
     ++block_row_count_;
+  }
+
+  // The azimuth and elevation layouts have many rows for each pass.
+  void add_sample(const std::string& station, const VisibilityRow& sample) {
+    const auto [entry, is_first] =
+        sampled_passes_.try_emplace({station, parse_number(sample.pass_number)}, sample);
+    entry->second.start = std::min(entry->second.start, sample.start);
+    entry->second.end = std::max(entry->second.end, sample.end);
+    if (is_first) ++block_row_count_;
+  }
+
+  void finish_sampled_passes() {
+    for (const auto& [key, pass] : std::exchange(sampled_passes_, {})) {
+      const auto& [station, pass_number] = key;
+      if (pass.start == pass.end)
+        builder_.add_warning(
+            fmt::format("skipped pass {} over {}, which has only one sample", pass_number, station));
+      builder_.add_pass(target_, station, pass.start, pass.end);
+    }
   }
 
   void finish_block(double event_count) {
@@ -64,7 +86,8 @@ class GmatReader {
   PlanBuilder& builder_;
   VisibilityTable table_;
   std::string target_;
-  std::string observer_;  // Empty outside a block.
+  std::string observer_;                                                    // Empty outside a block.
+  std::map<std::pair<std::string, double>, VisibilityRow> sampled_passes_;  // By station and pass number.
   std::size_t block_row_count_ = 0;
   std::size_t line_number_ = 0;
   bool has_event_count_ = false;

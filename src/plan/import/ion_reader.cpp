@@ -12,7 +12,7 @@ namespace {
 
 using Words = std::vector<std::string>;
 
-BitRate parse_bytes_per_second(std::string_view text) { return convert_mbps(parse_number(text) * 8 / 1e6); }
+BitRate parse_bytes_per_second(std::string_view text) { return parse_rate(text, {"bytes/s", 8}); }
 
 void check_word_count(const Words& words, std::size_t minimum, std::string_view syntax) {
   if (words.size() < minimum) throw Error(ErrorCode::kInvalidArgument, "expected `{}`", syntax);
@@ -46,7 +46,7 @@ class IonReader {
 
   WallTime parse_ion_time(const std::string& text) const {
     if (!text.starts_with('+')) return parse_time(text);
-    return add_seconds(reference_time_ ? *reference_time_ : builder_.get_epoch(), parse_number(text));
+    return parse_time_offset(reference_time_ ? *reference_time_ : builder_.get_epoch(), text);
   }
 
   void add_contact(const Words& words) {

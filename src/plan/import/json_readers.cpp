@@ -63,14 +63,14 @@ double get_number(const json& record, const std::string& key) { return parse_num
 
 BitRate get_hdtn_rate(const json& record) {
   const bool uses_mbps = !has_value(record, "rateBitsPerSec") && has_value(record, "rate");
-  const BitRate rate =
-      convert_mbps(uses_mbps ? get_number(record, "rate") : get_number(record, "rateBitsPerSec") / 1e6);
+  const BitRate rate = uses_mbps ? parse_mbps(get_text(record, "rate"))
+                                 : parse_rate(get_text(record, "rateBitsPerSec"), {"bit/s", 1});
   return rate == BitRate{} ? kUnlimitedRate : rate;
 }
 
 WallTime get_aws_time(const json& record, const std::string& key) {
   const std::string text = get_text(record, key);
-  return record[key].is_number() ? add_seconds(WallTime(), parse_number(text)) : parse_time(text);
+  return record[key].is_number() ? parse_time_offset(WallTime(), text) : parse_time(text);
 }
 
 // An ARN contains '/', which a node name cannot, so an unmapped satellite is named by the id at its end.
@@ -86,11 +86,12 @@ void read_hdtn_plan(const Path& path, PlanBuilder& builder) {
   read_json_records(path, "contacts", [&](const json& record, const std::string& position) {
     const double start_seconds = get_number(record, "startTime");
     const WallTime origin = start_seconds >= kMinimumUnixSeconds ? WallTime() : builder.get_epoch();
-    contacts.push_back(
-        {get_text(record, "source"), get_text(record, "dest"), add_seconds(origin, start_seconds),
-         add_seconds(origin, get_number(record, "endTime")), get_hdtn_rate(record),
-         has_value(record, "contact") ? fmt::format("{} (contact {})", position, get_text(record, "contact"))
-                                      : position});
+    contacts.push_back({get_text(record, "source"), get_text(record, "dest"),
+                        parse_time_offset(origin, get_text(record, "startTime")),
+                        parse_time_offset(origin, get_text(record, "endTime")), get_hdtn_rate(record),
+                        has_value(record, "contact")
+                            ? fmt::format("{} (contact {})", position, get_text(record, "contact"))
+                            : position});
   });
   add_one_way_contacts(builder, contacts);
 }
@@ -106,7 +107,8 @@ void read_aws_plan(const Path& path, PlanBuilder& builder) {
     if (booked_statuses.contains(to_lower_case(status))) {
       bookings[id] = {get_aws_satellite(record, builder), get_text(record, "groundStation"),
                       get_aws_time(record, "startTime"), get_aws_time(record, "endTime")};
-      validate_contact_interval(bookings[id].start, bookings[id].end);
+      if (bookings[id].end <= bookings[id].start)
+        throw make_interval_error(get_text(record, "startTime"), get_text(record, "endTime"));
     } else {
       bookings.erase(id);
       ++skipped_counts[status];

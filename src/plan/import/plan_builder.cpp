@@ -68,7 +68,7 @@ void PlanBuilder::add_row(PlanRow row) {
 void PlanBuilder::add_pass(const std::string& node, const std::string& station, WallTime start,
                            WallTime end) {
   if (start == end) return;  // A pass that the edge of a report's interval clipped away.
-  validate_contact_interval(start, end);
+  if (end < start) throw make_interval_error(format_time(start), format_time(end));
   add_row({node, station, start, end, get_default_downlink(), get_default_uplink()});
 }
 
@@ -97,14 +97,15 @@ ImportResult PlanBuilder::take_result() {
   return std::move(result_);
 }
 
-WallTime add_seconds(WallTime time, double seconds) {
+WallTime parse_time_offset(WallTime origin, std::string_view text, TimeUnit unit) {
   constexpr double kMaximumUnixSeconds = 7e9;  // In the year 2191.
-  const double unix_seconds = to_seconds(time.time_since_epoch()) + seconds;
+  const double seconds = parse_number(text) * unit.seconds;
+  const double unix_seconds = to_seconds(origin.time_since_epoch()) + seconds;
   if (unix_seconds < 0 || unix_seconds > kMaximumUnixSeconds) {
-    throw Error(ErrorCode::kInvalidArgument, "{} seconds after {} is out of range", seconds,
-                format_time(time));
+    throw Error(ErrorCode::kInvalidArgument, "{} {} after {} is out of range", text, unit.name,
+                format_time(origin));
   }
-  return time + std::chrono::milliseconds(std::llround(seconds * 1000));
+  return origin + std::chrono::milliseconds(std::llround(seconds * 1000));
 }
 
 }  // namespace obt

@@ -37,7 +37,13 @@ class PlanBuilder {
   ImportResult result_;
 };
 
-WallTime add_seconds(WallTime time, double seconds);  // Throws kInvalidArgument if the sum is out of range.
+struct TimeUnit {
+  std::string_view name = "seconds";
+  double seconds = 1;
+};
+
+// Adds the number `text` to `origin`. Throws kInvalidArgument if the sum is out of range.
+WallTime parse_time_offset(WallTime origin, std::string_view text, TimeUnit unit = {});
 
 void read_ion_plan(const Path& path, PlanBuilder& builder);
 void read_hdtn_plan(const Path& path, PlanBuilder& builder);

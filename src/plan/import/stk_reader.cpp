@@ -1,4 +1,8 @@
 // Reads an STK access report, as text or CSV.
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <set>
+
 #include "config/text_file.h"
 #include "config/text_values.h"
 #include "plan/import/visibility_table.h"
@@ -7,6 +11,29 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kPairSeparator = "-to-";
+
+struct StkObject {
+  std::string name;
+  std::optional<Role> role;  // From its class, if the report gives one.
+};
+
+// Accepts "From Satellite Alpha", "Satellite/Alpha/Transmitter/Downlink" and "Alpha".
+StkObject parse_object(std::string_view text) {
+  static const std::map<std::string, Role> roles = {
+      {"satellite", Role::kOrbital}, {"facility", Role::kStation},      {"place", Role::kStation},
+      {"target", Role::kStation},    {"groundvehicle", Role::kStation}, {"ship", Role::kStation}};
+  std::vector<std::string> words;
+  boost::split(words, text, boost::is_any_of(" /"), boost::token_compress_on);
+  for (std::size_t index = 0; index + 1 < words.size(); ++index) {
+    const auto role = roles.find(to_lower_case(words[index]));
+    if (role == roles.end()) continue;
+    const std::string_view path = text.substr(text.find(words[index]) + words[index].size() + 1);
+    return {std::string(trim_whitespace(path.substr(0, path.find('/')))), role->second};
+  }
+  const std::string prefix = to_lower_case(words.front());
+  if (words.size() > 1 && (prefix == "from" || prefix == "to")) text.remove_prefix(prefix.size());
+  return {std::string(trim_whitespace(text))};
+}
 
 class StkReader {
  public:
@@ -20,6 +47,7 @@ class StkReader {
  private:
   void handle_line(std::string_view line) {
     if (const std::optional<VisibilityRow> row = table_.parse_line(line)) {
+      if (row->from_object || row->to_object) return add_chain_row(*row);
       const bool is_new_table =
           std::exchange(resolved_header_count_, table_.get_header_count()) != table_.get_header_count();
       if (is_new_table && section_.empty()) select_unnamed_pair();
@@ -34,6 +62,28 @@ class StkReader {
       section_ = trim_report_line(line);
       node_.clear();
     }
+  }
+
+  // Each row of a chain's report names its own pair.
+  void add_chain_row(const VisibilityRow& row) {
+    StkObject node = parse_object(row.from_object.value_or(""));
+    StkObject station = parse_object(row.to_object.value_or(""));
+    if (node.name.empty() || station.name.empty())
+      throw Error(ErrorCode::kInvalidArgument, "the row has no {} Object", node.name.empty() ? "From" : "To");
+    const bool is_new_pair = chain_pairs_.emplace(node.name, station.name).second;
+    if ((node.role && node.role == station.role) || !builder_.is_space_link(node.name, station.name)) {
+      if (is_new_pair) {
+        builder_.add_warning(
+            fmt::format("skipped the rows of {} and {}, which are not an orbital node and a station",
+                        node.name, station.name));
+      }
+      return;
+    }
+    std::optional<bool> is_ordered = builder_.is_first_orbital(node.name, station.name);
+    if (node.role || station.role) is_ordered = node.role == Role::kOrbital || station.role == Role::kStation;
+    if (!is_ordered.value_or(true)) std::swap(node, station);
+    if (!is_ordered && is_new_pair) builder_.warn_of_assumed_roles(node.name, station.name);
+    builder_.add_pass(node.name, station.name, row.start, row.end);
   }
 
   // The title lists the objects with their classes: "Facility-Kiruna-To-Satellite-Node07: Access Summary".
@@ -77,6 +127,7 @@ class StkReader {
   std::string section_;  // "A-To-B"
   std::string node_;     // Empty until the section's first row.
   std::string station_;
+  std::set<std::pair<std::string, std::string>> chain_pairs_;
   std::size_t resolved_header_count_ = 0;
   std::size_t unnamed_pair_count_ = 0;
 };

@@ -8,7 +8,11 @@ namespace {
 
 constexpr std::string_view kStartHeading = "starttime";
 constexpr std::string_view kStopHeading = "stoptime";
-constexpr double kUnixEpochInGmatDays = 10587.5;  // GMAT's modified Julian date is the Julian date - 2430000.
+constexpr std::string_view kSampleTimeHeading = "time";
+constexpr std::string_view kPassNumberHeading = "passnumber";
+constexpr TimeUnit kDays = {"days", 86400};
+// GMAT's modified Julian date is the Julian date - 2430000.
+constexpr WallTime kGmatEpoch(from_seconds(-10587.5 * kDays.seconds));
 
 // The separator ' ' stands for two or more spaces.
 std::vector<std::string> split_fields(std::string_view line, char separator) {
@@ -50,18 +54,35 @@ std::optional<VisibilityRow> VisibilityTable::parse_line(std::string_view line) 
     throw Error(ErrorCode::kInvalidArgument, "the row has {} fields but the header has {}", fields.size(),
                 headings_.size());
   }
-  const std::size_t observer_index = find_column(headings_, "observer");
-  return VisibilityRow{parse_time_field(fields, kStartHeading), parse_time_field(fields, kStopHeading),
-                       observer_index < fields.size() ? fields[observer_index] : ""};
+  const auto find_field = [&](std::string_view heading) {
+    const std::size_t index = find_column(headings_, heading);
+    return index < fields.size() ? std::optional(fields[index]) : std::nullopt;
+  };
+  const auto get_field = [&](std::string_view heading) { return find_field(heading).value_or(""); };
+  const std::string_view start_heading = has_samples_ ? kSampleTimeHeading : kStartHeading;
+  const std::string_view stop_heading = has_samples_ ? kSampleTimeHeading : kStopHeading;
+  VisibilityRow row{.start = parse_time_field(fields, start_heading),
+                    .end = parse_time_field(fields, stop_heading),
+                    .observer = get_field("observer"),
+                    .from_object = find_field("fromobject"),
+                    .to_object = find_field("toobject"),
+                    .pass_number = has_samples_ ? get_field(kPassNumberHeading) : ""};
+  if (row.end < row.start) throw make_interval_error(get_field(start_heading), get_field(stop_heading));
+  if (has_samples_ && row.pass_number.empty())
+    throw Error(ErrorCode::kInvalidArgument, "column Pass Number is empty");
+  return row;
 }
 
 bool VisibilityTable::parse_header(std::string_view line) {
   for (const char separator : {',', ';', '|', ' '}) {
     std::vector<std::string> headings = split_fields(line, separator);
     for (std::string& heading : headings) heading = normalize_column(heading);
-    if (std::max(find_column(headings, kStartHeading), find_column(headings, kStopHeading)) ==
-        headings.size())
-      continue;
+    const auto has_columns = [&](std::string_view first, std::string_view second) {
+      return std::max(find_column(headings, first), find_column(headings, second)) < headings.size();
+    };
+    const bool has_intervals = has_columns(kStartHeading, kStopHeading);
+    if (!has_intervals && !has_columns(kPassNumberHeading, kSampleTimeHeading)) continue;
+    has_samples_ = !has_intervals;
     separator_ = separator;
     headings_ = std::move(headings);
     ++header_count_;
@@ -76,9 +97,9 @@ WallTime VisibilityTable::parse_time_field(const std::vector<std::string>& field
   const std::string unit = headings_[index].substr(heading.size());
   if (unit.empty() || unit == "utc" || unit == "utcg" || unit == "utcgregorian" || unit == "isoymd")
     return parse_time(fields[index]);
-  if (unit == "epsec") return add_seconds(builder_.get_epoch(), parse_number(fields[index]));
+  if (unit == "epsec") return parse_time_offset(builder_.get_epoch(), fields[index]);
   if (unit == "utcmjd" || unit == "utcmodjulian") {
-    return add_seconds(WallTime(), (parse_number(fields[index]) - kUnixEpochInGmatDays) * 86400);
+    return parse_time_offset(kGmatEpoch, fields[index], kDays);
   }
   throw Error(ErrorCode::kInvalidArgument,
               "the time unit '{}' has no known offset from UTC: export the report in UTCG or UTCGregorian",

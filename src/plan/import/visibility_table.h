@@ -8,7 +8,10 @@ namespace obt {
 struct VisibilityRow {
   WallTime start;
   WallTime end;
-  std::string observer;  // Empty if the table has no such column.
+  std::string observer;                    // Empty if the table has no such column.
+  std::optional<std::string> from_object;  // Set if the table has the column, as is to_object.
+  std::optional<std::string> to_object;
+  std::string pass_number;  // Only in a table of samples, whose rows have one time as both start and end.
 };
 
 class VisibilityTable {
@@ -27,6 +30,7 @@ class VisibilityTable {
   const PlanBuilder& builder_;
   char separator_ = ' ';
   std::vector<std::string> headings_;  // Normalized.
+  bool has_samples_ = false;
   std::size_t header_count_ = 0;
 };
 
