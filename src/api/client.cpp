@@ -114,17 +114,17 @@ Json ApiClient::set_priority(const std::string& id, std::int32_t priority) {
 Json ApiClient::verify_content(const std::string& id) { return post_json(get_transfer_path(id) + "/verify"); }
 
 Json ApiClient::load_plan(const std::vector<Contact>& contacts) {
-  return post_text("/v1/plan", format_plan_rows(to_plan_rows(contacts, cluster_)));
+  return post_text("/v1/plan", format_plan_rows(to_plan_rows(contacts, cluster_)), {{"allow_empty", "true"}});
 }
 
-Json ApiClient::post_text(const std::string& path, const std::string& text) {
+Json ApiClient::post_text(const std::string& path, const std::string& text, const QueryParameters& query) {
   std::size_t offset = 0;
   const ByteSource source = [&](MutableByteView buffer) {
     const std::size_t size = text.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), offset);
     offset += size;
     return size;
   };
-  return Json::parse(perform_call({"POST", {path}, source, text.size()}));
+  return Json::parse(perform_call({"POST", {path, query}, source, text.size()}));
 }
 
 ContactPlan ApiClient::get_plan() {

@@ -38,8 +38,8 @@ class ApiClient {
   Json abandon_transfer(const std::string& id);
   Json set_priority(const std::string& id, std::int32_t priority);
   Json verify_content(const std::string& id);
-  Json load_plan(const std::vector<Contact>& contacts);
-  ContactPlan get_plan();  // The plan that the node uses now.
+  Json load_plan(const std::vector<Contact>& contacts);  // Without contacts, it erases the plan.
+  ContactPlan get_plan();                                // The plan that the node uses now.
 
   void stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink);
   Json get_json(const std::string& path, const QueryParameters& query = {});
@@ -48,7 +48,7 @@ class ApiClient {
 
  private:
   std::string perform_call(const HttpCall& call);  // Returns the response body.
-  Json post_text(const std::string& path, const std::string& text);
+  Json post_text(const std::string& path, const std::string& text, const QueryParameters& query = {});
 
   const ClusterConfig& cluster_;
   HttpClient http_;

@@ -2,12 +2,11 @@
 #include <spdlog/spdlog.h>
 
 #include "api/handlers.h"
-#include "plan/plan_file.h"
+#include "plan/plan_limits.h"
 
 namespace obt {
 namespace {
 
-constexpr std::uint64_t kMaximumPlanTextBytes = 256 * kMebibyte;
 constexpr Duration kRemoteDecisionTimeout = 1s;  // Enough for the answer of a node that is in contact.
 
 }  // namespace
@@ -33,12 +32,21 @@ HttpResponse set_priority(const ApiCall& call) {
 }
 
 HttpResponse load_plan(const ApiCall& call) {
-  const ContactPlan plan = parse_plan_text(read_body_text(call.request, kMaximumPlanTextBytes),
-                                           call.node.read_cluster(std::identity()));
-  const auto version = call.node.call_engine<std::uint64_t>(
-      [&](Engine& engine, const auto& callback) { engine.load_plan(plan.get_contacts(), callback); });
-  spdlog::info("event=plan_loaded version={} contact_count={}", version, plan.get_contacts().size());
-  return make_json_response({{"version", version}, {"contact_count", plan.get_contacts().size()}});
+  const std::string text = read_body_text(call.request, kMaximumPlanTextBytes);
+  const auto policy =
+      get_boolean_parameter(call.query, "allow_empty") ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse;
+  const SharedPlan plan = std::make_shared<ContactPlan>(
+      read_loadable_plan({"plan", text}, call.node.read_cluster(std::identity()), policy));
+  const auto version = call.node.call_engine<std::optional<std::uint64_t>>(
+      [&](Engine& engine, const auto& callback) { engine.load_plan(plan, callback); });
+  if (!version) {
+    throw Error(ErrorCode::kUnavailable,
+                "the plan was not loaded: {} reaches neither its store nor a station, so it does not know "
+                "the fleet's plan version",
+                call.node.get_self().name);
+  }
+  spdlog::info("event=plan_loaded version={} contact_count={}", *version, plan->get_contacts().size());
+  return make_json_response({{"version", version}, {"contact_count", plan->get_contacts().size()}});
 }
 
 HttpResponse show_plan(const ApiCall& call) {

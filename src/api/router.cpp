@@ -35,7 +35,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/files", list_files, {"node", "stream", "sequence", "name", "limit", "before"}},
     {"GET", "/v1/events", list_events, {"after", "limit", "wait"}},
     {"GET", "/v1/plan", show_plan},
-    {"POST", "/v1/plan", load_plan},
+    {"POST", "/v1/plan", load_plan, {"allow_empty"}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},
 };
 

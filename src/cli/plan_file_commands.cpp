@@ -5,6 +5,7 @@
 #include "cli/text_format.h"
 #include "config/text_values.h"
 #include "plan/plan_check.h"
+#include "plan/plan_limits.h"
 
 namespace obt {
 namespace {
@@ -77,8 +78,19 @@ ExitStatus run_show(const ShowArguments& arguments, const GlobalOptions& global)
   return ExitStatus::kSuccess;
 }
 
-ExitStatus run_load(ClientSession& session, const Path& path) {
-  const Json result = session.client.load_plan(read_plan_file(path, session.cluster).get_contacts());
+struct LoadArguments {
+  Path path;
+  bool allow_empty = false;
+};
+
+ExitStatus run_load(ClientSession& session, const LoadArguments& arguments) {
+  const ContactPlan plan =
+      read_loadable_plan(arguments.path, session.cluster,
+                         arguments.allow_empty ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse);
+  const Json result = session.client.load_plan(plan.get_contacts());
+  if (std::ranges::none_of(plan.get_contacts(),
+                           [now = WallTime::clock::now()](const Contact& row) { return row.end > now; }))
+    fmt::print(stderr, "warning: the loaded plan has no future contact\n");
   session.print_result(result,
                        fmt::format("Loaded {} contacts as plan version {}. It spreads over the links.\n",
                                    result["contact_count"].dump(), result["version"].dump()));
@@ -103,7 +115,10 @@ void register_plan_file_commands(Command plan) {
   show.set_action([arguments](const GlobalOptions& global) { return run_show(*arguments, global); });
 
   Command load = plan.add_subcommand("load", "Replace the contact plan of the running fleet");
-  load.add_option("file", &set_client_action(load, run_load), "The new plan.csv").set_required();
+  LoadArguments& load_arguments = set_client_action(load, run_load);
+  load.add_option("file", &load_arguments.path, "The new plan.csv").set_required();
+  load.add_flag("--allow-empty", &load_arguments.allow_empty,
+                "Accept a file without contacts, which erases the plan");
   load.set_footer("Call an archive node.\nExample: obt plan load next-week.csv --node archive-1");
 }
 

@@ -5,6 +5,7 @@
 #include "node/orbital_role.h"
 #include "node/station_role.h"
 #include "publication/gateway_store.h"
+#include "transfer/gateway/plan_issuer.h"
 
 namespace obt {
 namespace {
@@ -35,6 +36,11 @@ class NodeEngine final : public Engine {
                 environment.initial_plan}),
         role_(create_role(environment)) {
     agent_.context.policy = role_.get();
+    if (environment.archive != nullptr)
+      plan_issuer_.emplace(agent_.context, agent_.peers, plans_, environment.archive->get_object_store());
+    const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
+    set_link_plan();
+    plans_.change_observers.add_observer(set_link_plan);
     request_gateway_contacts();
   }
 
@@ -66,10 +72,9 @@ class NodeEngine final : public Engine {
     get_endpoint("priority").set_priority(id, priority, std::move(callback));
   }
 
-  void load_plan(std::vector<Contact> contacts, std::function<void(std::uint64_t)> callback) override {
-    if (!agent_.context.is_gateway(agent_.context.self))
-      throw make_role_error("plan load", "an archive node");
-    plans_.load_plan(std::move(contacts), std::move(callback));
+  void load_plan(const SharedPlan& plan, const PlanIssuer::LoadCallback& callback) override {
+    if (!plan_issuer_) throw make_role_error("plan load", "an archive node");
+    plan_issuer_->load_plan(plan, callback);
   }
   std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) override {
     const std::uint64_t held_bytes = agent_.context.store.get_durable_ranges(id).count_bytes();
@@ -81,7 +86,7 @@ class NodeEngine final : public Engine {
     get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
   void handle_cluster_change() override {
-    agent_.link->set_plan(agent_.context.plan);
+    agent_.link->set_plan(plans_.get_local_plan());
     request_gateway_contacts();
   }
 
@@ -151,7 +156,9 @@ class NodeEngine final : public Engine {
   std::unique_ptr<CustodyStore> store_;
   Catalog catalog_;
   CustodyAgent agent_;
-  PlanDistributor plans_{agent_};
+  PlanDistributor plans_{agent_.context, agent_.peers,    agent_.router,
+                         agent_.signals, agent_.receiver, agent_.flows};
+  std::optional<PlanIssuer> plan_issuer_;
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<NodeRole> role_;

@@ -63,8 +63,10 @@ class Engine {
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
   virtual void abandon_transfer(const TransferId& id, StatusCallback callback) = 0;
   virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) = 0;
-  // Archive nodes only. Calls back with the new plan's version.
-  virtual void load_plan(std::vector<Contact> contacts, std::function<void(std::uint64_t)> callback) = 0;
+  // Archive nodes only. Calls back with the new plan's version, or with nullopt if it cannot be ordered after
+  // the fleet's plan, because neither the store nor a station is reachable.
+  virtual void load_plan(const SharedPlan& plan,
+                         const std::function<void(std::optional<std::uint64_t>)>& callback) = 0;
   // The payload of a pending transfer. Throws kNotFound unless this node holds all of it. Null if it is
   // empty.
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;

@@ -2,14 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "plan/plan_version.h"
 #include "store/node_records.h"
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kPlanRecord = "plan";
-// Versions are times. One from the far future would block every later plan.
-constexpr Duration kMaximumVersionLead = 24h;
+constexpr std::string_view kSignatureRecord = "plan_signature";
+constexpr std::size_t kMaximumLocalRowCount = 16'384;
+constexpr Duration kLocalPlanUpdateInterval = 1min;
+constexpr Duration kLocalPlanHistory = 15min;  // Covers the pass that is under way.
 
 // Plans only move away from the archive, so that one station cannot replace the fleet's plan.
 bool is_plan_source(const NodeContext& context, NodeId sender, NodeId recipient) {
@@ -18,61 +21,98 @@ bool is_plan_source(const NodeContext& context, NodeId sender, NodeId recipient)
 
 }  // namespace
 
-PlanDistributor::PlanDistributor(CustodyAgent& agent) : agent_(agent) {
-  if (const auto stored = read_node_record<Bytes>(agent_.context.store, kPlanRecord); !stored.empty()) {
-    agent_.context.plan = std::make_shared<ContactPlan>(decode_plan(stored));
+PlanDistributor::PlanDistributor(NodeContext& context, PeerTable& peers, MessageRouter& router,
+                                 SignalSender& signals, BundleReceiver& receiver, FlowTable& flows)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      signals_(signals),
+      flows_(flows),
+      signature_(read_node_record<VersionSignature>(context.store, kSignatureRecord)) {
+  if (const auto stored = read_node_record<Bytes>(context_.store, kPlanRecord); !stored.empty()) {
+    const PreparedPlan prepared = prepare_plan(decode_plan(stored), signature_);
+    context_.plan = prepared.plan;
+    document_ = prepared.document;
   }
-  agent_.link->set_plan(agent_.context.plan);
-  agent_.peers.contact_observers.add_observer(
-      [this](NodeId peer, ContactState) { sent_versions_.erase(peer); });
-  agent_.peers.status_observers.add_observer([this](NodeId peer, const PeerStatus&) { offer_plan(peer); });
-  agent_.receiver.plan_observers.add_observer([this](NodeId peer, ByteView encoded_plan) {
-    if (!is_plan_source(agent_.context, peer, agent_.context.self)) return;
-    ContactPlan plan = decode_plan(encoded_plan);
-    const std::uint64_t version_limit = to_dtn_time_ms(agent_.get_wall_time() + kMaximumVersionLead);
-    if (plan.get_version() > agent_.context.plan->get_version() && plan.get_version() <= version_limit)
-      adopt_plan(std::move(plan));
-  });
+  update_local_plan();
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) { sent_versions_.erase(peer); });
+  peers_.status_observers.add_observer(std::bind_front(&PlanDistributor::offer_plan, this));
+  receiver.plan_observers.add_observer(std::bind_front(&PlanDistributor::receive_plan, this));
 }
 
-void PlanDistributor::load_plan(std::vector<Contact> contacts, std::function<void(std::uint64_t)> callback) {
-  // The clock keeps versions ascending across nodes that have not seen each other's plans.
-  const std::uint64_t version =
-      std::max(agent_.context.plan->get_version() + 1, to_dtn_time_ms(agent_.get_wall_time()));
-  ContactPlan plan(version, std::move(contacts));
-  if (const std::size_t size_bytes = encode_plan(plan).size(); size_bytes > kMaximumBundleBytes / 2) {
-    throw Error(ErrorCode::kInvalidArgument, "the encoded plan has {} bytes; the limit is {}", size_bytes,
-                kMaximumBundleBytes / 2);
-  }
-  adopt_plan(std::move(plan));
-  agent_.ledger.commit_changes([version, callback = std::move(callback)] { callback(version); });
+void PlanDistributor::receive_plan(NodeId peer, ByteView document) {
+  if (!is_plan_source(context_, peer, context_.self)) return;
+  const auto prepared = std::make_shared<PreparedPlan>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [prepared, bytes = Buffer::copy_from(document)] { *prepared = decode_plan_document(bytes); },
+      [this, prepared](const std::optional<Error>& error) {
+        if (!error && has_valid_signature(*prepared)) return adopt_plan(*prepared);
+        ++context_.counters.invalid_messages;
+      });
 }
 
-void PlanDistributor::adopt_plan(ContactPlan plan) {
-  spdlog::info("event=plan_adopted version={} contact_count={}", plan.get_version(),
-               plan.get_contacts().size());
-  put_node_record(agent_.context.store, kPlanRecord, encode_plan(plan));
-  agent_.context.plan = std::make_shared<ContactPlan>(std::move(plan));
-  agent_.link->set_plan(agent_.context.plan);
-  for (const NodeId peer : agent_.peers.get_open_peers()) {
-    agent_.signals.send_status(peer);
+// A ground node has the plan from a gateway directly. The versions of release 0.2 are unsigned, and too low
+// to block a load.
+bool PlanDistributor::has_valid_signature(const PreparedPlan& prepared) const {
+  const std::uint64_t version = prepared.plan->get_version();
+  if (!context_.is_orbital(context_.self) || version < kFirstCountedPlanVersion) return true;
+  return context_.is_gateway(prepared.signature.signer) &&
+         verify_plan_version(version, prepared.signature, context_.keys);
+}
+
+void PlanDistributor::adopt_plan(const PreparedPlan& prepared) {
+  if (prepared.plan->get_version() <= context_.plan->get_version()) return;
+  spdlog::info("event=plan_adopted version={} contact_count={}", prepared.plan->get_version(),
+               prepared.plan->get_contacts().size());
+  put_node_record(context_.store, kSignatureRecord, prepared.signature);
+  put_node_record(context_.store, kPlanRecord, prepared.encoded_plan);
+  context_.plan = prepared.plan;
+  signature_ = prepared.signature;
+  document_ = prepared.document;
+  update_local_plan();
+  for (const NodeId peer : peers_.get_open_peers()) {
+    signals_.send_status(peer);
     // The reply shows whether another node has supplied the plan in the meantime.
-    agent_.router.send_message(peer, StatusRequest{});
+    router_.send_message(peer, StatusRequest{});
   }
+}
+
+void PlanDistributor::update_local_plan() {
+  const ContactPlan& plan = *context_.plan;
+  std::vector<Contact> rows =
+      plan.list_upcoming_contacts(context_.self, WallTime::min(), kMaximumLocalRowCount);
+  if (rows.size() == kMaximumLocalRowCount) {
+    rows = plan.list_upcoming_contacts(context_.self, context_.loop.get_wall_time() - kLocalPlanHistory,
+                                       kMaximumLocalRowCount);
+    local_plan_timer_.arm_after(kLocalPlanUpdateInterval);
+  }
+  local_plan_ = std::make_shared<ContactPlan>(plan.get_version(), std::move(rows));
   change_observers.notify_observers();
 }
 
-void PlanDistributor::offer_plan(NodeId peer) {
-  const NodeContext& context = agent_.context;
-  const std::uint64_t version = context.plan->get_version();
-  if (!is_plan_source(context, context.self, peer) ||
-      agent_.peers.find_status(peer)->plan_version >= version ||
+void PlanDistributor::offer_plan(NodeId peer, const PeerStatus& status) {
+  const std::uint64_t version = context_.plan->get_version();
+  if (!is_plan_source(context_, context_.self, peer) || status.plan_version >= version ||
       std::exchange(sent_versions_[peer], version) == version) {
     return;
   }
-  const Bytes encoded_plan = context.is_orbital(peer) ? encode_plan(context.plan->select_contacts(peer))
-                                                      : encode_plan(*context.plan);
-  agent_.get_flow(peer).send_document({DocumentType::kPlan, Buffer::copy_from(encoded_plan)});
+  if (context_.is_orbital(peer)) return send_plan_to_orbit(peer);
+  flows_.get_flow(peer).send_document({DocumentType::kPlan, document_});
+}
+
+void PlanDistributor::send_plan_to_orbit(NodeId peer) {
+  const auto prepared = std::make_shared<PreparedPlan>();
+  context_.loop.submit_work(
+      WorkLane::kArchive,
+      [prepared, peer, plan = context_.plan, signature = signature_] {
+        *prepared = prepare_plan(plan->select_contacts(peer), signature);
+      },
+      [this, prepared, peer](const std::optional<Error>& error) {
+        OBT_CHECK(!error);
+        if (peers_.is_open(peer) && prepared->plan->get_version() == context_.plan->get_version())
+          flows_.get_flow(peer).send_document({DocumentType::kPlan, prepared->document});
+      });
 }
 
 }  // namespace obt

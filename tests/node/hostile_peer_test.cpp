@@ -3,6 +3,7 @@
 
 #include "manifest/hash_chain.h"
 #include "node/hostile_fleet.h"
+#include "transfer/plan_document.h"
 
 namespace obt {
 namespace {
@@ -119,7 +120,7 @@ TEST(HostileStationTest, CannotReplaceTheFleetsPlanOrBlockLaterOnes) {
   const auto encode_empty_plan = [](std::uint64_t version) {
     return encode_document_bundle(
         {kStation, kGateway, kSimulationEpoch},
-        {DocumentType::kPlan, Buffer::copy_from(encode_plan(ContactPlan(version, {})))});
+        {DocumentType::kPlan, prepare_plan(ContactPlan(version, {}), {.signer = kGateway}).document});
   };
 
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_empty_plan(1)));

@@ -97,8 +97,9 @@ void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status
 
 void SimulatedClient::load_plan(NodeId node, const std::vector<ScenarioContact>& plan) {
   send_request(node, [&plan](SimulatedNode& target, const Completion& completion) {
-    target.get_engine().load_plan(create_plan_contacts(plan, kSimulationEpoch),
-                                  [completion](std::uint64_t) { completion(); });
+    target.get_engine().load_plan(
+        std::make_shared<ContactPlan>(0, create_plan_contacts(plan, kSimulationEpoch)),
+        [completion](std::optional<std::uint64_t>) { completion(); });
   });
 }
 

@@ -49,8 +49,8 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
       ledger_(ledger),
       statuses_(statuses),
       scheduler_(create_scheduler(context.cluster, context.self)) {
-  const auto adopt_plan = [this] {
-    scheduler_->set_plan(context_.plan);
+  const auto adopt_plan = [this, &plans] {
+    scheduler_->set_plan(plans.get_local_plan());
     handle_change(0s);
   };
   adopt_plan();

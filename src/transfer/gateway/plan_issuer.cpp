@@ -1,0 +1,153 @@
+#include "transfer/gateway/plan_issuer.h"
+
+#include <charconv>
+
+#include "object_store/record_format.h"
+#include "plan/plan_version.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kPlansKey = "plans";
+constexpr Duration kRetryInterval = 5s;
+// A report that is further ahead is ignored, so that a faulty peer cannot exhaust the versions.
+constexpr std::uint64_t kMaximumVersionLead = 1'000'000 * kPlanVersionStep;
+constexpr ProblemKind kPlanNotStored = {"plan_not_stored"};
+constexpr ProblemKind kPlanMissing = {"plan_missing"};
+
+std::string format_plan_key(std::uint64_t version) { return fmt::format("{}/{}", kPlansKey, version); }
+
+std::set<std::uint64_t> list_stored_versions(ObjectStore& store) {
+  std::set<std::uint64_t> versions;
+  for (const std::string& name : store.list_children(kPlansKey)) {
+    std::uint64_t version = 0;
+    std::from_chars(name.data(), name.data() + name.size(), version);
+    if (std::to_string(version) == name) versions.insert(version);
+  }
+  return versions;
+}
+
+std::uint64_t read_stored_version(ObjectStore& store) {
+  const std::set<std::uint64_t> versions = list_stored_versions(store);
+  return versions.empty() ? 0 : *versions.rbegin();
+}
+
+void store_plan(ObjectStore& store, std::uint64_t version, const Bytes& encoded_plan) {
+  store.create_record(format_plan_key(version), encode_record(encoded_plan));
+  for (const std::uint64_t stored_version : list_stored_versions(store)) {
+    if (stored_version < version) store.remove_record(format_plan_key(stored_version));
+  }
+}
+
+ContactPlan read_stored_plan(ObjectStore& store, std::uint64_t version) {
+  const std::string key = format_plan_key(version);
+  const std::optional<Bytes> record = load_record<Bytes>(store, key);
+  if (!record) throw Error(ErrorCode::kUnavailable, "the record {} was replaced while it was read", key);
+  return decode_plan(*record);
+}
+
+}  // namespace
+
+PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
+                       std::shared_ptr<ObjectStore> store)
+    : context_(context), peers_(peers), distributor_(distributor), store_(std::move(store)) {
+  peers_.status_observers.add_observer(std::bind_front(&PlanIssuer::handle_status, this));
+  distributor_.change_observers.add_observer([this] {
+    if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
+  });
+  synchronization_timer_.arm_after(0s);
+}
+
+void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {
+  const auto prepared = std::make_shared<PreparedPlan>();
+  const auto number_plan =
+      [this, plan, prepared, known_version = std::max(get_version(), highest_reported_version_),
+       random_value = context_.random.draw_value<std::uint64_t>()](std::uint64_t stored_version) {
+        const std::uint64_t version =
+            compute_next_plan_version(std::max(known_version, stored_version), random_value);
+        *prepared = sign_plan({version, plan->get_contacts()});
+      };
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, prepared, number_plan] {
+        try {
+          number_plan(read_stored_version(*store_));
+        } catch (const Error&) {
+          number_plan(0);
+          throw;
+        }
+        store_plan(*store_, prepared->plan->get_version(), prepared->encoded_plan);
+      },
+      [this, prepared, callback, has_report = has_station_status()](const std::optional<Error>& store_error) {
+        if (store_error && !has_report) return callback(std::nullopt);
+        if (store_error) synchronization_timer_.arm_after(0s);
+        loaded_version_ = prepared->plan->get_version();
+        distributor_.adopt_plan(*prepared);
+        // The report arrived while the version was being chosen.
+        has_conflicting_report_ = highest_reported_version_ > get_version();
+        if (has_conflicting_report_) synchronization_timer_.arm_after(0s);
+        context_.store.request_commit([callback, version = loaded_version_] { callback(version); });
+      });
+}
+
+bool PlanIssuer::has_station_status() const {
+  return std::ranges::any_of(peers_.get_open_peers(), [this](NodeId peer) {
+    return context_.is_station(peer) && peers_.find_status(peer) != nullptr;
+  });
+}
+
+PreparedPlan PlanIssuer::sign_plan(ContactPlan plan) const {
+  const VersionSignature signature = sign_plan_version(plan.get_version(), context_.self, context_.keys);
+  return prepare_plan(std::move(plan), signature);
+}
+
+void PlanIssuer::handle_status(NodeId peer, const PeerStatus& status) {
+  const bool is_first_report = reporting_peers_.insert(peer).second;
+  if (status.plan_version <= std::max(get_version(), highest_reported_version_) ||
+      status.plan_version > std::max(get_version(), kFirstCountedPlanVersion) + kMaximumVersionLead) {
+    return;
+  }
+  highest_reported_version_ = status.plan_version;
+  has_conflicting_report_ |= is_first_report;
+  synchronization_timer_.arm_after(0s);
+}
+
+// Copies the newer plan from the store to this node, or from this node to the store.
+void PlanIssuer::synchronize_store() {
+  const auto newer_plan = std::make_shared<std::optional<PreparedPlan>>();
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, newer_plan, plan = context_.plan] {
+        const std::uint64_t stored_version = read_stored_version(*store_);
+        if (stored_version < plan->get_version())
+          store_plan(*store_, plan->get_version(), encode_plan(*plan));
+        if (stored_version > plan->get_version())
+          *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
+      },
+      [this, newer_plan, reported_version = highest_reported_version_](const std::optional<Error>& error) {
+        if (error) {
+          context_.problems.report_problem(
+              kPlanNotStored,
+              {.message = fmt::format("cannot compare the contact plan with the store's: {}", error->what()),
+               .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."});
+          return synchronization_timer_.arm_after(kRetryInterval);
+        }
+        context_.problems.clear_problem(kPlanNotStored);
+        if (*newer_plan) distributor_.adopt_plan(**newer_plan);
+        if (reported_version > get_version()) handle_missing_plan();
+      });
+}
+
+// A peer has a plan that the store has lost. The store held every load after this process's own, so that plan
+// is older than the loaded one despite its version.
+void PlanIssuer::handle_missing_plan() {
+  if (std::exchange(has_conflicting_report_, false) && loaded_version_ == get_version())
+    return load_plan(context_.plan, [](std::optional<std::uint64_t>) {});
+  context_.problems.report_problem(
+      kPlanMissing,
+      {.message = fmt::format("the fleet uses plan version {}, but this node and the store have version {}",
+                              highest_reported_version_, get_version()),
+       .remedy = "Save a station's plan with `obt plan show --csv`, and load it with `obt plan load`."});
+}
+
+}  // namespace obt

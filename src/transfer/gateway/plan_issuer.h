@@ -1,0 +1,42 @@
+// Gives each loaded plan a version above all earlier ones, without a clock. It learns the earlier versions
+// from the object store, which holds the newest plan, and from the other ground nodes, so either may have
+// been lost.
+#pragma once
+
+#include "object_store/object_store.h"
+#include "transfer/plan_distributor.h"
+
+namespace obt {
+
+class PlanIssuer {
+ public:
+  // Receives the version once the plan is durable, or nullopt if neither the store nor a station is
+  // reachable.
+  using LoadCallback = std::function<void(std::optional<std::uint64_t>)>;
+
+  PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
+             std::shared_ptr<ObjectStore> store);
+
+  void load_plan(const SharedPlan& plan, const LoadCallback& callback);
+
+ private:
+  std::uint64_t get_version() const { return context_.plan->get_version(); }
+  bool has_station_status() const;
+  PreparedPlan sign_plan(ContactPlan plan) const;
+  void handle_status(NodeId peer, const PeerStatus& status);
+  void synchronize_store();
+  void handle_missing_plan();
+
+  NodeContext& context_;
+  PeerTable& peers_;
+  PlanDistributor& distributor_;
+  std::shared_ptr<ObjectStore> store_;
+  std::set<NodeId> reporting_peers_;  // Those that have reported a version to this process.
+  std::uint64_t highest_reported_version_ = 0;
+  std::optional<std::uint64_t> loaded_version_;  // Of the last load in this process.
+  // A peer that had not reported before that load has a higher version, so its plan may be the older one.
+  bool has_conflicting_report_ = false;
+  Timer synchronization_timer_{context_.loop, [this] { synchronize_store(); }};
+};
+
+}  // namespace obt
