@@ -90,8 +90,7 @@ std::uint64_t parse_spreadsheet_count(std::string_view text, char field_separato
     if (field_separator != ',' && has_digit_grouping(text, separator)) std::erase(digits, separator);
   }
   const double count = parse_spreadsheet_number(digits, field_separator);
-  if (count < 0 || count > kMaximumCount)
-    throw Error(ErrorCode::kInvalidArgument, "the value {} is outside 0 to {}", text, kMaximumCount);
+  if (count < 0 || count > kMaximumCount) throw make_range_error(text, 0, kMaximumCount, "");
   return static_cast<std::uint64_t>(count);
 }
 
@@ -221,11 +220,11 @@ double CsvRow::get_number(std::string_view column) const {
 
 double CsvRow::get_number(std::string_view column, double minimum, double maximum,
                           std::string_view unit) const {
-  const double value = get_number(column);
-  if (value >= minimum && value <= maximum) return value;
-  const std::string suffix = unit.empty() ? "" : fmt::format(" {}", unit);
-  throw Error(ErrorCode::kInvalidArgument, "column {0}: {1}{2} is outside {3} to {4}{2}", column,
-              get_text(column), suffix, minimum, maximum);
+  return parse_field(column, [&](std::string_view text) {
+    const double value = parse_spreadsheet_number(text, header_.separator);
+    if (value < minimum || value > maximum) throw make_range_error(text, minimum, maximum, unit);
+    return value;
+  });
 }
 
 BitRate CsvRow::get_mbps(std::string_view column) const {

@@ -184,13 +184,25 @@ double check_range(std::string_view label, double value, double minimum, double 
   throw Error(ErrorCode::kInvalidArgument, "{} {} is outside {} to {}", label, value, minimum, maximum);
 }
 
-BitRate parse_rate(std::string_view text, RateUnit unit) {
+Error make_range_error(std::string_view text, double minimum, double maximum, std::string_view unit) {
+  return {ErrorCode::kInvalidArgument,
+          "{0}{1}{2} is outside {3} to {4}{1}{2}",
+          trim_whitespace(text),
+          unit.empty() ? "" : " ",
+          unit,
+          minimum,
+          maximum};
+}
+
+double parse_bounded_number(std::string_view text, double minimum, double maximum, std::string_view unit) {
   const double value = parse_number(text);
+  if (value < minimum || value > maximum) throw make_range_error(text, minimum, maximum, unit);
+  return value;
+}
+
+BitRate parse_rate(std::string_view text, RateUnit unit) {
   const double maximum = kMaximumMbps * kMegabitsPerSecond.bits_per_second / unit.bits_per_second;
-  if (value < 0 || value > maximum) {
-    throw Error(ErrorCode::kInvalidArgument, "the rate {0} {1} is outside 0 to {2} {1}",
-                trim_whitespace(text), unit.name, maximum);
-  }
+  const double value = parse_bounded_number(text, 0, maximum, unit.name);
   return {static_cast<std::uint64_t>(std::llround(value * unit.bits_per_second))};
 }
 

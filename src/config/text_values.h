@@ -18,6 +18,10 @@ std::string to_lower_case(std::string_view text);  // ASCII letters only.
 double parse_number(std::string_view text);  // Finite.
 // Returns `value`, or throws "LABEL VALUE is outside MINIMUM to MAXIMUM".
 double check_range(std::string_view label, double value, double minimum, double maximum);
+// Quotes the value as the user wrote it, followed by `unit` if that is not empty.
+Error make_range_error(std::string_view text, double minimum, double maximum, std::string_view unit);
+double parse_bounded_number(std::string_view text, double minimum, double maximum,
+                            std::string_view unit = {});
 
 struct RateUnit {
   std::string_view name;

@@ -24,7 +24,7 @@ Enum read_keyword(const CsvRow& row, std::string_view column) {
 }
 
 double read_number(const CsvRow& row, std::string_view column, double minimum, double maximum) {
-  return check_range(fmt::format("column {}:", column), row.get_number(column), minimum, maximum);
+  return row.get_number(column, minimum, maximum);
 }
 
 Duration read_seconds(const CsvRow& row, std::string_view column, double minimum = 0) {
@@ -123,8 +123,8 @@ class ScenarioReader {
                                   .station = read_node(row, "station", Role::kStation),
                                   .start = read_seconds(row, "start", -kMaximumSeconds),
                                   .end = read_seconds(row, "end", -kMaximumSeconds),
-                                  .downlink = convert_mbps(row.get_number("downlink_mbps")),
-                                  .uplink = convert_mbps(row.get_number("uplink_mbps"))};
+                                  .downlink = row.get_mbps("downlink_mbps"),
+                                  .uplink = row.get_mbps("uplink_mbps")};
     if (contact.start < contact.end) return contact;
     throw Error(ErrorCode::kInvalidArgument, "end={} is not after start={}", row.get_text("end"),
                 row.get_text("start"));

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from lab_support import run_obt
+from lab_support import PLAN_HEADER, run_obt
 
 ION_PLAN = "a contact +60 +540 1 2 37500000\na contact +60 +540 2 1 2500000\n"
 IMPORT_ARGUMENTS = ("plan", "import", "contacts.ionrc", "--format", "ion", "--epoch", "2027-01-08T12:00:00Z")
@@ -86,3 +86,62 @@ def test_show_lists_the_live_plan_of_a_node(cluster):
     plan = cluster.run_json("sat-01", "plan", "show")
     assert plan["version"] == 0
     assert [contact["station"] for contact in plan["contacts"]] == ["gs-01"]
+
+
+RATES = ("--downlink-mbps", "600", "--uplink-mbps", "20")
+STK_CHAIN = """"Start Time (UTCG)","Stop Time (UTCG)","To Object","From Object"
+9 Mar 2027 08:00:00.000,9 Mar 2027 08:07:00.000,"To Place Kiruna","From Satellite N1"
+9 Mar 2027 08:02:00.000,9 Mar 2027 08:09:00.000,"Satellite/N2/Receiver/R","Facility/Kiruna"
+9 Mar 2027 08:03:00.000,9 Mar 2027 08:04:00.000,"To Satellite N2","From Satellite N1"
+"""
+GMAT_SAMPLES = """Target: N1
+Pass Number   Observer   Time (UTCGregorian)        Azimuth (deg)
+1             Kiruna     09 Mar 2027 08:00:00.000   10.0
+1             Kiruna     09 Mar 2027 08:04:00.000   90.0
+1             Kiruna     09 Mar 2027 08:07:00.000   170.0
+Target: N2
+1             Kiruna     09 Mar 2027 08:02:00.000   10.0
+1             Kiruna     09 Mar 2027 08:09:00.000   170.0
+"""
+
+
+@pytest.mark.parametrize(
+    ("file_format", "text"), [("stk", STK_CHAIN), ("gmat", GMAT_SAMPLES)], ids=["stk", "gmat"]
+)
+def test_import_keeps_the_pair_of_each_row(run_command, tmp_path, file_format, text):
+    (tmp_path / "report").write_text(text)
+    assert run_command("plan", "import", "report", "--format", file_format, *RATES).splitlines()[1:] == [
+        "N1,Kiruna,2027-03-09T08:00:00.000Z,2027-03-09T08:07:00.000Z,600,20",
+        "N2,Kiruna,2027-03-09T08:02:00.000Z,2027-03-09T08:09:00.000Z,600,20",
+    ]
+
+
+def test_plan_may_have_days_of_the_year(run_command, tmp_path):
+    (tmp_path / "plan.csv").write_text(f"{PLAN_HEADER}\nn,g,2028-060T08:00:00,2028-366T08:07:00Z,1,1\n")
+    assert "2028-02-29T08:00:00.000Z,2028-12-31T08:07:00.000Z" in run_command(
+        "plan", "show", "plan.csv", "--csv"
+    )
+    (tmp_path / "plan.csv").write_text(f"{PLAN_HEADER}\nn,g,2027-060T08:00:00,2027-366T08:07:00,1,1\n")
+    assert "'2027-366T08:07:00' is not a date" in run_command("plan", "show", "plan.csv", expected_status=1)
+
+
+@pytest.mark.parametrize(
+    ("command", "text", "message"),
+    [
+        ("import --format ion --epoch now", "a contact +0 +9 1 2 -125000", "-125000 bytes/s"),
+        (
+            "import --format hdtn --epoch now",
+            '[{"source":1,"dest":2,"startTime":0,"endTime":9,"rateBitsPerSec":-5}]',
+            "-5 bit/s",
+        ),
+        ("check", f"{PLAN_HEADER}\nn,g,2027-01-08 12:00,2027-01-08 12:08,3e8,1", "3e8 Mbit/s"),
+        (
+            "check",
+            f"{PLAN_HEADER}\nn,g,2027-01-08 12:00,2027-01-08 13:00+02:00,1,1",
+            "end 2027-01-08 13:00+02:00",
+        ),
+    ],
+)
+def test_error_quotes_the_value_as_written(run_command, tmp_path, command, text, message):
+    (tmp_path / "input").write_text(text)
+    assert message in run_command("plan", *command.split(), "input", expected_status=1)

@@ -54,7 +54,8 @@ def fleet(tmp_path):
     with PlanCluster(tmp_path) as cluster:
         with cluster.cluster_file.open("a") as output:
             output.write(
-                '[[nodes]]\nname = "archive-2"\nid = 999\nrole = "archive"\ndata_directory = "data/archive-2"\n'
+                '[[nodes]]\nname = "archive-2"\nid = 999\nrole = "archive"\n'
+                'data_directory = "data/archive-2"\n'
                 f'listen = "127.0.0.1:{find_free_port()}"\n'
                 f'api = "127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"\n'
             )
