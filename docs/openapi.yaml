@@ -202,6 +202,20 @@ paths:
                   expired_count: {type: integer, description: Events up to this cursor have left the history.}
                   events: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
         default: *error
+  /v1/advice:
+    get:
+      summary: When to push the next checkpoint, on an orbital node.
+      parameters:
+        - {name: size, in: query, required: true, schema: {type: string}, description: "Bytes, or a size such as 40GB."}
+        - {name: within, in: query, required: true, schema: {type: string}, description: "The longest delay: seconds, or a duration such as 1h."}
+        - {name: stream, in: query, schema: {type: string}, description: Expect the compression ratio of this stream.}
+      responses:
+        "200":
+          description: >-
+            `time` and `delay_s` say when to push. `eta` and `wait_s` result from that, and `immediate_eta` from a push
+            now; each is null if the plan ends first. `payload_bytes` is the expected compressed size.
+          content: {application/json: {}}
+        default: *error
   /v1/plan:
     get:
       summary: The plan in use.

@@ -9,10 +9,13 @@ void register_commands(Command root) {
   register_control_commands(root);
   register_file_commands(root);
   register_watch_command(root);
+  register_advise_command(root);
   register_init_command(root);
   register_node_commands(root);
 
-  const Command plan = root.add_subcommand("plan", "Import, check, show, load and forecast contact plans");
+  const Command plan = root.add_subcommand("plan", "Compute, import, check, load and forecast contact plans");
+  register_plan_passes_command(plan);
+  register_plan_schedule_command(plan);
   register_plan_import_command(plan);
   register_plan_file_commands(plan);
   register_plan_forecast_command(plan);

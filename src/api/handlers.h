@@ -59,6 +59,9 @@ HttpResponse load_plan(const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);
 HttpResponse set_draining(const ApiCall& call);
 
+// advice_handler.cpp
+HttpResponse show_advice(const ApiCall& call);
+
 // file_handlers.cpp
 HttpResponse list_files(const ApiCall& call);
 HttpResponse download_content(const ApiCall& call);

@@ -34,6 +34,7 @@ const Route kRoutes[] = {
     {"POST", "/v1/transfers/{id}/verify", verify_content},
     {"GET", "/v1/files", list_files, {"node", "stream", "sequence", "name", "limit", "before"}},
     {"GET", "/v1/events", list_events, {"after", "limit", "wait"}},
+    {"GET", "/v1/advice", show_advice, {"size", "within", "stream"}},
     {"GET", "/v1/plan", show_plan},
     {"POST", "/v1/plan", load_plan, {"allow_empty"}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},

@@ -10,9 +10,12 @@ void register_status_commands(Command root);
 void register_control_commands(Command root);
 void register_file_commands(Command root);
 void register_watch_command(Command root);
+void register_advise_command(Command root);
 void register_init_command(Command root);
 void register_node_commands(Command root);
 
+void register_plan_passes_command(Command plan);
+void register_plan_schedule_command(Command plan);
 void register_plan_import_command(Command plan);
 void register_plan_file_commands(Command plan);
 void register_plan_forecast_command(Command plan);

@@ -1,42 +1,65 @@
 // obt plan check, show and load.
 #include "cli/client_session.h"
 #include "cli/commands.h"
+#include "cli/plan_inputs.h"
 #include "cli/plan_output.h"
 #include "cli/text_format.h"
 #include "config/text_values.h"
 #include "plan/plan_check.h"
 #include "plan/plan_limits.h"
+#include "planning/antenna_limits.h"
+#include "planning/scheduling_problem.h"
 
 namespace obt {
 namespace {
 
-struct LoadedPlan {
+struct CheckArguments {
   Path path;
-  std::vector<PlanRow> rows;
-  std::vector<NodeConfig> nodes;  // Empty without a cluster file.
+  PlanningTables tables;
+  std::string slew = fmt::format("{}s", kDefaultSlew / 1s);
 };
 
-// An empty `path` selects the plan of the cluster file.
-LoadedPlan load_plan(const Path& path, const GlobalOptions& global) {
-  if (!path.empty() && global.cluster_path.empty()) return {path, read_plan_rows(path)};
-  const ClusterConfig cluster = global.load_cluster();
-  const Path& selected_path = path.empty() ? cluster.plan : path;
-  const std::string text = read_text_file(selected_path);  // The file may be a pipe.
-  read_plan_file({selected_path, text}, cluster);          // Validates names and roles.
-  return {selected_path, read_plan_rows({selected_path, text}), cluster.nodes};
+void append_demand_warnings(const Forecast& forecast, const ClusterConfig& cluster,
+                            std::vector<std::string>& warnings) {
+  for (const NodeForecast& node : forecast.nodes) {
+    if (node.push.get_shortfall_bytes() == 0) continue;
+    warnings.push_back(fmt::format("{} pushes {} a day, but its contacts carry {}",
+                                   cluster.get_node(node.node).name, format_bytes(node.push.demand_bytes),
+                                   format_bytes(node.push.capacity_bytes)));
+  }
+  const auto short_count =
+      std::ranges::count_if(forecast.nodes, &DirectionForecast::get_shortfall_bytes, &NodeForecast::pull);
+  if (short_count > 0)
+    warnings.push_back(fmt::format(
+        "the pulls of {} nodes exceed their uplinks; `obt plan forecast` lists them", short_count));
 }
 
-ExitStatus run_check(const Path& path, const GlobalOptions& global) {
-  const LoadedPlan plan = load_plan(path, global);
-  const std::vector<std::string> warnings = list_plan_warnings(plan.rows, plan.nodes, WallTime::clock::now());
-  if (global.use_json) {
-    print_json({{"valid", true}, {"contact_count", plan.rows.size()}, {"warnings", warnings}});
-  } else {
-    print_plan_warnings(stdout, warnings);
-    fmt::print("{} is valid: {} contacts, {} warnings\n", plan.path.string(), plan.rows.size(),
-               warnings.size());
+ExitStatus run_check(const CheckArguments& arguments, const GlobalOptions& global) {
+  const SelectedPlan plan = select_plan(arguments.path, global);
+  std::vector<std::string> warnings =
+      list_plan_warnings(plan.rows, plan.cluster.nodes, WallTime::clock::now());
+  if (const Path& path = arguments.tables.demand_path; !path.empty())
+    append_demand_warnings(
+        forecast_plan(plan.cluster, plan.rows, select_demands(path, plan, global, {}), kTypicalLossFraction),
+        plan.cluster, warnings);
+  AntennaCheck antennas;
+  if (const std::vector<Station> stations = arguments.tables.read_stations(); !stations.empty()) {
+    PassNames names{.stations = index_station_names(stations)};
+    antennas = check_antennas(names.index_passes(plan.rows), stations, names, parse_duration(arguments.slew));
+    std::ranges::move(antennas.warnings, std::back_inserter(warnings));
   }
-  return ExitStatus::kSuccess;
+  const bool is_valid = antennas.errors.empty();
+  if (global.use_json) {
+    Json report{{"valid", is_valid}, {"contact_count", plan.rows.size()}, {"warnings", warnings}};
+    if (!is_valid) report["errors"] = antennas.errors;
+    print_json(report);
+  } else {
+    print_plan_findings(stderr, "error", antennas.errors);
+    print_plan_findings(stdout, "warning", warnings);
+    fmt::print("{} is {}: {} contacts, {} warnings\n", plan.label, is_valid ? "valid" : "invalid",
+               plan.rows.size(), warnings.size());
+  }
+  return is_valid ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
 std::string format_contact_table(const std::vector<PlanRow>& rows) {
@@ -55,24 +78,15 @@ struct ShowArguments {
 };
 
 ExitStatus run_show(const ShowArguments& arguments, const GlobalOptions& global) {
-  const bool is_live = arguments.path.empty() && !global.node_name.empty();
-  std::uint64_t version = 0;
-  std::vector<PlanRow> rows;
-  if (is_live) {
-    const ClusterConfig cluster = global.load_cluster();
-    const ContactPlan plan = ApiClient(cluster, global.get_node(cluster)).get_plan();
-    version = plan.get_version();
-    rows = to_plan_rows(plan.get_contacts(), cluster);
-  } else {
-    rows = load_plan(arguments.path, global).rows;
-  }
+  SelectedPlan plan = select_plan(arguments.path, global);
+  std::vector<PlanRow>& rows = plan.rows;
   std::ranges::stable_sort(rows, {}, &PlanRow::start);
   if (global.use_json) {
-    print_json({{"version", version}, {"contacts", describe_plan_rows(rows)}});
+    print_json({{"version", plan.live_version.value_or(0)}, {"contacts", describe_plan_rows(rows)}});
   } else if (arguments.use_csv) {
     fmt::print("{}", format_plan_rows(rows));
   } else {
-    if (is_live) fmt::print("{} has plan version {}\n", global.node_name, version);
+    if (plan.live_version) fmt::print("{} has plan version {}\n", global.node_name, *plan.live_version);
     fmt::print("{}", format_contact_table(rows));
   }
   return ExitStatus::kSuccess;
@@ -100,17 +114,25 @@ ExitStatus run_load(ClientSession& session, const LoadArguments& arguments) {
 }  // namespace
 
 void register_plan_file_commands(Command plan) {
-  auto path = std::make_shared<Path>();
-  Command check = plan.add_subcommand("check", "Validate a plan file and list what is suspicious in it");
-  check.add_option("file", path.get(), "A plan.csv; by default that of the cluster file");
+  auto check_arguments = std::make_shared<CheckArguments>();
+  Command check = plan.add_subcommand("check", "Validate a plan and list what is suspicious in it");
+  check.add_option("file", &check_arguments->path, kSelectedPlanHelp);
+  check_arguments->tables.add_options(check);
+  check
+      .add_option("--slew", &check_arguments->slew,
+                  "With --stations: the time between two contacts of a node")
+      .set_value_name("DURATION")
+      .set_validator(parse_duration)
+      .show_default();
   check.set_footer(
-      "With --cluster, names and roles are checked too. Warnings do not change the exit status.");
-  check.set_action([path](const GlobalOptions& global) { return run_check(*path, global); });
+      "With --cluster, names and roles are checked too; with --stations, that each contact has an antenna.\n"
+      "Warnings do not change the exit status.");
+  check.set_action(
+      [check_arguments](const GlobalOptions& global) { return run_check(*check_arguments, global); });
 
   auto arguments = std::make_shared<ShowArguments>();
   Command show = plan.add_subcommand("show", "List the contacts of a plan file, or of a running node");
-  show.add_option("file", &arguments->path,
-                  "A plan.csv; by default the live plan of --node, or else that of the cluster file");
+  show.add_option("file", &arguments->path, kSelectedPlanHelp);
   show.add_flag("--csv", &arguments->use_csv, "Print plan.csv instead of a table");
   show.set_action([arguments](const GlobalOptions& global) { return run_show(*arguments, global); });
 

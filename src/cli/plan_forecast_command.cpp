@@ -1,12 +1,10 @@
 // `obt plan forecast`.
-#include <set>
-
+#include "cli/client_session.h"
 #include "cli/commands.h"
-#include "cli/plan_output.h"
-#include "cli/standard_output.h"
+#include "cli/plan_inputs.h"
+#include "cli/plan_measurements.h"
 #include "cli/text_format.h"
-#include "config/csv_table.h"
-#include "config/text_values.h"
+#include "planning/antenna_limits.h"
 #include "routing/capacity_model.h"
 #include "routing/forecast.h"
 
@@ -15,30 +13,35 @@ namespace {
 
 struct ForecastArguments {
   Path plan_path;
-  Path demand_path;
+  PlanningTables tables;
   std::string push_per_day = "320GB";
   std::string pull_per_day = "200GB";
   double loss_percent = kTypicalLossFraction * 100;
 };
 
-std::map<NodeId, DailyDemand> read_demands(const ForecastArguments& arguments, const ClusterConfig& cluster) {
-  const DailyDemand default_demand{
-      static_cast<double>(parse_option("--push-per-day", arguments.push_per_day, parse_byte_size)),
-      static_cast<double>(parse_option("--pull-per-day", arguments.pull_per_day, parse_byte_size))};
-  std::map<NodeId, DailyDemand> demands;
-  for (const NodeId node : cluster.list_nodes(Role::kOrbital)) demands[node] = default_demand;
-  if (arguments.demand_path.empty()) return demands;
-  std::set<NodeId> listed_nodes;
-  read_csv_table(arguments.demand_path, {"node", "push_per_day", "pull_per_day"}, [&](const CsvRow& row) {
-    const NodeConfig& node = cluster.get_node(row.get_required_text("node"));
-    if (node.role != Role::kOrbital)
-      throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node", node.name);
-    if (!listed_nodes.insert(node.id).second)
-      throw Error(ErrorCode::kInvalidArgument, "{} has two rows", node.name);
-    demands[node.id].push_bytes = row.parse_field("push_per_day", parse_byte_size);
-    demands[node.id].pull_bytes = row.parse_field("pull_per_day", parse_byte_size);
-  });
+std::vector<NodeDemand> collect_demands(const ForecastArguments& arguments, const SelectedPlan& plan,
+                                        const GlobalOptions& global) {
+  NodeDemand defaults{.push_interval = 24h};
+  defaults.push_bytes = parse_option("--push-per-day", arguments.push_per_day, parse_byte_size);
+  defaults.pull_bytes_per_day = parse_option("--pull-per-day", arguments.pull_per_day, parse_byte_size);
+  std::vector<NodeDemand> demands = select_demands(arguments.tables.demand_path, plan, global, defaults);
+  if (global.node_name.empty()) return demands;
+  ClientSession session(global);
+  for (NodeDemand& demand : demands)
+    apply_compression_ratios(demand, fetch_transfer_measurements(session.client, demand.node));
   return demands;
+}
+
+std::vector<PlanRow> select_served_rows(const SelectedPlan& plan, std::span<const Station> stations) {
+  if (stations.empty()) return plan.rows;
+  PassNames names{.stations = index_station_names(stations)};
+  const AntennaCheck check = check_antennas(names.index_passes(plan.rows), stations, names, 0s);
+  if (!check.errors.empty())
+    fmt::print(stderr,
+               "warning: {} contacts lack an antenna, and count only while they have one; `obt plan check` "
+               "lists them\n",
+               check.errors.size());
+  return names.to_plan_rows(check.served_passes);
 }
 
 std::string format_shortfall(const Forecast& forecast, DirectionForecast NodeForecast::*direction,
@@ -97,7 +100,7 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
                      format_days(node.days_until_full_without_releases)});
   }
   fmt::print(
-      "Demand and capacity per day, averaged over {}, and the time until storage_bytes is "
+      "Compressed demand and capacity per day, averaged over {}, and the time until storage_bytes is "
       "full:\n{}\n{}\n{}\n",
       format_duration(forecast.period), format_table(table),
       format_shortfall(forecast, &NodeForecast::push, "Pushes"),
@@ -105,12 +108,12 @@ void print_forecast(const Forecast& forecast, const ClusterConfig& cluster) {
 }
 
 ExitStatus run_forecast(const ForecastArguments& arguments, const GlobalOptions& global) {
-  const ClusterConfig cluster = global.load_cluster();
-  const ContactPlan plan =
-      read_plan_file(arguments.plan_path.empty() ? cluster.plan : arguments.plan_path, cluster);
-  const Forecast forecast =
-      compute_forecast(cluster, plan, read_demands(arguments, cluster), arguments.loss_percent / 100);
-  global.use_json ? print_json(describe_forecast(forecast, cluster)) : print_forecast(forecast, cluster);
+  const SelectedPlan plan = select_plan(arguments.plan_path, global);
+  const std::vector<PlanRow> rows = select_served_rows(plan, arguments.tables.read_stations());
+  const Forecast forecast = forecast_plan(plan.cluster, rows, collect_demands(arguments, plan, global),
+                                          arguments.loss_percent / 100);
+  global.use_json ? print_json(describe_forecast(forecast, plan.cluster))
+                  : print_forecast(forecast, plan.cluster);
   return ExitStatus::kSuccess;
 }
 
@@ -120,20 +123,18 @@ void register_plan_forecast_command(Command plan) {
   auto arguments = std::make_shared<ForecastArguments>();
   Command command =
       plan.add_subcommand("forecast", "Compare each orbital node's contact capacity with its demand");
-  command.add_option("file", &arguments->plan_path, "A plan.csv; by default that of the cluster file");
+  command.add_option("file", &arguments->plan_path, kSelectedPlanHelp);
   command.add_option("--push-per-day", &arguments->push_per_day, "What each node pushes")
       .set_value_name("SIZE")
       .show_default();
   command.add_option("--pull-per-day", &arguments->pull_per_day, "What each node pulls")
       .set_value_name("SIZE")
       .show_default();
-  command
-      .add_option("--demand", &arguments->demand_path,
-                  "Nodes that differ: a CSV table with node,push_per_day,pull_per_day")
-      .set_value_name("FILE");
+  arguments->tables.add_options(command);
   command.add_option("--loss-percent", &arguments->loss_percent, "Packet loss on space links")
       .set_range(0, 100)
       .show_default();
+  command.set_footer("With --node, the demand is compressed by the ratios of each node's latest transfers.");
   command.set_action([arguments](const GlobalOptions& global) { return run_forecast(*arguments, global); });
 }
 

@@ -1,7 +1,6 @@
 // `obt plan import`.
 #include "cli/commands.h"
 #include "cli/plan_output.h"
-#include "cli/standard_output.h"
 #include "config/text_values.h"
 #include "plan/import/plan_import.h"
 
@@ -24,11 +23,7 @@ ImportOptions create_import_options(const ImportArguments& arguments, const Glob
     options.downlink = parse_option("--downlink-mbps", *arguments.downlink_mbps, parse_mbps);
   if (arguments.uplink_mbps)
     options.uplink = parse_option("--uplink-mbps", *arguments.uplink_mbps, parse_mbps);
-  if (arguments.epoch) {
-    options.epoch = arguments.epoch == "now"
-                        ? std::chrono::floor<std::chrono::seconds>(WallTime::clock::now())
-                        : parse_option("--epoch", *arguments.epoch, parse_time);
-  }
+  if (arguments.epoch) options.epoch = parse_option("--epoch", *arguments.epoch, parse_time_or_now);
   if (!global.node_name.empty()) options.roles[global.node_name] = Role::kOrbital;
   if (!global.cluster_path.empty()) {
     for (const ClusterConfig cluster = global.load_cluster(); const NodeConfig& node : cluster.nodes) {
@@ -41,10 +36,8 @@ ImportOptions create_import_options(const ImportArguments& arguments, const Glob
   if (arguments.stations.size() == 1) options.default_station = arguments.stations.front();
   for (const std::string& station : arguments.stations) options.roles[station] = Role::kStation;
   for (const std::string& mapping : arguments.mappings) {
-    const std::size_t equals_index = mapping.rfind('=');
-    if (equals_index == std::string::npos)
-      throw UsageError(fmt::format("--map '{}' is not OLD=NEW", mapping));
-    validate_node_name(options.names[mapping.substr(0, equals_index)] = mapping.substr(equals_index + 1));
+    const NameMapping names = parse_name_mapping(mapping);
+    options.names[names.old_name] = names.new_name;
   }
   return options;
 }
@@ -52,12 +45,7 @@ ImportOptions create_import_options(const ImportArguments& arguments, const Glob
 ExitStatus run_import(const ImportArguments& arguments, const GlobalOptions& global) {
   const ImportResult result =
       import_plan(arguments.path, arguments.format, create_import_options(arguments, global));
-  print_plan_warnings(stderr, result.warnings);
-  if (global.use_json) {
-    print_json({{"contacts", describe_plan_rows(result.rows)}, {"warnings", result.warnings}});
-  } else {
-    fmt::print("{}", format_plan_rows(result.rows));
-  }
+  print_plan(result.rows, result.warnings, global.use_json);
   return ExitStatus::kSuccess;
 }
 

@@ -1,5 +1,7 @@
 #include "cli/plan_output.h"
 
+#include "cli/command.h"
+#include "cli/standard_output.h"
 #include "config/text_values.h"
 
 namespace obt {
@@ -17,12 +19,33 @@ Json describe_plan_rows(std::span<const PlanRow> rows) {
   return contacts;
 }
 
-void print_plan_warnings(std::FILE* stream, std::span<const std::string> warnings) {
+void print_plan_findings(std::FILE* stream, std::string_view severity,
+                         std::span<const std::string> findings) {
   constexpr std::size_t kMaximumCount = 20;
-  for (const std::string& warning : warnings.first(std::min(warnings.size(), kMaximumCount)))
-    fmt::print(stream, "warning: {}\n", warning);
-  if (warnings.size() > kMaximumCount)
-    fmt::print(stream, "{} more warnings; --json lists all\n", warnings.size() - kMaximumCount);
+  for (const std::string& finding : findings.first(std::min(findings.size(), kMaximumCount)))
+    fmt::print(stream, "{}: {}\n", severity, finding);
+  if (findings.size() > kMaximumCount)
+    fmt::print(stream, "{} more {}s; --json lists all\n", findings.size() - kMaximumCount, severity);
+}
+
+void print_plan(std::span<const PlanRow> rows, std::span<const std::string> warnings, bool use_json,
+                const Json& details) {
+  print_plan_findings(stderr, "warning", warnings);
+  if (!use_json) return write_standard_output(as_bytes(format_plan_rows(rows)));
+  Json document{{"contacts", describe_plan_rows(rows)}, {"warnings", warnings}};
+  document.update(details);
+  print_json(document);
+}
+
+NameMapping parse_name_mapping(const std::string& text) {
+  const std::size_t equals_index = text.rfind('=');
+  if (equals_index == std::string::npos) throw UsageError(fmt::format("--map '{}' is not OLD=NEW", text));
+  validate_node_name(text.substr(equals_index + 1));
+  return {text.substr(0, equals_index), text.substr(equals_index + 1)};
+}
+
+WallTime parse_time_or_now(std::string_view text) {
+  return text == "now" ? std::chrono::floor<std::chrono::seconds>(WallTime::clock::now()) : parse_time(text);
 }
 
 }  // namespace obt

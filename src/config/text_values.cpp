@@ -206,7 +206,7 @@ BitRate parse_rate(std::string_view text, RateUnit unit) {
   return {static_cast<std::uint64_t>(std::llround(value * unit.bits_per_second))};
 }
 
-BitRate parse_mbps(std::string_view text) { return parse_rate(text, kMegabitsPerSecond); }
+BitRate parse_mbps(std::string_view text) { return convert_mbps(parse_number(text)); }
 
 BitRate convert_mbps(double mbps) {
   check_range("the rate", mbps, 0, kMaximumMbps);

@@ -1,1 +1,1 @@
-add_layer(lab LAYERS api simulation)
+add_layer(lab LAYERS api planning simulation)

@@ -4,6 +4,7 @@
 // link. The allocator keeps freed memory until the node is idle. See journal/short-passes.md.
 #pragma once
 
+#include "custody/custody_agent.h"
 #include "transfer/plan_distributor.h"
 
 namespace obt {

@@ -1,4 +1,4 @@
-// Compares the capacity of a plan with a daily demand. Volumes are file bytes a day.
+// Compares the capacity of a plan with a daily demand. Volumes are payload bytes a day, after compression.
 #pragma once
 
 #include "plan/contact_plan.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/generator/antenna_assignment.h"
+#include "lab/generator/fleet_geometry.h"
 
 namespace obt {
 namespace {
@@ -10,16 +10,17 @@ namespace {
 TEST(ScenarioGeneratorTest, RespectsPassLengthsAndAntennaLimits) {
   std::map<std::size_t, Duration> orbital_ends;
   std::map<std::size_t, std::vector<Duration>> station_ends;
-  for (const AssignedPass& pass : assign_antennas(48, 12, 2, 0h, 12h)) {
-    const Duration start = pass.steps.front().start;
-    const Duration end = pass.steps.back().end;
+  for (const Pass& pass : plan_fleet_contacts({12, 2, std::vector<NodeDemand>(48, {.push_bytes = 40e9})},
+                                              {WallTime(0h), WallTime(12h)})) {
+    const Duration start = pass.start.time_since_epoch();
+    const Duration end = pass.end.time_since_epoch();
     EXPECT_GE(end - start, 6min);
-    EXPECT_LE(end - start, 10min);
-    if (orbital_ends.contains(pass.orbital_index)) {
-      EXPECT_GT(start, orbital_ends[pass.orbital_index]);
+    EXPECT_LE(end - start, 10min + 30s);  // The orbit is higher above the poles.
+    if (orbital_ends.contains(pass.node)) {
+      EXPECT_GT(start, orbital_ends[pass.node]);
     }
-    orbital_ends[pass.orbital_index] = end;
-    std::vector<Duration>& ends = station_ends[pass.station_index];
+    orbital_ends[pass.node] = end;
+    std::vector<Duration>& ends = station_ends[pass.station];
     std::erase_if(ends, [&](Duration other_end) { return other_end <= start; });
     ends.push_back(end);
     EXPECT_LE(ends.size(), 2U);

@@ -4,8 +4,7 @@
 
 #include "config/text_values.h"
 #include "core/split_mix.h"
-#include "lab/generator/antenna_assignment.h"
-#include "lab/generator/orbit_geometry.h"
+#include "lab/generator/fleet_geometry.h"
 
 namespace obt {
 namespace {
@@ -19,8 +18,8 @@ struct Workload {
 
 // True-scale figures.
 constexpr Workload kCheckpoints = {Direction::kPush, "checkpoints", 40e9, 3h};
+constexpr Duration kLongestTrueDuration = 31 * 24h;
 constexpr double kDailyShardBytes = 200e9;
-constexpr double kUplinkMbps = 20;
 constexpr double kBackhaulMbpsPerAntenna = 2500;
 constexpr double kOrbitalStorageBytes = 2e12;
 constexpr double kStationStorageBytes = 50e12;
@@ -36,7 +35,7 @@ void validate_options(const GeneratorOptions& options) {
   check_range("time_scale", options.time_scale, 1, 1000);
   check_range("bandwidth_scale", options.bandwidth_scale, 1e-5, 10);
   check_range("duration in seconds", to_seconds(options.duration), 1,
-              to_seconds(31 * 24h) / options.time_scale);
+              to_seconds(kLongestTrueDuration) / options.time_scale);
   check_range("push_load", options.push_load, 0, 20);
   check_range("pull_load", options.pull_load, 0, 20);
   check_range("file_size_scale", options.file_size_scale, 0.01, 100);
@@ -60,16 +59,14 @@ class ScenarioGenerator {
     scenario_.duration = options_.duration;
     scenario_.drain = 10s;
     add_nodes();
-    const Duration origin = draw_duration(0, 86400);
-    const Duration end = origin + from_seconds(to_seconds(options_.duration) * options_.time_scale);
-    for (const AssignedPass& pass : assign_antennas(options_.orbital_count, options_.station_count,
-                                                    options_.antennas_per_station, origin, end)) {
-      add_pass(scale_pass(pass, origin));
-    }
     add_workload(kCheckpoints, options_.push_load);
     const Duration shard_interval = from_seconds(to_seconds(24h) * options_.shard_bytes / kDailyShardBytes);
     add_workload({Direction::kPull, "shards", options_.shard_bytes, shard_interval}, options_.pull_load);
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
+    const TimeInterval period{origin_, origin_ + to_true_duration(to_seconds(options_.duration))};
+    for (const Pass& pass :
+         plan_fleet_contacts({options_.station_count, options_.antennas_per_station, demands_}, period))
+      add_pass(scale_pass(pass));
     for (std::uint32_t index = 0; index < options_.fault_count; ++index) add_fault(index);
     return std::move(scenario_);
   }
@@ -84,6 +81,9 @@ class ScenarioGenerator {
   Duration scale_time(Duration time) const {
     return round_to_milliseconds(to_seconds(time) / options_.time_scale);
   }
+  Duration to_true_duration(double scenario_seconds) const {
+    return from_seconds(std::min(scenario_seconds * options_.time_scale, to_seconds(kLongestTrueDuration)));
+  }
   BitRate scale_rate(double mbps) const { return convert_mbps(mbps * options_.bandwidth_scale); }
   std::uint64_t scale_size(double bytes) const {
     return std::llround(bytes * options_.bandwidth_scale / options_.time_scale);
@@ -94,26 +94,23 @@ class ScenarioGenerator {
       scenario_.nodes.push_back(
           {fmt::format("sat-{:02}", index + 1), Role::kOrbital, scale_size(kOrbitalStorageBytes)});
     }
-    const std::span<const StationSite> sites = list_station_sites();
     for (std::uint32_t index = 0; index < options_.station_count; ++index) {
-      scenario_.nodes.push_back(
-          {fmt::format("{}-{}", sites[index % sites.size()].name, index / sites.size() + 1), Role::kStation,
-           scale_size(kStationStorageBytes),
-           scale_rate(kBackhaulMbpsPerAntenna * options_.antennas_per_station), draw_duration(0.005, 0.040)});
+      scenario_.nodes.push_back({format_station_name(index), Role::kStation, scale_size(kStationStorageBytes),
+                                 scale_rate(kBackhaulMbpsPerAntenna * options_.antennas_per_station),
+                                 draw_duration(0.005, 0.040)});
     }
     for (std::uint32_t index = 0; index < options_.archive_count; ++index) {
       scenario_.nodes.push_back({fmt::format("archive-{}", index + 1), Role::kArchive});
     }
   }
 
-  std::vector<ScenarioContact> scale_pass(const AssignedPass& pass, Duration origin) const {
+  std::vector<ScenarioContact> scale_pass(const Pass& pass) const {
     std::vector<ScenarioContact> rows;
-    rows.reserve(pass.steps.size());
-    for (const RateStep& step : pass.steps) {
-      rows.push_back({static_cast<NodeId>(pass.orbital_index + 1),
-                      static_cast<NodeId>(options_.orbital_count + pass.station_index + 1),
-                      scale_time(step.start - origin), scale_time(step.end - origin),
-                      scale_rate(step.downlink_mbps), scale_rate(kUplinkMbps)});
+    rows.reserve(pass.rows.size());
+    for (const Contact& row : pass.rows) {
+      rows.push_back({row.node + 1, options_.orbital_count + row.station + 1, scale_time(row.start - origin_),
+                      scale_time(row.end - origin_), scale_rate(row.downlink.to_mbps()),
+                      scale_rate(row.uplink.to_mbps())});
     }
     return rows;
   }
@@ -166,6 +163,13 @@ class ScenarioGenerator {
       const double interval_seconds =
           to_seconds(workload.interval) * options_.file_size_scale / options_.time_scale / node_load;
       const double phase = random_.draw_fraction();
+      if (workload.direction == Direction::kPush) {
+        demands_[index].first_push = origin_ + to_true_duration(phase * interval_seconds);
+        demands_[index].push_interval = to_true_duration(interval_seconds);
+        demands_[index].push_bytes = workload.file_bytes * options_.file_size_scale;
+      } else {
+        demands_[index].pull_bytes_per_day = kDailyShardBytes * node_load;
+      }
       for (int count = 0; (count + phase) * interval_seconds < submission_seconds; ++count) {
         scenario_.transfers.push_back({round_to_milliseconds((count + phase) * interval_seconds), index + 1,
                                        workload.direction, workload.stream,
@@ -202,6 +206,8 @@ class ScenarioGenerator {
 
   const GeneratorOptions& options_;
   SplitMix64 random_;
+  WallTime origin_{draw_duration(0, to_seconds(24h))};  // The true time at which the scenario starts.
+  std::vector<NodeDemand> demands_ = std::vector<NodeDemand>(options_.orbital_count);
   Scenario scenario_;
 };
 

@@ -63,7 +63,7 @@ double get_number(const json& record, const std::string& key) { return parse_num
 
 BitRate get_hdtn_rate(const json& record) {
   const bool uses_mbps = !has_value(record, "rateBitsPerSec") && has_value(record, "rate");
-  const BitRate rate = uses_mbps ? parse_mbps(get_text(record, "rate"))
+  const BitRate rate = uses_mbps ? parse_rate(get_text(record, "rate"), kMegabitsPerSecond)
                                  : parse_rate(get_text(record, "rateBitsPerSec"), {"bit/s", 1});
   return rate == BitRate{} ? kUnlimitedRate : rate;
 }

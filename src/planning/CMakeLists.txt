@@ -1,0 +1,1 @@
+add_layer(planning LAYERS routing PACKAGES erfa pugixml)

@@ -1,0 +1,34 @@
+// The passes of a plan or of a visibility file, which needs no cluster file.
+#pragma once
+
+#include "plan/pass.h"
+#include "plan/plan_file.h"
+#include "planning/station_table.h"
+
+namespace obt {
+
+// Throughout this layer, the `node` and `station` of a pass are indexes into these two lists.
+struct PassNames {
+  NameIndex nodes;
+  NameIndex stations;
+
+  Contact index_row(
+      const PlanRow& row);  // Adds an unknown node. Throws kInvalidArgument for an unknown station.
+  std::vector<Pass> index_passes(std::span<const PlanRow> rows);  // Sorted by start.
+  std::vector<Pass> read_passes(const TextSource& source);        // Sorted by start.
+  std::vector<PlanRow> to_plan_rows(std::span<const Pass> passes) const;
+};
+
+// A part of a pass, or all of it, that is booked on an antenna.
+struct Reservation {
+  std::size_t pass_index = 0;
+  TimeInterval interval;
+
+  bool operator==(const Reservation&) const = default;
+};
+
+std::vector<Pass> list_reserved_passes(std::span<const Pass> passes,
+                                       std::span<const Reservation> reservations);
+TimeInterval compute_span(std::span<const Pass> passes);  // Requires a pass.
+
+}  // namespace obt

@@ -1,0 +1,111 @@
+#include "planning/replanning.h"
+
+#include <set>
+
+namespace obt {
+namespace {
+
+// Newer elements move the edges of a pass a little, which is no reason to book it again.
+constexpr Duration kEdgeTolerance = 5s;
+
+// The new plan is loaded by the deadline, and a node learns it in its next contact that has an uplink.
+// Returns, for each node, the time before which its contacts cannot change.
+std::vector<WallTime> compute_freeze_times(std::size_t node_count, std::span<const Pass> current_plan,
+                                           WallTime booking_deadline) {
+  std::vector<WallTime> times(node_count, booking_deadline);
+  for (const Pass& contact : current_plan) {
+    if (times[contact.node] == booking_deadline &&
+        compute_pass_bytes(clip_pass(contact, booking_deadline, contact.end), &Contact::uplink) > 0)
+      times[contact.node] = contact.end;
+  }
+  return times;
+}
+
+struct Candidate {
+  Pass pass;
+  std::optional<TimeInterval> committed_interval;
+  bool is_frozen = false;
+};
+
+// Attaches the contact that lies within the candidate's pass, if there is one.
+void attach_commitment(Candidate& candidate, std::set<TimeInterval>& contacts_of_pair) {
+  Pass& pass = candidate.pass;
+  const auto contact = contacts_of_pair.lower_bound({pass.start - kEdgeTolerance, WallTime::min()});
+  if (contact == contacts_of_pair.end() || contact->end > pass.end + kEdgeTolerance) return;
+  pass.start = pass.rows.front().start = std::min(pass.start, contact->start);
+  pass.end = pass.rows.back().end = std::max(pass.end, contact->end);
+  candidate.committed_interval = contacts_of_pair.extract(contact).value();
+}
+
+}  // namespace
+
+std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pass> current_plan,
+                                  WallTime booking_deadline) {
+  const std::vector<WallTime> freeze_times =
+      compute_freeze_times(problem.traffic.size(), current_plan, booking_deadline);
+  std::vector<Pass> frozen_contacts;
+  std::vector<Candidate> candidates;
+  std::map<std::pair<NodeId, NodeId>, std::set<TimeInterval>> changeable_contacts;
+  for (const Pass& contact : current_plan) {
+    const TimeInterval interval{contact.start, contact.end};
+    // Without visibility for its time, a contact can only be kept.
+    if (contact.start < freeze_times[contact.node] || contact.end > problem.period.end) {
+      frozen_contacts.push_back(contact);
+      const Pass part =
+          clip_pass(contact, problem.period.start,
+                    problem.period.end + problem.stations[contact.station].setup + problem.slew);
+      if (!part.rows.empty()) candidates.push_back({part, TimeInterval{part.start, part.end}, true});
+    } else if (problem.stations[contact.station].is_available(interval)) {
+      changeable_contacts[{contact.node, contact.station}].insert(interval);
+    }
+  }
+  for (const Pass& visible : problem.passes) {
+    const Station& station = problem.stations[visible.station];
+    Candidate candidate{clip_pass(visible, freeze_times[visible.node], visible.end)};
+    if (candidate.pass.rows.empty()) continue;
+    const bool is_bookable =
+        candidate.pass.end - candidate.pass.start >= station.get_minimum_contact(visible.end - visible.start);
+    attach_commitment(candidate, changeable_contacts[{visible.node, visible.station}]);
+    if (is_bookable || candidate.committed_interval) candidates.push_back(std::move(candidate));
+  }
+
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.pass.start; });
+  problem.passes.clear();
+  for (Candidate& candidate : candidates) {
+    if (candidate.committed_interval)
+      problem.commitments.push_back(
+          {{problem.passes.size(), *candidate.committed_interval}, candidate.is_frozen});
+    problem.passes.push_back(std::move(candidate.pass));
+  }
+  return frozen_contacts;
+}
+
+std::vector<Pass> merge_plan(const SchedulingProblem& problem, std::vector<Reservation> reservations,
+                             std::span<const Pass> frozen_contacts) {
+  std::vector<bool> is_frozen(problem.passes.size());
+  for (const Commitment& commitment : problem.commitments)
+    is_frozen[commitment.reservation.pass_index] = commitment.is_frozen;
+  std::erase_if(reservations,
+                [&](const Reservation& reservation) { return bool{is_frozen[reservation.pass_index]}; });
+  std::vector<Pass> plan;
+  std::ranges::merge(frozen_contacts, list_reserved_passes(problem.passes, reservations),
+                     std::back_inserter(plan), {}, &Pass::start, &Pass::start);
+  return plan;
+}
+
+PlanChanges compare_plans(std::span<const Pass> current_plan, std::span<const Pass> new_plan) {
+  const auto subtract_plans = [](std::span<const Pass> minuend, std::span<const Pass> subtrahend) {
+    std::set<std::tuple<NodeId, NodeId, WallTime, WallTime>> keys;
+    for (const Pass& pass : subtrahend) keys.emplace(pass.node, pass.station, pass.start, pass.end);
+    std::vector<Pass> difference;
+    std::ranges::copy_if(minuend, std::back_inserter(difference), [&](const Pass& pass) {
+      return !keys.contains({pass.node, pass.station, pass.start, pass.end});
+    });
+    return difference;
+  };
+  PlanChanges changes{subtract_plans(new_plan, current_plan), subtract_plans(current_plan, new_plan)};
+  changes.kept_count = new_plan.size() - changes.booked.size();
+  return changes;
+}
+
+}  // namespace obt

@@ -1,0 +1,108 @@
+#include "routing/push_advice.h"
+
+#include <set>
+
+#include "routing/capacity_model.h"
+
+namespace obt {
+namespace {
+
+constexpr double kIngestBytesPerSecond = 500e6;
+constexpr Duration kIngestLatency = 1s;
+constexpr std::size_t kMaximumCandidateRowCount = 4096;
+constexpr std::size_t kMaximumEtaRowCount = 256;
+// A push that barely fits, or that has no other pass soon, waits long if its first pass is short or fails.
+constexpr double kShortPassProbability = 0.3;
+constexpr double kShortPassSizeFactor = 1.1;
+constexpr double kFailedPassProbability = 0.1;
+constexpr double kRequiredGainFraction = 0.05;  // For a later time to replace an earlier one.
+
+struct Candidate {
+  WallTime push_time;
+  std::optional<WallTime> eta;
+  std::optional<WallTime> short_pass_eta;
+  std::optional<WallTime> failed_pass_eta;
+};
+
+class Advisor {
+ public:
+  Advisor(const ClusterConfig& cluster, const ContactPlan& plan, const AdviceRequest& request)
+      : cluster_(cluster),
+        plan_(plan),
+        request_(request),
+        passes_(
+            group_passes(plan.list_upcoming_contacts(request.node, request.now, kMaximumCandidateRowCount))),
+        ingest_time_(kIngestLatency + from_seconds(request.size_bytes / kIngestBytesPerSecond)) {}
+
+  // The wait falls while no pass is open, so the best time is just before a pass or at an end of the window.
+  std::vector<Candidate> list_candidates() const {
+    std::set<WallTime> times = {request_.now};
+    for (const Pass& pass : passes_)
+      times.insert(std::clamp(pass.start - ingest_time_, request_.now, request_.now + request_.window));
+    std::vector<Candidate> candidates;
+    for (const WallTime time : times) {
+      const WallTime ready_time = time + ingest_time_;
+      const double size_bytes = estimate_backlog_bytes(ready_time) + request_.payload_bytes;
+      const auto pass =
+          std::ranges::find_if(passes_, [&](const Pass& other) { return other.end > ready_time; });
+      candidates.push_back({time, compute_eta(ready_time, size_bytes),
+                            compute_eta(ready_time, size_bytes * kShortPassSizeFactor),
+                            pass == passes_.end() ? std::nullopt : compute_eta(pass->end, size_bytes)});
+    }
+    return candidates;
+  }
+
+ private:
+  double estimate_backlog_bytes(WallTime time) const {
+    double capacity_bytes = 0;
+    for (const Pass& pass : passes_)
+      capacity_bytes += compute_pass_bytes(clip_pass(pass, request_.now, time), &Contact::downlink);
+    return std::max(0.0,
+                    request_.backlog_bytes - capacity_bytes * kPayloadFraction * (1 - kTypicalLossFraction));
+  }
+
+  std::optional<WallTime> compute_eta(WallTime ready_time, double size_bytes) const {
+    const std::unique_ptr<Scheduler> scheduler = create_scheduler(cluster_, request_.node);
+    scheduler->set_plan(std::make_shared<ContactPlan>(
+        0, plan_.list_upcoming_contacts(request_.node, ready_time, kMaximumEtaRowCount)));
+    const TransferDemand demand{.size_bytes = request_.payload_bytes,
+                                .remaining_bytes = static_cast<std::uint64_t>(size_bytes)};
+    return scheduler->compute_schedule(ready_time, Direction::kPush, {&demand, 1}).bookings.front().eta;
+  }
+
+  const ClusterConfig& cluster_;
+  const ContactPlan& plan_;
+  const AdviceRequest& request_;
+  std::vector<Pass> passes_;
+  Duration ingest_time_;
+};
+
+}  // namespace
+
+PushAdvice advise_push(const ClusterConfig& cluster, const ContactPlan& plan, const AdviceRequest& request) {
+  std::vector<Candidate> candidates = Advisor(cluster, plan, request).list_candidates();
+  PushAdvice advice{.push_time = request.now, .immediate_eta = candidates.front().eta};
+  std::erase_if(candidates, [](const Candidate& candidate) { return !candidate.eta; });
+  // Where the plan ends before a delayed push would finish, the longest known delay stands in.
+  Duration longest_delay{};
+  for (const Candidate& candidate : candidates)
+    longest_delay = std::max(
+        longest_delay,
+        *std::max({candidate.eta, candidate.short_pass_eta, candidate.failed_pass_eta}) - *candidate.eta);
+  double best_wait_seconds = kUnlimited;
+  for (const Candidate& candidate : candidates) {
+    const auto get_delay_seconds = [&](std::optional<WallTime> eta) {
+      return to_seconds(eta ? *eta - *candidate.eta : longest_delay);
+    };
+    const double wait_seconds = to_seconds(*candidate.eta - candidate.push_time) +
+                                kShortPassProbability * get_delay_seconds(candidate.short_pass_eta) +
+                                kFailedPassProbability * get_delay_seconds(candidate.failed_pass_eta);
+    if (wait_seconds >= best_wait_seconds * (1 - kRequiredGainFraction)) continue;
+    best_wait_seconds = wait_seconds;
+    advice.push_time = candidate.push_time;
+    advice.eta = candidate.eta;
+  }
+  return advice;
+}
+
+}  // namespace obt
