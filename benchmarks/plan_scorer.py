@@ -137,6 +137,16 @@ def simulate_pushes(
     return visible_times
 
 
+def compute_safe_age(histories: list[list[tuple[float, float]]]) -> float:
+    """The mean age of the newest visible push. A history has one node's (push time, visible time) pairs."""
+    age_integral = total_seconds = 0.0
+    for history in histories:
+        for (time, visible), (_, replaced) in itertools.pairwise(history):
+            age_integral += (replaced - visible) * ((replaced + visible) / 2 - time)
+            total_seconds += replaced - visible
+    return age_integral / total_seconds
+
+
 def score_plan(
     plan: list[Contact], push_times: dict[str, list[float]], end_s: float, trial_count: int
 ) -> Score:
@@ -144,17 +154,15 @@ def score_plan(
     by_node = collections.defaultdict(list)
     for contact in plan:
         by_node[contact.node].append(contact)
-    waits: list[float] = []
-    age_integral = age_seconds = 0.0
+    histories = []
     for node, nominal_times in push_times.items():
         segments = list_fastest_segments(by_node[node])
         for _ in range(trial_count):
             times = sorted(max(0, generator.gauss(time, PUSH_JITTER_S)) for time in nominal_times)
-            visible_times = simulate_pushes(segments, times, end_s, generator)
-            waits += [visible - time for visible, time in zip(visible_times, times, strict=True)]
-            for time, (visible, replaced) in zip(times, itertools.pairwise(visible_times), strict=False):
-                age_integral += (replaced - visible) * ((replaced + visible) / 2 - time)
-                age_seconds += replaced - visible
+            histories.append(
+                list(zip(times, simulate_pushes(segments, times, end_s, generator), strict=True))
+            )
+    waits = [visible - time for history in histories for time, visible in history]
     daily_seconds = [
         sum(max(0, min(contact.end, DAY_S) - contact.start) for contact in by_node[node])
         for node in push_times
@@ -162,7 +170,7 @@ def score_plan(
     return Score(
         mean_minutes=statistics.fmean(waits) / 60,
         p99_minutes=statistics.quantiles(waits, n=100)[-1] / 60,
-        safe_age_minutes=age_integral / age_seconds / 60,
+        safe_age_minutes=compute_safe_age(histories) / 60,
         daily_antenna_minutes=sum(daily_seconds) / 60,
         daily_uplink_gb=statistics.fmean(daily_seconds)
         * UPLINK_MBPS

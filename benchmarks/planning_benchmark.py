@@ -10,7 +10,7 @@ from planning_cases import GEOMETRIES, ORIGIN, PERIOD_S, run_scheduler, write_ca
 from scenario_files import read_rows
 
 SAMPLED_WAIT_COUNT = 80_000
-VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price 0.5"}
+VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price 1"}
 
 
 def read_advice(path: Path, push_times: dict[str, list[float]]) -> dict[str, list[float]]:

@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Runs one fleet and workload on a first-come plan and on a scheduled plan. See docs/benchmarks.md."""
+
+import argparse
+import json
+import random
+import statistics
+import subprocess
+from pathlib import Path
+
+from node_processes import OBT
+from plan_scorer import (
+    FAILURE_PROBABILITY,
+    PUSH_BYTES,
+    PUSH_JITTER_S,
+    UPLINK_MBPS,
+    Contact,
+    book_first_come,
+    compute_safe_age,
+    match_passes,
+    read_contacts,
+)
+from planning_cases import GEOMETRIES, ORIGIN, run_scheduler, write_case
+from scenario_files import PLAN_HEADER, TRANSFER_HEADER, format_node, read_rows, write_lines
+
+TIME_SCALE = 100
+BANDWIDTH_SCALE = 0.05
+PUSH_PERIOD_S = 12 * 3600
+RUN_PERIOD_S = 17 * 3600
+DRIFT_PROBABILITY = 0.3
+DELAY_MS = 5
+
+
+def format_rows(contact: Contact, start: float, end: float) -> list[str]:
+    """The scaled rows of the part of `contact` from `start` to `end`."""
+    rows = [(max(row[0], start), min(row[1], end, RUN_PERIOD_S), row[2]) for row in contact.rows]
+    return [
+        f"{contact.node},{contact.station},{row_start / TIME_SCALE:.6f},{row_end / TIME_SCALE:.6f},"
+        f"{mbps * BANDWIDTH_SCALE},{UPLINK_MBPS * BANDWIDTH_SCALE}"
+        for row_start, row_end, mbps in rows
+        if row_end - row_start >= 0.001
+    ]
+
+
+def format_actual_rows(contact: Contact, seed: int) -> list[str]:
+    """A pass fails, or its contact starts late and ends early, in the same way under both plans."""
+    generator = random.Random(f"{seed} {contact.pass_index}")
+    if generator.random() < FAILURE_PROBABILITY:
+        return []
+    drift_s = (contact.end - contact.start) * (generator.random() < DRIFT_PROBABILITY)
+    start = contact.start + generator.uniform(0, 0.2) * drift_s
+    end = contact.end - generator.uniform(0, 0.3) * drift_s
+    loss_percent = generator.uniform(3, 8)
+    return [f"{row},{loss_percent:.1f},{DELAY_MS}" for row in format_rows(contact, start, end)]
+
+
+def write_scenario(directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int) -> None:
+    directory.mkdir()
+    nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
+    nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
+    nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(3)]
+    settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {RUN_PERIOD_S / TIME_SCALE}"]
+    write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
+    planned_rows = [row for contact in plan for row in format_rows(contact, contact.start, contact.end)]
+    write_lines(directory / "plan.csv", [PLAN_HEADER, *planned_rows])
+    actual_rows = [row for contact in plan for row in format_actual_rows(contact, seed)]
+    write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *actual_rows])
+    size_bytes = round(PUSH_BYTES * BANDWIDTH_SCALE / TIME_SCALE)
+    transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes}" for time, node in pushes]
+    write_lines(directory / "transfers.csv", [TRANSFER_HEADER, *transfers])
+
+
+def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> float:
+    """Prints true-scale minutes and returns the mean wait. An unfinished push counts until the run ends."""
+    report = json.loads((output_directory / "report.json").read_text())
+    histories: dict[str, list[tuple[float, float]]] = {}
+    for (time, node), row in zip(pushes, report["rows"], strict=True):
+        visible_time = row["visible_s"] * TIME_SCALE if row["state"] == "visible" else RUN_PERIOD_S
+        histories.setdefault(node, []).append((time, visible_time))
+    waits = [(visible - time) / 60 for history in histories.values() for time, visible in history]
+    print(
+        f"{output_directory.name}: wait={statistics.fmean(waits):.1f} "
+        f"p99={statistics.quantiles(waits, n=100)[-1]:.0f} "
+        f"safe_age={compute_safe_age(list(histories.values())) / 60:.0f} "
+        f"visible={report['transfers']['visible']}/{len(pushes)} "
+        f"efficiency={report['downlink_efficiency']:.3f} overruns={report['emulator_overrun_count']} "
+        f"violations={len(report['violations'])}"
+    )
+    return statistics.fmean(waits)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--seed", type=int, default=101)
+    arguments = parser.parse_args()
+    root, seed = arguments.output_directory, arguments.seed
+    generator = random.Random(seed)
+    pushes = sorted(
+        (max(0, generator.gauss(time, PUSH_JITTER_S)), node)
+        for node, times in write_case(root, GEOMETRIES["sun-synchronous"], seed).items()
+        for time in times
+        if time < PUSH_PERIOD_S
+    )
+    run_scheduler(root, "plan.csv", "")
+    passes = read_contacts(root / "visibility.csv", ORIGIN)
+    plans = {
+        "first_come": book_first_come(passes, read_rows(root / "stations.csv")),
+        "scheduled": read_contacts(root / "plan.csv", ORIGIN),
+    }
+    processes = []
+    for name, plan in plans.items():
+        match_passes(plan, passes)
+        write_scenario(root / name, plan, pushes, seed)
+        command = [OBT, "lab", "run", root / name, "--output", root / f"{name}_run"]
+        processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+    exit_statuses = [process.wait() for process in processes]
+    first_come_wait, scheduled_wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
+    print(f"seed={seed} ratio={scheduled_wait / first_come_wait:.3f}")
+    raise SystemExit(any(exit_statuses))
+
+
+if __name__ == "__main__":
+    main()
