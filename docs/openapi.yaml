@@ -224,7 +224,8 @@ paths:
         default: *error
     post:
       summary: Replace the fleet's plan, on an archive node.
-      requestBody: {description: "plan.csv, up to 256 MiB", content: {text/csv: {}}}
+      parameters: [{name: allow_empty, in: query, schema: {type: boolean, default: false}, description: Accept a plan without contacts.}]
+      requestBody: {description: "plan.csv, up to 2,000,000 lines and 256 MiB", content: {text/csv: {}}}
       responses:
         "200": {description: "`version` and `contact_count`", content: {application/json: {}}}
         default: *error

@@ -16,6 +16,7 @@ namespace {
 
 // Past contacts stay in the plan for as long as nodes compare them with the actual passes.
 constexpr Duration kRetainedHistory = 6h;
+constexpr double kPricedUplinkWeight = 0.1;  // Still gives a node that only pulls some contacts.
 constexpr double kNotableUnfinishedFraction = 0.01;
 
 struct ScheduleArguments {
@@ -28,6 +29,7 @@ struct ScheduleArguments {
   std::string slew = fmt::format("{}s", kDefaultSlew / 1s);
   std::string lead_time = "15m";
   double price = 0;
+  std::optional<double> uplink_weight;
   double loss_percent = 100 * kTypicalLossFraction;
   double failure_percent = 100 * Station().failure_probability;
   double margin_percent = 100 * SearchOptions().capacity_margin;
@@ -162,6 +164,7 @@ class ScheduleCommand {
 
   SearchOptions create_search_options() const {
     SearchOptions options = arguments_.search;
+    options.uplink_weight = arguments_.uplink_weight.value_or(arguments_.price > 0 ? kPricedUplinkWeight : 1);
     options.capacity_margin = arguments_.margin_percent / 100;
     if (!arguments_.advice_path.empty()) options.advice_window = parse_duration(arguments_.advice_window);
     return options;
@@ -228,8 +231,10 @@ void add_model_options(Command command, ScheduleArguments& arguments) {
              "With --node: the minutes of wait that a booking or a cancellation must save");
   add_number("--price", &arguments.price, kMaximumPrice,
              "The minutes of wait that an antenna-minute must save");
-  add_number("--uplink-weight", &arguments.search.uplink_weight, 1000,
-             "How much uplink capacity counts against the wait");
+  command
+      .add_option("--uplink-weight", &arguments.uplink_weight,
+                  "How much uplink capacity counts against the wait; by default 1, or 0.1 with --price")
+      .set_range(0, 1000);
   add_number("--loss-percent", &arguments.loss_percent, 99, "Packet loss on space links");
   add_number("--failure-percent", &arguments.failure_percent, 100, "The passes that fail");
   add_number("--margin-percent", &arguments.margin_percent, 200,
