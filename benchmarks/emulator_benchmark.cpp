@@ -13,7 +13,7 @@ constexpr Duration kSendDuration = 5s;
 constexpr std::size_t kDatagramBytes = 1472;
 
 // Returns the number of datagrams that arrived.
-std::uint64_t drive_link(UdpPort& sender, UdpPort& receiver, Ipv4Address proxy, BitRate rate,
+std::uint64_t drive_link(UdpPort& sender, UdpPort& receiver, SocketAddress proxy, BitRate rate,
                          std::size_t batch_count) {
   const Bytes batch(batch_count * kDatagramBytes);
   Bytes buffer(64 * kKibibyte);
@@ -33,7 +33,7 @@ void run_benchmark(NodeId link_count, BitRate rate, std::size_t batch_count) {
   std::map<NodeId, UdpPort> ports;
   EmulatorConfig config;
   for (NodeId id = 1; id <= 2 * link_count; ++id) {
-    const UdpPort& port = ports.try_emplace(id, Ipv4Address{INADDR_LOOPBACK, 0}).first->second;
+    const UdpPort& port = ports.try_emplace(id, create_loopback_address()).first->second;
     config.endpoints.push_back({.id = id, .address = to_string(port.get_address())});
     if (id > link_count) continue;
     config.channels.emplace(NodePair{id, id + link_count},
@@ -45,7 +45,8 @@ void run_benchmark(NodeId link_count, BitRate rate, std::size_t batch_count) {
   std::vector<std::jthread> threads;
   for (NodeId id = 1; id <= link_count; ++id) {
     threads.emplace_back([&, id] {
-      const Ipv4Address proxy = resolve_ipv4_address(emulator.get_proxy_address(id + link_count));
+      const SocketAddress proxy =
+          resolve_address(emulator.get_proxy_address(id + link_count), HostLookup::kNumericOnly);
       received_count += drive_link(ports.at(id), ports.at(id + link_count), proxy, rate, batch_count);
     });
   }

@@ -48,8 +48,8 @@ void measure_udp_throughput() {
   address.storage.sin6_port = 0;
   SystemEventLoop send_loop;
   SystemEventLoop receive_loop;
-  UdpSocket sender(address, cluster, 1, send_loop, [] {});
-  UdpSocket receiver(address, cluster, 2, receive_loop, [] {});
+  UdpSocket sender(address, cluster, 1, send_loop);
+  UdpSocket receiver(address, cluster, 2, receive_loop);
   getsockname(receiver.get_descriptor(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
   cluster.nodes[1].listen = fmt::format("127.0.0.1:{}", ntohs(address.storage.sin6_port));
 

@@ -1,8 +1,8 @@
-// Measures one ground link between two link layers on loopback sockets, each on one thread, without disks.
+// Measures one ground link between two link shards on loopback sockets, each on one thread, without disks.
 // Usage: link_throughput [MTU] [FIRST_PORT]
 #include <thread>
 
-#include "link/link_layer.h"
+#include "link/link_shard.h"
 #include "platform/process_settings.h"
 #include "platform/system_event_loop.h"
 #include "platform/system_random.h"
@@ -17,19 +17,18 @@ constexpr NodeId kReceiver = 2;
 constexpr Duration kRunDuration = 4s;
 constexpr std::size_t kSourceBytes = 256 * kMebibyte;  // Larger than the processor's caches.
 
-class Endpoint final : LinkClient, DatagramSocket {
+class Endpoint final : ShardClient, DatagramSocket {
  public:
   Endpoint(const ClusterConfig& cluster, NodeId self, std::size_t mtu)
       : self_(self),
         mtu_(mtu),
         keys_(create_seeded_key_set(self, 1)),
-        socket_(resolve_address(cluster.get_node(self).listen, HostLookup::kBlocking), cluster, self, loop_,
-                [] {}) {
+        socket_(resolve_address(cluster.get_node(self).listen, HostLookup::kBlocking), cluster, self, loop_) {
     if (self == kSender) std::ranges::fill((source_ = Buffer::allocate(kSourceBytes)).get_view(), 1);
-    link_ =
-        create_link_layer({cluster, self, random_.draw_value<BootId>(), keys_, loop_, random_, *this}, *this);
+    link_ = create_link_shard(
+        {{cluster, loop_, *this}, self, random_.draw_value<BootId>(), keys_, random_, problems_}, *this);
     loop_.watch_descriptor(socket_.get_descriptor(), [this] {
-      socket_.receive_datagrams(std::bind_front(&LinkLayer::handle_datagrams, link_.get()));
+      socket_.receive_datagrams(std::bind_front(&LinkShard::handle_datagrams, link_.get()));
     });
   }
 
@@ -52,7 +51,7 @@ class Endpoint final : LinkClient, DatagramSocket {
     return time.tv_sec + time.tv_nsec * 1e-9;
   }
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override {
-    if (datagram_size + kIpUdpHeaderBytes <= mtu_) socket_.send_datagrams(peer, batch, datagram_size);
+    if (datagram_size + kIpv4UdpHeaderBytes <= mtu_) socket_.send_datagrams(peer, batch, datagram_size);
   }
   std::optional<OutboundBundle> take_bundle(NodeId) override {
     if (self_ != kSender) return std::nullopt;
@@ -67,6 +66,8 @@ class Endpoint final : LinkClient, DatagramSocket {
   void handle_partial_bundle(NodeId, const PartialBundle&) override {}
   void handle_control_message(NodeId, ByteView) override {}
   void handle_beacon_payload(NodeId, ByteView) override {}
+  void handle_status_change(NodeId) override {}
+  bool may_transmit(NodeId) const override { return true; }
 
   NodeId self_;
   std::size_t mtu_;
@@ -76,7 +77,8 @@ class Endpoint final : LinkClient, DatagramSocket {
   UdpSocket socket_;
   Buffer source_;
   std::uint64_t next_token_ = 0;
-  std::unique_ptr<LinkLayer> link_;
+  ProblemRegistry problems_;
+  std::unique_ptr<LinkShard> link_;
 };
 
 void run_benchmark(std::size_t mtu, int first_port) {

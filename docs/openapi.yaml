@@ -236,6 +236,13 @@ paths:
       responses:
         "200": {description: "`node`, `draining` and `remaining_bytes`", content: {application/json: {}}}
         default: *error
+  /v1/inhibit:
+    post:
+      summary: Stop all of this node's transmissions on space links, also after a restart.
+      parameters: [{name: cancel, in: query, schema: {type: boolean, default: false}}]
+      responses:
+        "200": {description: "`node` and `inhibited`", content: {application/json: {}}}
+        default: *error
   /v1/overview:
     get:
       summary: What the dashboard shows.

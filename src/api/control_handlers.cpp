@@ -55,6 +55,14 @@ HttpResponse show_plan(const ApiCall& call) {
   return make_json_response({{"version", plan->get_version()}, {"csv", format_plan_rows(rows)}});
 }
 
+HttpResponse set_inhibited(const ApiCall& call) {
+  const bool is_inhibited = !get_boolean_parameter(call.query, "cancel");
+  call.node.call_engine<std::monostate>([&](Engine& engine, const auto& callback) {
+    engine.set_inhibited(is_inhibited, [callback] { callback({}); });
+  });
+  return make_json_response({{"node", call.node.get_self().name}, {"inhibited", is_inhibited}});
+}
+
 HttpResponse set_draining(const ApiCall& call) {
   const bool is_draining = !get_boolean_parameter(call.query, "cancel");
   call.node.run_on_engine([&](Engine& engine) { engine.set_draining(is_draining); });

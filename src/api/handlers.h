@@ -58,6 +58,7 @@ HttpResponse set_priority(const ApiCall& call);
 HttpResponse load_plan(const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);
 HttpResponse set_draining(const ApiCall& call);
+HttpResponse set_inhibited(const ApiCall& call);
 
 // advice_handler.cpp
 HttpResponse show_advice(const ApiCall& call);

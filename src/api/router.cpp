@@ -38,6 +38,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/plan", show_plan},
     {"POST", "/v1/plan", load_plan, {"allow_empty"}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},
+    {"POST", "/v1/inhibit", set_inhibited, {"cancel"}},
 };
 
 void check_token(const NodeRuntime& node, std::string_view authorization) {

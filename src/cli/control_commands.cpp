@@ -1,4 +1,4 @@
-// obt abandon, priority and drain.
+// obt abandon, priority, drain and inhibit.
 #include <thread>
 
 #include "cli/client_session.h"
@@ -13,6 +13,10 @@ namespace {
 struct TransferOptions {
   std::string id;
   std::int32_t priority = 0;
+};
+
+struct InhibitOptions {
+  bool should_cancel = false;
 };
 
 struct DrainOptions {
@@ -70,6 +74,22 @@ void register_priority(Command command) {
   command.set_footer("From an archive node, the change reaches the orbital node at its next contact.");
 }
 
+ExitStatus run_inhibit(ClientSession& session, const InhibitOptions& options) {
+  const Json result =
+      session.client.post_json("/v1/inhibit", {{"cancel", options.should_cancel ? "true" : "false"}});
+  session.print_result(result, fmt::format("{} {} on its space links\n", session.node.name,
+                                           options.should_cancel ? "may transmit" : "transmits nothing"));
+  return ExitStatus::kSuccess;
+}
+
+void register_inhibit(Command command) {
+  command.add_flag("--cancel", &set_client_action(command, run_inhibit).should_cancel,
+                   "Allow transmissions again");
+  command.set_footer(
+      "Takes effect at once and outlasts restarts. The node still receives.\n"
+      "Example: obt inhibit --node gs-03");
+}
+
 void register_drain(Command command) {
   DrainOptions& options = set_client_action(command, run_drain);
   command.add_flag("--wait", &options.should_wait, "Return once other nodes hold all of the station's data");
@@ -85,6 +105,7 @@ void register_control_commands(Command root) {
   register_abandon(root.add_subcommand("abandon", "Abandon a transfer, which unblocks its stream"));
   register_priority(root.add_subcommand("priority", "Change a transfer's priority"));
   register_drain(root.add_subcommand("drain", "Make a station hand over its data and take no new custody"));
+  register_inhibit(root.add_subcommand("inhibit", "Stop all of a node's transmissions on space links"));
 }
 
 }  // namespace obt

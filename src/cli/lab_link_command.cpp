@@ -22,6 +22,11 @@ struct LinkOptions {
   double loss_percent = 0;
   double delay_ms = 0;
   double burst_packets = 1;
+  double downlink_queue_ms = kDefaultLimiterDepth / 1ms;
+  double uplink_queue_ms = kDefaultLimiterDepth / 1ms;
+  bool is_policer = false;
+  double bit_error_rate = 0;
+  bool uses_ipv6 = false;
   std::uint32_t mtu = kDefaultMtu;
   std::uint64_t seed = 1;
   std::vector<std::string> windows;
@@ -29,11 +34,14 @@ struct LinkOptions {
   Path capture_path;
 };
 
-std::vector<ChannelWindow> create_windows(const LinkOptions& options, double mbps) {
+std::vector<ChannelWindow> create_windows(const LinkOptions& options, double mbps, double queue_ms) {
   ChannelWindow window{.rate = convert_mbps(mbps),
                        .loss_fraction = options.loss_percent / 100,
                        .delay = from_seconds(options.delay_ms / 1000),
-                       .burst_packets = options.burst_packets};
+                       .burst_packets = options.burst_packets,
+                       .limiter = {from_seconds(queue_ms / 1000),
+                                   options.is_policer ? LimiterKind::kPolicer : LimiterKind::kQueue},
+                       .bit_error_rate = options.bit_error_rate};
   if (options.windows.empty()) return {window};
   std::vector<ChannelWindow> windows;
   for (const std::string& text : options.windows) {
@@ -55,13 +63,15 @@ EmulatorConfig create_config(const LinkOptions& options) {
 
   EmulatorConfig config{.endpoints = {{kOrbitalId, options.uplink_listen, options.uplink_target},
                                       {kStationId, options.downlink_listen, options.downlink_target}},
-                        .capture_path = options.capture_path};
-  const auto add_channel = [&](NodePair pair, double mbps) {
-    config.channels.try_emplace(pair, create_windows(options, mbps), options.mtu,
-                                compute_split_mix(options.seed, pair.first));
+                        .capture_path = options.capture_path,
+                        .uses_ipv6 = options.uses_ipv6};
+  const auto add_channel = [&](NodePair pair, double mbps, double queue_ms) {
+    config.channels.try_emplace(pair, create_windows(options, mbps, queue_ms), options.mtu,
+                                compute_split_mix(options.seed, pair.first),
+                                options.uses_ipv6 ? kIpv6UdpHeaderBytes : kIpv4UdpHeaderBytes);
   };
-  add_channel({kOrbitalId, kStationId}, options.downlink_mbps);
-  add_channel({kStationId, kOrbitalId}, options.uplink_mbps);
+  add_channel({kOrbitalId, kStationId}, options.downlink_mbps, options.downlink_queue_ms);
+  add_channel({kStationId, kOrbitalId}, options.uplink_mbps, options.uplink_queue_ms);
   return config;
 }
 
@@ -89,6 +99,21 @@ ExitStatus run_link(const LinkOptions& options, const GlobalOptions& global) {
       describe_statistics(emulator.stop_forwarding(), [](NodeId id) { return id == kOrbitalId; });
   print_result(global.use_json, statistics, format_statistics(statistics));
   return ExitStatus::kSuccess;
+}
+
+void add_modem_options(Command link, LinkOptions& options) {
+  link.add_option("--downlink-queue-ms", &options.downlink_queue_ms, "The depth of the downlink's queue")
+      .set_range(0, 1e7)
+      .show_default();
+  link.add_option("--uplink-queue-ms", &options.uplink_queue_ms, "The depth of the uplink's queue")
+      .set_range(0, 1e7)
+      .show_default();
+  link.add_flag("--policer", &options.is_policer, "Replace each queue by a token bucket of that depth");
+  link.add_option("--bit-error-rate", &options.bit_error_rate, "A packet with any bit error is lost")
+      .set_range(0, 1)
+      .show_default();
+  link.add_option("--mtu", &options.mtu, "The size of the largest IP packet").show_default();
+  link.add_flag("--ipv6", &options.uses_ipv6, "Use IPv6 addresses and headers");
 }
 
 }  // namespace
@@ -121,7 +146,7 @@ void register_lab_link_command(Command lab) {
   link.add_option("--burst-packets", &options->burst_packets, "The mean length of a loss burst")
       .set_range(1, 1e9)
       .show_default();
-  link.add_option("--mtu", &options->mtu, "The size of the largest IP packet").show_default();
+  add_modem_options(link, *options);
   link.add_option("--seed", &options->seed, "The seed of the loss draws").show_default();
   link.add_option("--window", &options->windows,
                   "A contact, in seconds from the start; repeatable; default: always open")
@@ -131,7 +156,7 @@ void register_lab_link_command(Command lab) {
   link.add_option("--pcap", &options->capture_path, "Write the delivered packets to this capture file")
       .set_value_name("FILE");
   link.set_footer(
-      "Prints its counters when it stops. Addresses are IPv4. Example:\n"
+      "Prints its counters when it stops. Example:\n"
       "  obt lab link --downlink-listen 127.0.0.1:5001 --downlink-target 127.0.0.1:4201 \\\n"
       "    --uplink-listen 127.0.0.1:5002 --uplink-target 127.0.0.1:4101 --loss-percent 5 --delay-ms 30");
   link.set_action([options](const GlobalOptions& global) { return run_link(*options, global); });

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames = {"orbital", "station", "archive"};
 constexpr std::array<std::string_view, 3> kProtocolNames = {"ltp", "compact", "plain-ltp"};
+constexpr std::array<std::string_view, 2> kTransmitPolicyNames = {"always", "planned"};
+constexpr std::size_t kMinimumMtu = 576;
 constexpr std::size_t kMaximumNodeNameBytes = 128;
 
 }  // namespace
@@ -72,6 +74,19 @@ std::string_view to_string(LinkProtocol protocol) {
 Role parse_role(std::string_view text) { return parse_enum<Role, kRoleNames>(text); }
 LinkProtocol parse_link_protocol(std::string_view text) {
   return parse_enum<LinkProtocol, kProtocolNames>(text);
+}
+
+std::string_view to_string(TransmitPolicy policy) {
+  return kTransmitPolicyNames.at(static_cast<std::size_t>(policy));
+}
+TransmitPolicy parse_transmit_policy(std::string_view text) {
+  return parse_enum<TransmitPolicy, kTransmitPolicyNames>(text);
+}
+
+std::size_t parse_mtu(std::string_view text) {
+  const std::size_t mtu = parse_integer<std::uint16_t>(text);
+  if (mtu < kMinimumMtu) throw Error(ErrorCode::kInvalidArgument, "{} is below {}", mtu, kMinimumMtu);
+  return mtu;
 }
 
 HostPort parse_host_port(std::string_view text) {

@@ -10,7 +10,8 @@
 namespace obt {
 
 enum class Role { kOrbital, kStation, kArchive };
-enum class LinkProtocol { kLtp, kCompact, kPlainLtp };
+enum class LinkProtocol { kLtp, kCompact, kPlainLtp, kMaximum = kPlainLtp };
+enum class TransmitPolicy { kAlways, kPlanned };  // When a node may transmit on its space links.
 
 struct NodeConfig {
   std::string name;
@@ -23,6 +24,7 @@ struct NodeConfig {
   std::optional<BitRate> backhaul;
   std::string space_address;   // Where peers across a space link reach this node. Empty: `listen`.
   std::string ground_address;  // Where ground peers reach this node. Empty: `listen`.
+  TransmitPolicy transmit = TransmitPolicy::kAlways;
 };
 
 struct LinkConfig {
@@ -46,6 +48,7 @@ struct ClusterConfig {
   LinkProtocol protocol = LinkProtocol::kCompact;
   std::vector<NodeConfig> nodes;  // Sorted by id.
   std::vector<LinkConfig> links;
+  std::optional<std::size_t> space_mtu;  // Of every space link. nullopt: it is discovered.
 
   const NodeConfig* find_node(NodeId id) const;             // Null if absent. Binary search.
   const NodeConfig& get_node(NodeId id) const;              // Throws kNotFound.
@@ -64,9 +67,12 @@ struct HostPort {
 
 std::string_view to_string(Role role);
 std::string_view to_string(LinkProtocol protocol);
+std::string_view to_string(TransmitPolicy policy);
 // These throw kInvalidArgument.
 Role parse_role(std::string_view text);
 LinkProtocol parse_link_protocol(std::string_view text);
+TransmitPolicy parse_transmit_policy(std::string_view text);
+std::size_t parse_mtu(std::string_view text);
 HostPort parse_host_port(std::string_view text);
 void validate_node_name(std::string_view name);
 

@@ -29,7 +29,8 @@ class ClusterReader {
   explicit ClusterReader(const Path& path) : directory_(std::filesystem::absolute(path).parent_path()) {}
 
   ClusterConfig read_cluster(const toml::table& table) && {
-    const TomlSection section(table, {"plan", "key_directory", "protocol", "archive", "nodes", "links"});
+    const TomlSection section(
+        table, {"plan", "key_directory", "protocol", "space_mtu", "archive", "nodes", "links"});
     config_.plan = read_path(section, "plan", "plan.csv");
     config_.key_directory = read_path(section, "key_directory", "keys");
     config_.protocol = section.parse_optional("protocol", parse_link_protocol).value_or(config_.protocol);
@@ -37,6 +38,7 @@ class ClusterReader {
       throw section.create_error("protocol",
                                  "plain-ltp is unauthenticated, so it is valid only in [[links]]");
     }
+    config_.space_mtu = section.parse_optional("space_mtu", parse_mtu);
     read_archive(section.get_table("archive"));
     for (const toml::table* node : section.list_tables("nodes")) read_node(*node);
     if (config_.nodes.empty()) throw section.create_error("nodes", "expected at least one [[nodes]] table");
@@ -77,8 +79,9 @@ class ClusterReader {
   }
 
   void read_node(const toml::table& table) {
-    const TomlSection section(table, {"name", "id", "role", "listen", "api", "data_directory",
-                                      "storage_bytes", "backhaul_mbps", "space_address", "ground_address"});
+    const TomlSection section(
+        table, {"name", "id", "role", "listen", "api", "data_directory", "storage_bytes", "backhaul_mbps",
+                "space_address", "ground_address", "transmit"});
     NodeConfig node;
     node.name = section.parse_required("name", [](const std::string& name) {
       validate_node_name(name);
@@ -93,6 +96,7 @@ class ClusterReader {
     node.backhaul = section.parse_optional("backhaul_mbps", parse_mbps);
     node.space_address = section.parse_optional("space_address", parse_address).value_or("");
     node.ground_address = section.parse_optional("ground_address", parse_address).value_or("");
+    node.transmit = section.parse_optional("transmit", parse_transmit_policy).value_or(node.transmit);
     if (node.backhaul == BitRate{}) throw section.create_error("backhaul_mbps", "must be greater than 0");
     if (!node_ids_.emplace(to_lower_case(node.name), node.id).second) {
       throw section.create_error("name", fmt::format("duplicate node name '{}'", node.name));
@@ -146,6 +150,8 @@ std::string format_node(const NodeConfig& node) {
                      format_string_key("data_directory", node.data_directory.string()) +
                      format_string_key("space_address", node.space_address) +
                      format_string_key("ground_address", node.ground_address);
+  if (node.transmit != TransmitPolicy::kAlways)
+    text += format_string_key("transmit", to_string(node.transmit));
   if (node.storage_bytes) text += fmt::format("storage_bytes = {}\n", *node.storage_bytes);
   if (node.backhaul) text += fmt::format("backhaul_mbps = {}\n", node.backhaul->to_mbps());
   return text;
@@ -162,6 +168,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
                      format_string_key("key_directory", config.key_directory.string());
   if (config.protocol != ClusterConfig().protocol)
     text += format_string_key("protocol", to_string(config.protocol));
+  if (config.space_mtu) text += fmt::format("space_mtu = {}\n", *config.space_mtu);
   text += "\n[archive]\n" + format_string_key("store", config.archive.store) +
           format_string_key("endpoint", config.archive.endpoint);
   for (const NodeConfig& node : config.nodes) text += format_node(node);

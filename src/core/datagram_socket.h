@@ -6,7 +6,10 @@
 
 namespace obt {
 
-inline constexpr std::size_t kIpUdpHeaderBytes = 28;
+inline constexpr std::size_t kIpv4UdpHeaderBytes = 28;
+inline constexpr std::size_t kIpv6UdpHeaderBytes = 48;
+// Every IPv6 path carries it (RFC 8200), and so does almost every IPv4 path.
+inline constexpr std::size_t kSafeMtu = 1280;
 inline constexpr std::size_t kMaximumBatchBytes = 65507;  // The limits of one UDP_SEGMENT send.
 inline constexpr std::size_t kMaximumBatchDatagrams = 64;
 // Under steady traffic the socket is read this often, because a wake-up costs more than decrypting a burst.
@@ -26,6 +29,7 @@ class DatagramSocket {
   virtual Duration get_receive_delay() const { return {}; }
   // The smaller of the send and receive buffers.
   virtual std::size_t get_buffer_bytes() const { return SIZE_MAX; }
+  virtual std::size_t get_header_bytes(NodeId /*peer*/) { return kIpv4UdpHeaderBytes; }  // Of IP and UDP.
 };
 
 }  // namespace obt

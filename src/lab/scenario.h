@@ -17,7 +17,7 @@ struct ScenarioNode {
   Duration backhaul_delay{};        // One way.
 };
 
-// A row of contacts.csv, or of a plan, which lacks the last three columns.
+// A row of contacts.csv, or of a plan, which ends at `uplink`.
 struct ScenarioContact {
   NodeId node = kNoNode;
   NodeId station = kNoNode;
@@ -28,6 +28,9 @@ struct ScenarioContact {
   double loss_fraction = 0;
   Duration delay{};
   double burst_packets = 1;
+  RateLimiter downlink_limiter;
+  RateLimiter uplink_limiter;
+  double bit_error_rate = 0;
 
   bool operator==(const ScenarioContact&) const = default;
 };
@@ -80,7 +83,8 @@ struct Scenario {
   std::uint64_t seed = 0;
   Duration duration{};
   Duration drain{};
-  std::size_t mtu = kDefaultMtu;            // Of space links.
+  std::size_t mtu = kDefaultMtu;  // Of space links.
+  bool uses_ipv6 = false;
   std::optional<LinkProtocol> protocol;     // nullopt: the product's default.
   std::optional<ArchiveConfig> archive;     // nullopt: a directory in the run's output directory.
   std::vector<ScenarioNode> nodes;          // nodes[index] has the NodeId index + 1.
@@ -90,6 +94,7 @@ struct Scenario {
   std::vector<ScenarioEvent> events;        // Sorted by time.
   std::map<std::string, std::vector<ScenarioContact>> replacement_plans;  // By file name.
 
+  std::size_t get_header_bytes() const { return uses_ipv6 ? kIpv6UdpHeaderBytes : kIpv4UdpHeaderBytes; }
   const ScenarioNode& get_node(NodeId id) const { return nodes.at(id - 1); }
   // Whether, at some time in [start, end], the node's clock is behind a value that it has already shown.
   bool has_clock_regression(NodeId node, Duration start, Duration end) const;

@@ -1,11 +1,22 @@
 #include "lab/scenario_cluster.h"
 
 #include <charconv>
+#include <set>
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kTransferNamePrefix = "row-";
+
+std::vector<LinkConfig> list_plain_links(const Scenario& scenario) {
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  std::vector<LinkConfig> links;
+  for (const ScenarioContact& contact : scenario.contacts) {
+    if (pairs.emplace(contact.node, contact.station).second)
+      links.push_back({.from = contact.node, .to = contact.station, .protocol = LinkProtocol::kPlainLtp});
+  }
+  return links;
+}
 
 }  // namespace
 
@@ -14,7 +25,11 @@ ClusterConfig create_cluster_config(const Scenario& scenario, const Path& direct
   config.plan = directory / "plan.csv";
   config.key_directory = directory / "keys";
   config.archive = scenario.archive.value_or(ArchiveConfig{.store = directory / "archive"});
-  config.protocol = scenario.protocol.value_or(config.protocol);
+  if (scenario.protocol == LinkProtocol::kPlainLtp) {
+    config.links = list_plain_links(scenario);
+  } else {
+    config.protocol = scenario.protocol.value_or(config.protocol);
+  }
   for (const ScenarioNode& node : scenario.nodes) {
     config.nodes.push_back({.name = node.name,
                             .id = static_cast<NodeId>(config.nodes.size() + 1),

@@ -5,18 +5,18 @@ namespace obt {
 std::map<NodePair, Channel> create_space_channels(const Scenario& scenario) {
   std::map<NodePair, std::vector<ChannelWindow>> windows;
   for (const ScenarioContact& contact : scenario.contacts) {
-    const auto add_window = [&](NodePair pair, BitRate rate) {
-      windows[pair].push_back(
-          {contact.start, contact.end, rate, contact.loss_fraction, contact.delay, contact.burst_packets});
+    const auto add_window = [&](NodePair pair, BitRate rate, const RateLimiter& limiter) {
+      windows[pair].push_back({contact.start, contact.end, rate, contact.loss_fraction, contact.delay,
+                               contact.burst_packets, limiter, contact.bit_error_rate});
     };
-    add_window({contact.node, contact.station}, contact.downlink);
-    add_window({contact.station, contact.node}, contact.uplink);
+    add_window({contact.node, contact.station}, contact.downlink, contact.downlink_limiter);
+    add_window({contact.station, contact.node}, contact.uplink, contact.uplink_limiter);
   }
   std::map<NodePair, Channel> channels;
   for (auto& [pair, pair_windows] : windows) {
     const std::uint64_t seed =
         compute_split_mix(scenario.seed, std::uint64_t{pair.first} << 32 | pair.second);
-    channels.try_emplace(pair, std::move(pair_windows), scenario.mtu, seed);
+    channels.try_emplace(pair, std::move(pair_windows), scenario.mtu, seed, scenario.get_header_bytes());
   }
   return channels;
 }

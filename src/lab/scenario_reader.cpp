@@ -7,12 +7,12 @@ namespace obt {
 namespace {
 
 constexpr double kMaximumSeconds = 1e9;
-constexpr std::size_t kMinimumMtu = 576;
 
-std::size_t parse_mtu(std::string_view text) {
-  const std::size_t mtu = parse_integer<std::uint16_t>(text);
-  if (mtu < kMinimumMtu) throw Error(ErrorCode::kInvalidArgument, "{} is below {}", mtu, kMinimumMtu);
-  return mtu;
+int parse_ip_version(std::string_view text) {
+  const int version = parse_integer<int>(text);
+  if (version != 4 && version != 6)
+    throw Error(ErrorCode::kInvalidArgument, "{} is neither 4 nor 6", version);
+  return version;
 }
 
 std::string copy_text(std::string_view text) { return std::string(text); }
@@ -34,6 +34,13 @@ Duration read_seconds(const CsvRow& row, std::string_view column, double minimum
 std::optional<Duration> read_optional_seconds(const CsvRow& row, std::string_view column) {
   if (row.get_text(column).empty()) return std::nullopt;
   return read_seconds(row, column);
+}
+
+RateLimiter read_limiter(const CsvRow& row, std::string_view depth_column) {
+  RateLimiter limiter{.kind = read_keyword<LimiterKind, kLimiterKindNames>(row, "limiter")};
+  if (!row.get_text(depth_column).empty())
+    limiter.depth = from_seconds(read_number(row, depth_column, 0, kMaximumSeconds) / 1000);
+  return limiter;
 }
 
 class ScenarioReader {
@@ -61,12 +68,13 @@ class ScenarioReader {
   void read_settings() {
     const toml::table table = parse_toml_file(directory_ / "scenario.toml");
     const TomlSection section(table, {"name", "description", "seed", "duration_s", "drain_s", "mtu",
-                                      "protocol", "archive", "nodes"});
+                                      "ip_version", "protocol", "archive", "nodes"});
     scenario_.name = section.parse_required("name", copy_text);
     scenario_.seed = section.parse_optional("seed", parse_integer<std::int64_t>).value_or(0);
     scenario_.duration = section.parse_required("duration_s", parse_duration);
     scenario_.drain = section.parse_optional("drain_s", parse_duration).value_or(0s);
     scenario_.mtu = section.parse_optional("mtu", parse_mtu).value_or(kDefaultMtu);
+    scenario_.uses_ipv6 = section.parse_optional("ip_version", parse_ip_version) == 6;
     scenario_.protocol = section.parse_optional("protocol", parse_link_protocol);
     if (table.contains("archive")) {
       const TomlSection archive(section.get_table("archive"), {"store", "endpoint"});
@@ -144,6 +152,10 @@ class ScenarioReader {
     contact.delay = from_seconds(read_number(row, "delay_ms", 0, kMaximumSeconds) / 1000);
     if (!row.get_text("burst_packets").empty())
       contact.burst_packets = read_number(row, "burst_packets", 1, 1e9);
+    contact.downlink_limiter = read_limiter(row, "downlink_queue_ms");
+    contact.uplink_limiter = read_limiter(row, "uplink_queue_ms");
+    if (!row.get_text("bit_error_rate").empty())
+      contact.bit_error_rate = read_number(row, "bit_error_rate", 0, 1);
 
     auto& starts = start_times_by_end_[{contact.node, contact.station}];
     if (const auto other = starts.upper_bound(contact.start);
@@ -153,7 +165,18 @@ class ScenarioReader {
                   to_seconds(other->first));
     }
     starts[contact.end] = contact.start;
-    scenario_.contacts.push_back(contact);
+    if (!row.get_text("uplink_start").empty())
+      split_at_uplink_start(contact, from_seconds(read_number(row, "uplink_start", row.get_number("start"),
+                                                              row.get_number("end"))));
+    if (contact.start < contact.end) scenario_.contacts.push_back(contact);
+  }
+
+  // Adds the part of `contact` that has no uplink, and leaves the rest in `contact`.
+  void split_at_uplink_start(ScenarioContact& contact, Duration uplink_start) {
+    ScenarioContact first_part = contact;
+    first_part.end = contact.start = uplink_start;
+    first_part.uplink = {};
+    if (first_part.start < first_part.end) scenario_.contacts.push_back(first_part);
   }
 
   void add_transfer(const CsvRow& row) {

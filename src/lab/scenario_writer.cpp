@@ -16,6 +16,7 @@ std::string format_settings(const Scenario& scenario) {
   std::string text = fmt::format("name = {}\nseed = {}\nduration_s = {}\ndrain_s = {}\nmtu = {}\n",
                                  format_toml_string(scenario.name), static_cast<std::int64_t>(scenario.seed),
                                  to_seconds(scenario.duration), to_seconds(scenario.drain), scenario.mtu);
+  if (scenario.uses_ipv6) text += "ip_version = 6\n";
   if (scenario.protocol) text += fmt::format("protocol = \"{}\"\n", to_string(*scenario.protocol));
   if (scenario.archive) {
     text +=
@@ -50,10 +51,15 @@ std::string format_plan(const Scenario& scenario, const std::vector<ScenarioCont
 }
 
 std::string format_contacts(const Scenario& scenario) {
-  std::string text = fmt::format("{},loss_percent,delay_ms,burst_packets\n", kPlanHeader);
+  std::string text = fmt::format(
+      "{},loss_percent,delay_ms,burst_packets,downlink_queue_ms,uplink_queue_ms,limiter,bit_error_rate\n",
+      kPlanHeader);
   for (const ScenarioContact& contact : scenario.contacts) {
-    text += fmt::format("{},{:.10g},{},{}\n", format_window(scenario, contact), contact.loss_fraction * 100,
-                        to_seconds(contact.delay * 1000), contact.burst_packets);
+    text += fmt::format(
+        "{},{:.10g},{},{},{},{},{},{}\n", format_window(scenario, contact), contact.loss_fraction * 100,
+        to_seconds(contact.delay * 1000), contact.burst_packets,
+        to_seconds(contact.downlink_limiter.depth * 1000), to_seconds(contact.uplink_limiter.depth * 1000),
+        kLimiterKindNames.at(static_cast<int>(contact.downlink_limiter.kind)), contact.bit_error_rate);
   }
   return text;
 }

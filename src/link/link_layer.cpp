@@ -1,181 +1,143 @@
-// Dispatches datagrams and calls to the peer links.
+// Passes the engine's calls to the link thread of each peer.
 #include "link/link_layer.h"
 
-#include <unordered_map>
-
-#include "link/ltp/plain_link_layer.h"
-#include "link/session/contact_search.h"
-#include "link/session/peer_link.h"
+#include "link/session/datagram_batch.h"
+#include "link/threads/shard_runner.h"
 
 namespace obt {
 namespace {
 
-// Also bounds the reaction to a wall clock step or a key change.
-constexpr Duration kWindowScanInterval = 1s;
-
-class EncryptedLinkLayer final : public LinkLayer {
+class ThreadedLinkLayer final : public LinkLayer {
  public:
-  EncryptedLinkLayer(const LinkEnvironment& environment, LinkClient& client)
-      : context_{environment, client, environment.loop.get_wall_time(), DatagramBatch(environment.socket)},
-        environment_(context_.environment),
-        key_generation_(environment.keys.get_generation()),
-        window_timer_(environment.loop, [this] { scan_windows(); }) {
-    window_timer_.arm_after(0s);
-    if (is_orbital(environment.self)) {
-      search_.emplace(context_,
-                      [this](NodeId station) { find_or_create_link(station)->send_search_beacon(); });
+  ThreadedLinkLayer(const LinkEnvironment& environment, LinkClient& client)
+      : self_(environment.self),
+        threads_(environment.link_threads),
+        supplier_(environment.loop, client, std::bind_front(&ThreadedLinkLayer::queue_bundle, this)),
+        engine_{client, supplier_} {
+    for (std::size_t index = 0; index < threads_.get_thread_count(); ++index) {
+      runners_.emplace_back(environment, index, engine_);
+      calls_.emplace_back(environment.loop,
+                          std::bind_front(&LinkThreads::post_from_engine, &threads_, index));
+      threads_.set_datagram_handler(index, std::bind_front(&ThreadedLinkLayer::route_datagrams, this, index));
     }
-  }
-
-  void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
-    if (batch.empty() || datagram_size == 0) {
-      ++context_.rejected_packets.malformed;
-      return;
-    }
-    check_key_generation();
-    const MonotonicTime now = environment_.loop.get_time();
-    PeerLink* previous_link = nullptr;
-    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
-      PeerLink* link = handle_datagram(now, source, datagram);
-      if (link == nullptr || link == previous_link) return;
-      if (previous_link != nullptr) previous_link->handle_batch_end();
-      previous_link = link;
-    });
-    if (previous_link != nullptr) previous_link->handle_batch_end();
   }
 
   void set_plan(SharedPlan plan) override {
-    context_.windows = PlannedWindows(*plan, environment_.self);
-    window_timer_.arm_after(0s);
+    const SharedWindows windows = std::make_shared<PlannedWindows>(*plan, self_);
+    for (std::size_t index = 0; index < runners_.size(); ++index)
+      calls_[index].add_callback([&runner = runners_[index], windows] { runner.set_windows(windows); });
   }
 
+  void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
+  bool is_inhibited() const override { return engine_.is_inhibited; }
+  const std::map<NodeId, PeerMismatch>& get_mismatches() const override { return engine_.mismatches; }
+
   void request_contact(NodeId peer, MonotonicTime end_time) override {
-    if (PeerLink* link = find_or_create_link(peer)) link->request_contact(end_time);
+    post_call(peer, [=](ShardRunner& runner) { runner.get_shard().request_contact(peer, end_time); });
   }
 
   void maintain_contact(NodeId peer) override {
-    if (PeerLink* link = find_or_create_link(peer)) link->maintain_contact();
+    post_call(peer, [=](ShardRunner& runner) { runner.get_shard().maintain_contact(peer); });
   }
 
-  void notify_bundle_ready(NodeId peer) override {
-    if (const auto link = links_.find(peer); link != links_.end()) link->second.notify_bundle_ready();
-  }
+  void notify_bundle_ready(NodeId peer) override { supplier_.notify_bundle_ready(peer); }
 
   void send_control_message(NodeId peer, Bytes message, Duration maximum_delay) override {
-    links_.at(peer).send_control_message(message, maximum_delay);
+    const LinkStatus contact = supplier_.get_notified_status(peer);
+    OBT_CHECK(contact.state == ContactState::kOpen);
+    post_call(peer, [=, number = contact.contact_number,
+                     message = std::move(message)](ShardRunner& runner) mutable {
+      runner.send_control_message(peer, number, std::move(message), maximum_delay);
+    });
   }
 
   void set_beacon_payload(NodeId peer, Bytes payload) override {
-    OBT_CHECK(payload.size() <= kMaximumBeaconPayloadBytes);
-    if (PeerLink* link = find_or_create_link(peer)) link->set_beacon_payload(std::move(payload));
+    post_call(peer, [peer, payload = std::move(payload)](ShardRunner& runner) mutable {
+      runner.get_shard().set_beacon_payload(peer, std::move(payload));
+    });
   }
 
   LinkStatus get_status(NodeId peer) const override {
-    const auto link = links_.find(peer);
-    return link == links_.end() ? LinkStatus{.peer = peer} : link->second.get_status();
+    return reconcile_status(runners_[select_link_thread(peer, runners_.size())].get_status(peer));
   }
 
   std::vector<LinkStatus> list_statuses() const override {
     std::vector<LinkStatus> statuses;
-    statuses.reserve(links_.size());
-    for (const auto& [peer, link] : links_) statuses.push_back(link.get_status());
+    for (const ShardRunner& runner : runners_) {
+      for (const LinkStatus& status : runner.list_statuses()) statuses.push_back(reconcile_status(status));
+    }
     std::ranges::sort(statuses, {}, &LinkStatus::peer);
     return statuses;
   }
 
-  RejectedPacketCounts get_rejected_packet_counts() const override { return context_.rejected_packets; }
+  RejectedPacketCounts get_rejected_packet_counts() const override {
+    RejectedPacketCounts counts;
+    for (const ShardRunner& runner : runners_) counts += runner.get_rejected_packet_counts();
+    return counts;
+  }
 
  private:
-  bool is_orbital(NodeId node) const { return environment_.cluster.get_node(node).role == Role::kOrbital; }
-
-  // Returns null for this node and for one that is not in the cluster.
-  PeerLink* find_or_create_link(NodeId peer) {
-    if (const auto link = links_.find(peer); link != links_.end()) return &link->second;
-    if (peer == environment_.self || environment_.cluster.find_node(peer) == nullptr) return nullptr;
-    const LinkKind kind =
-        is_orbital(peer) || is_orbital(environment_.self) ? LinkKind::kSpace : LinkKind::kGround;
-    return &links_.try_emplace(peer, context_, peer, kind).first->second;
+  template <typename Call>
+  void post_call(NodeId peer, Call call) {
+    const std::size_t index = select_link_thread(peer, runners_.size());
+    calls_[index].add_callback(
+        [&runner = runners_[index], call = std::move(call)]() mutable { call(runner); });
   }
 
-  // Returns the link that the datagram authenticated for, or null after counting it as rejected.
-  PeerLink* handle_datagram(MonotonicTime now, SourceAddress source, ByteView datagram) {
-    if (datagram.size() <= kMaximumDatagramBytes) {
-      if (const std::optional<ShortHeader> header = parse_short_header(datagram))
-        return handle_packet(now, source, *header, datagram);
-      try {
-        if (datagram[0] == kBeaconFirstByte) return handle_beacon(datagram);
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kMalformedData) throw;
+  void queue_bundle(const LinkStatus& contact, QueuedBundle bundle) {
+    post_call(contact.peer,
+              [peer = contact.peer, number = contact.contact_number, bundle = std::move(bundle)](
+                  ShardRunner& runner) mutable { runner.queue_bundle(peer, number, std::move(bundle)); });
+  }
+
+  // The client sees no contact state before its handle_contact_state().
+  LinkStatus reconcile_status(const LinkStatus& latest) const {
+    LinkStatus notified = supplier_.get_notified_status(latest.peer);
+    if (latest.contact_number == notified.contact_number && latest.state == notified.state) return latest;
+    notified.sent_bytes = latest.sent_bytes;
+    notified.sent_feedback_bytes = latest.sent_feedback_bytes;
+    notified.received_bytes = latest.received_bytes;
+    return notified;
+  }
+
+  // Runs on a link thread. If several peers share a source address, the kernel may coalesce their datagrams.
+  void route_datagrams(std::size_t index, SourceAddress source, ByteView batch, std::size_t datagram_size) {
+    bool is_mixed = false;
+    if (datagram_size > 0) {
+      visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+        is_mixed |= select_link_thread(datagram, runners_.size()) != index;
+      });
+    }
+    if (!is_mixed) return runners_[index].handle_datagrams(source, batch, datagram_size);
+    std::map<std::size_t, Bytes> batches;
+    visit_datagrams(batch, datagram_size, [&](ByteView datagram) {
+      Bytes& part = batches[select_link_thread(datagram, runners_.size())];
+      part.insert(part.end(), datagram.begin(), datagram.end());
+    });
+    for (auto& [owner_index, part] : batches) {
+      auto handle_part = [&runner = runners_[owner_index], source, bytes = std::move(part), datagram_size] {
+        runner.handle_datagrams(source, bytes, datagram_size);
+      };
+      if (owner_index == index) {
+        handle_part();
+      } else {
+        threads_.post_between_threads(owner_index, std::move(handle_part));
       }
     }
-    ++context_.rejected_packets.malformed;
-    return nullptr;
   }
 
-  // Hints collide, and each wrong candidate costs a decryption. `source` only orders the attempts.
-  PeerLink* handle_packet(MonotonicTime now, SourceAddress source, const ShortHeader& header,
-                          ByteView datagram) {
-    std::vector<LinkCandidate>& candidates = context_.links_by_hint[header.session_hint];
-    const auto likeliest = std::ranges::find(candidates, source, &LinkCandidate::source);
-    if (likeliest != candidates.end()) std::swap(*likeliest, candidates.front());
-    for (LinkCandidate& candidate : candidates) {
-      if (!candidate.link->handle_packet(now, header, datagram)) continue;
-      candidate.source = source;
-      std::swap(candidate, candidates.front());
-      return candidates.front().link;
-    }
-    ++context_.rejected_packets.unauthenticated;
-    return nullptr;
-  }
-
-  PeerLink* handle_beacon(ByteView datagram) {
-    Decoder decoder(datagram.subspan(1));
-    const auto header = decoder.read_value<BeaconHeader>();
-    const ByteView message = decoder.get_remaining();
-    const ByteView associated_data = datagram.first(datagram.size() - message.size());
-    for (const PairKey& key : environment_.keys.get_pair_keys(header.session.sender)) {
-      const SessionCipher cipher(key, header.session, environment_.self);
-      const std::optional<ByteView> content =
-          cipher.decrypt_message(header.packet_number, associated_data, message, context_.plaintext_buffer);
-      PeerLink* link = content ? find_or_create_link(header.session.sender) : nullptr;
-      if (link == nullptr || header.packet_number > kMaximumPacketNumber) continue;
-      link->handle_beacon(header, cipher, decode_value<Beacon>(*content), datagram.size());
-      return link;
-    }
-    ++context_.rejected_packets.unauthenticated;
-    return nullptr;
-  }
-
-  void check_key_generation() {
-    const std::uint64_t generation = environment_.keys.get_generation();
-    if (std::exchange(key_generation_, generation) == generation) return;
-    for (const LinkStatus& status : list_statuses()) links_.at(status.peer).handle_key_change();
-  }
-
-  void scan_windows() {
-    check_key_generation();
-    const WallTime wall_time = environment_.loop.get_wall_time();
-    for (const NodeId peer :
-         context_.windows.list_peers_near_window(wall_time, kBeaconMargin + kWindowScanInterval)) {
-      if (PeerLink* link = find_or_create_link(peer)) link->poll_link();
-    }
-    window_timer_.arm_after(kWindowScanInterval);
-  }
-
-  LinkContext context_;
-  const LinkEnvironment& environment_;
-  std::unordered_map<NodeId, PeerLink> links_;
-  std::uint64_t key_generation_;
-  Timer window_timer_;
-  std::optional<ContactSearch> search_;
+  NodeId self_;
+  LinkThreads& threads_;
+  BundleSupplier supplier_;
+  EngineHandle engine_;
+  std::deque<ShardRunner> runners_;  // By thread index, as is the next.
+  std::deque<CallbackBatch> calls_;
 };
 
 }  // namespace
 
 std::unique_ptr<LinkLayer> create_link_layer(const LinkEnvironment& environment, LinkClient& client) {
-  return add_plain_links(environment, client, [](auto&... arguments) {
-    return std::make_unique<EncryptedLinkLayer>(arguments...);
-  });
+  return std::make_unique<ThreadedLinkLayer>(environment, client);
 }
 
 }  // namespace obt

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "bundle/transfer_bundle.h"
-#include "core/datagram_socket.h"
-#include "core/event_loop.h"
 #include "core/random.h"
+#include "link/link_threads.h"
+#include "link/peer_mismatch.h"
 #include "plan/contact_plan.h"
 #include "security/key_ring.h"
 
@@ -22,7 +22,7 @@ enum class ContactState {
 
 enum class BundleOutcome {
   kDelivered,     // The peer's link layer received all of it. This is not custody.
-  kLost,          // The link layer gave it up, or sent it after the peer fell silent.
+  kLost,          // The link layer gave it up, or the contact closed before it was sent.
   kUnknown,       // It was sent blind, or the contact closed before its report arrived.
   kProbablyLost,  // It was taken after the peer fell silent. Only the reverse direction may have ended.
 };
@@ -36,7 +36,9 @@ struct OutboundBundle {
 struct LinkStatus {
   NodeId peer = kNoNode;
   ContactState state = ContactState::kClosed;
-  BootId peer_boot_id{};  // Valid in kOpen.
+  std::uint64_t contact_number = 0;  // Increases whenever the state becomes kClosed.
+  BootId peer_boot_id{};             // Valid in kOpen.
+  std::optional<PeerMismatch> mismatch;
   std::optional<MonotonicTime> last_heard_time;
   BitRate send_rate;           // The pacing rate.
   BitRate expected_send_rate;  // From the plan or the configuration.
@@ -55,9 +57,15 @@ struct RejectedPacketCounts {
   std::uint64_t malformed = 0;
   std::uint64_t unauthenticated = 0;
   std::uint64_t replayed = 0;
+
+  void operator+=(const RejectedPacketCounts& other) {
+    malformed += other.malformed;
+    unauthenticated += other.unauthenticated;
+    replayed += other.replayed;
+  }
 };
 
-// A callback may call any LinkLayer method. Only handle_datagrams() and timers invoke callbacks.
+// Callbacks run on the engine's thread, never from within a LinkLayer method, and may call any such method.
 class LinkClient {
  public:
   virtual ~LinkClient() = default;
@@ -65,9 +73,12 @@ class LinkClient {
   // When one end closes a contact or restarts, the other end also leaves kOpen before it delivers anything
   // of the next contact.
   virtual void handle_contact_state(NodeId peer, ContactState state) = 0;
-  // Called when the pacer can send the bundle's first packet. After nullopt, the link layer asks again only
+  // Called about 50 ms before the bundle's first packet is due. After nullopt, the link layer asks again only
   // after notify_bundle_ready() or a change of contact state.
   virtual std::optional<OutboundBundle> take_bundle(NodeId peer) = 0;
+  // Compares the next bundle's rank with that of the last one taken. With `less`, it is taken at once and
+  // overtakes the bundles that have not started.
+  virtual std::weak_ordering compare_next_rank(NodeId /*peer*/) { return std::weak_ordering::equivalent; }
   virtual void handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) = 0;  // Once.
   // May precede kUnknown: the peer has reported these ranges of the encoded bundle.
   virtual void handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) = 0;
@@ -86,12 +97,10 @@ class LinkClient {
   virtual bool has_transfers() const { return false; }
 };
 
-class LinkLayer {
+// What a LinkLayer offers for all peers, and a LinkShard for those of its thread.
+class ContactControl {
  public:
-  virtual ~LinkLayer() = default;
-  // `batch` holds datagrams of datagram_size bytes; the last may be shorter.
-  virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
-  virtual void set_plan(SharedPlan plan) = 0;
+  virtual ~ContactControl() = default;
   // Ground peers only: beacons to `peer` until end_time. A ground contact stays open while either end
   // requests it or has traffic, and closes within 1.5 s of silence. Space contacts open by themselves.
   virtual void request_contact(NodeId peer, MonotonicTime end_time) = 0;
@@ -102,11 +111,20 @@ class LinkLayer {
   // Requires kOpen. Goes before bundles, and is delivered unless the contact closes. It may wait up to
   // maximum_delay to share a packet with a report or with data.
   virtual void send_control_message(NodeId peer, Bytes message, Duration maximum_delay) = 0;
-  // Up to 400 bytes that beacons to `peer` carry until the contact is open at both ends. Unreliable.
+  // Up to 400 bytes that beacons to `peer` carry until the next contact is open at both ends. Unreliable.
   virtual void set_beacon_payload(NodeId peer, Bytes payload) = 0;
   virtual LinkStatus get_status(NodeId peer) const = 0;  // Constant time.
   virtual std::vector<LinkStatus> list_statuses() const = 0;
   virtual RejectedPacketCounts get_rejected_packet_counts() const = 0;
+};
+
+class LinkLayer : public ContactControl {
+ public:
+  virtual void set_plan(SharedPlan plan) = 0;
+  // Takes effect at once: no further datagram is sent on a space link. The node still receives.
+  virtual void set_inhibited(bool is_inhibited) = 0;
+  virtual bool is_inhibited() const = 0;
+  virtual const std::map<NodeId, PeerMismatch>& get_mismatches() const = 0;
 };
 
 struct LinkEnvironment {
@@ -114,9 +132,10 @@ struct LinkEnvironment {
   NodeId self;
   BootId boot_id;
   const KeyRing& keys;
-  EventLoop& loop;
+  EventLoop& loop;  // The engine's.
   RandomSource& random;
-  DatagramSocket& socket;
+  LinkThreads& link_threads;
+  ProblemRegistry& problems;
 };
 
 std::unique_ptr<LinkLayer> create_link_layer(const LinkEnvironment& environment, LinkClient& client);

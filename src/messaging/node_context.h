@@ -1,7 +1,6 @@
 // The identity and devices that all custody and transfer components of one node share.
 #pragma once
 
-#include "core/problem.h"
 #include "link/link_layer.h"
 #include "messaging/trace.h"
 #include "store/custody_store.h"
@@ -23,7 +22,6 @@ struct CustodyCounters {
 
 struct NodeContext : LinkEnvironment {
   CustodyStore& store;
-  ProblemRegistry& problems;
   TraceSink* trace = nullptr;
   SharedPlan plan;
   CustodyPolicy* policy = nullptr;  // Set by the role before the loop runs.

@@ -4,6 +4,7 @@
 #include "node/heap_prefaulter.h"
 #include "node/orbital_role.h"
 #include "node/station_role.h"
+#include "node/transmit_inhibit.h"
 #include "publication/gateway_store.h"
 #include "transfer/gateway/plan_issuer.h"
 
@@ -29,9 +30,8 @@ class NodeEngine final : public Engine {
       : store_(open_store(environment)),
         catalog_(*store_, environment.cluster),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
-                 environment.keys, environment.loop, environment.random, environment.socket},
+                 environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
                 *store_,
-                problems_,
                 environment.trace,
                 environment.initial_plan}),
         role_(create_role(environment)) {
@@ -42,10 +42,6 @@ class NodeEngine final : public Engine {
     set_link_plan();
     plans_.change_observers.add_observer(set_link_plan);
     request_gateway_contacts();
-  }
-
-  void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) override {
-    agent_.link->handle_datagrams(source, batch, datagram_size);
   }
 
   void begin_push(const Submission& submission, std::function<void(PushStart)> callback) override {
@@ -84,6 +80,12 @@ class NodeEngine final : public Engine {
   }
   void set_draining(bool is_draining) override {
     get_role<StationRole>("drain", "a station").set_draining(is_draining);
+  }
+  void set_inhibited(bool is_inhibited, std::function<void()> callback) override {
+    if (agent_.context.is_gateway(agent_.context.self))
+      throw make_role_error("inhibit", "an orbital node or a station");
+    inhibit_.set_inhibited(is_inhibited);
+    agent_.ledger.commit_changes(std::move(callback));
   }
   void handle_cluster_change() override {
     agent_.link->set_plan(plans_.get_local_plan());
@@ -159,6 +161,7 @@ class NodeEngine final : public Engine {
   PlanDistributor plans_{agent_.context, agent_.peers,    agent_.router,
                          agent_.signals, agent_.receiver, agent_.flows};
   std::optional<PlanIssuer> plan_issuer_;
+  TransmitInhibit inhibit_{agent_.context.get_name(agent_.context.self), *store_, *agent_.link, problems_};
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<NodeRole> role_;

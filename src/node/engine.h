@@ -17,7 +17,7 @@ struct EngineEnvironment {
   const KeyRing& keys;
   EventLoop& loop;
   RandomSource& random;
-  DatagramSocket& socket;
+  LinkThreads& link_threads;
   FileSystem& file_system;     // Holds the data directory.
   Archive* archive = nullptr;  // Archive nodes only.
   TraceSink* trace = nullptr;
@@ -46,7 +46,6 @@ class Engine {
   using PushStart = obt::PushStart;
 
   virtual ~Engine() = default;
-  virtual void handle_datagrams(SourceAddress source, ByteView batch, std::size_t datagram_size) = 0;
 
   // A push is begin_push(), the writer's append_bytes() and finish_writing() on another thread, and then
   // commit_push() or cancel_push(). begin_push() reserves size_bytes, and may wait briefly for releases.
@@ -72,6 +71,8 @@ class Engine {
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
   virtual void set_draining(bool is_draining) = 0;
+  // Stops or resumes all transmissions on space links at once, and calls back when that is durable.
+  virtual void set_inhibited(bool is_inhibited, std::function<void()> callback) = 0;
   // Call it after nodes were added to the ClusterConfig that the environment refers to.
   virtual void handle_cluster_change() = 0;
 
@@ -79,7 +80,7 @@ class Engine {
   virtual NodeSnapshot get_snapshot() const = 0;
 };
 
-// Blocks while it opens the store. Stop the loop before destroying the engine.
+// Blocks while it opens the store. Stop the loop and the link threads before destroying the engine.
 std::unique_ptr<Engine> create_engine(const EngineEnvironment& environment);
 
 }  // namespace obt

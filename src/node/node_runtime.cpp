@@ -51,7 +51,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
       api_token_(load_api_token(cluster_, self_)),
       keys_(load_key_set(cluster_, self_)),
       trace_(options_.trace_path.empty() ? nullptr : std::make_unique<TraceFileWriter>(options_.trace_path)),
-      socket_(resolve_address(self_.listen, HostLookup::kBlocking), cluster_, self, loop_, [this] {
+      link_threads_(cluster_, self, loop_, [this] {
         if (trace_) trace_->flush_events();
       }) {
   load_clock_offset();
@@ -65,17 +65,18 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .keys = keys_,
        .loop = loop_,
        .random = random_,
-       .socket = socket_,
+       .link_threads = link_threads_,
        .file_system = file_system_,
        .archive = archive_.get(),
        .trace = trace_.get()});
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
-  loop_.watch_descriptor(socket_.get_descriptor(), [this] {
-    const Duration delay =
-        socket_.receive_datagrams([this](auto... arguments) { engine_->handle_datagrams(arguments...); });
-    if (delay > 0s) loop_.suspend_descriptor(socket_.get_descriptor(), delay);
-  });
+  link_threads_.start_threads();
+}
+
+NodeRuntime::~NodeRuntime() {
+  link_threads_.stop_threads();
+  loop_.discard_pending_work();
 }
 
 Archive& NodeRuntime::get_archive() {
@@ -111,8 +112,10 @@ void NodeRuntime::handle_signal() {
 
 void NodeRuntime::load_clock_offset() {
   if (options_.clock_offset_path.empty() || !file_system_.get_status(options_.clock_offset_path)) return;
-  loop_.set_wall_clock_offset(
-      from_seconds(parse_number(trim_whitespace(read_text_file(options_.clock_offset_path)))));
+  const Duration offset =
+      from_seconds(parse_number(trim_whitespace(read_text_file(options_.clock_offset_path))));
+  loop_.set_wall_clock_offset(offset);
+  link_threads_.set_wall_clock_offset(offset);
 }
 
 void NodeRuntime::reload_configuration() {
@@ -138,9 +141,10 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, std::string api_tok
     // Copy assignment keeps references to the nodes valid unless a node was added.
     cluster_.nodes = cluster.nodes;
     cluster_.links = std::move(cluster.links);
+    cluster_.space_mtu = cluster.space_mtu;
     api_token_ = std::move(api_token);
   }
-  socket_.handle_cluster_change();
+  link_threads_.set_cluster(cluster_);
   engine_->handle_cluster_change();
   spdlog::info("configuration reloaded: node_count={}", cluster_.nodes.size());
 }

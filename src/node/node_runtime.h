@@ -4,12 +4,12 @@
 #include <future>
 
 #include "node/engine.h"
+#include "node/system_link_threads.h"
 #include "node/trace_file.h"
 #include "platform/posix_file_system.h"
 #include "platform/signal_descriptor.h"
 #include "platform/system_event_loop.h"
 #include "platform/system_random.h"
-#include "platform/udp_socket.h"
 #include "security/key_files.h"
 
 namespace obt {
@@ -27,7 +27,7 @@ struct NodeOptions {
 class NodeRuntime {
  public:
   NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options);
-  ~NodeRuntime() { loop_.discard_pending_work(); }
+  ~NodeRuntime();
 
   // Runs until SIGTERM or SIGINT. SIGHUP reloads the cluster file, the keys and the clock offset.
   SystemEventLoop& get_loop() { return loop_; }
@@ -89,7 +89,7 @@ class NodeRuntime {
   SystemRandom random_;
   SystemEventLoop loop_;
   std::unique_ptr<TraceFileWriter> trace_;
-  UdpSocket socket_;
+  SystemLinkThreads link_threads_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Engine> engine_;
   WallTime start_time_;

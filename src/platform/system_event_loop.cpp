@@ -13,8 +13,9 @@ constexpr std::uint64_t kMaximumIdleJobCount = 10;  // In one interval.
 
 }  // namespace
 
-SystemEventLoop::SystemEventLoop()
-    : wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd") {
+SystemEventLoop::SystemEventLoop(HeapTrimming heap_trimming)
+    : heap_trimming_(heap_trimming),
+      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd") {
   watch_descriptor(wake_event_.get(), [this] {
     eventfd_t count = 0;
     eventfd_read(wake_event_.get(), &count);
@@ -109,6 +110,7 @@ void SystemEventLoop::run_due_timers() {
 
 // The allocator keeps freed buffers for reuse (process_settings.h), which an idle node does not need.
 void SystemEventLoop::release_memory_if_idle() {
+  if (heap_trimming_ == HeapTrimming::kNever) return;
   if (std::exchange(recent_job_count_, 0) > kMaximumIdleJobCount)
     return idle_timer_.arm_after(kIdleCheckInterval);
   malloc_trim(0);

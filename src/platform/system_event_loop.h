@@ -12,11 +12,13 @@
 
 namespace obt {
 
+enum class HeapTrimming { kWhenIdle, kNever };
+
 // Each iteration runs every readable descriptor's handler once, the posted callbacks, and the timers that are
 // due, so none of them can starve the others.
 class SystemEventLoop final : public EventLoop {
  public:
-  SystemEventLoop();
+  explicit SystemEventLoop(HeapTrimming heap_trimming = HeapTrimming::kWhenIdle);
 
   MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
   WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_clock_offset_; }
@@ -45,6 +47,7 @@ class SystemEventLoop final : public EventLoop {
   void run_due_timers();
   void release_memory_if_idle();
 
+  HeapTrimming heap_trimming_;
   FileDescriptor wake_event_;
   std::vector<pollfd> descriptors_;
   std::vector<std::function<void()>> descriptor_handlers_;

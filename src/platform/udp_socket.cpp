@@ -26,9 +26,8 @@ int read_buffer_bytes(int socket, int option) {
 }  // namespace
 
 UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& cluster, NodeId self,
-                     EventLoop& loop, std::function<void()> before_send)
+                     EventLoop& loop, PortUse port_use)
     : loop_(loop),
-      before_send_(std::move(before_send)),
       socket_(socket(listen_address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
               "create a UDP socket"),
       resolver_(cluster, self, listen_address.get_family(), loop),
@@ -47,6 +46,7 @@ UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& c
     set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
     set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // Peers may have IPv4 addresses.
   }
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, port_use == PortUse::kShared);
   const std::string operation = "bind UDP address " + cluster.get_node(self).listen;
   check_system_call(bind(socket_.get(), listen_address.get(), listen_address.size), operation);
 }
@@ -54,13 +54,21 @@ UdpSocket::UdpSocket(const SocketAddress& listen_address, const ClusterConfig& c
 void UdpSocket::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) {
   const SocketAddress* address = resolver_.find_address(peer);
   if (address == nullptr) return;
-  before_send_();
   recent_sent_bytes_ += batch.size();
   if (!send_segmented_batch(socket_.get(), *address, batch, datagram_size))
     report_send_error(peer, datagram_size, errno);
 }
 
+std::size_t UdpSocket::get_header_bytes(NodeId peer) {
+  const SocketAddress* address = resolver_.find_address(peer);
+  const bool is_ipv6 = address != nullptr && address->get_family() == AF_INET6 &&
+                       !IN6_IS_ADDR_V4MAPPED(&address->storage.sin6_addr);
+  return is_ipv6 ? kIpv6UdpHeaderBytes : kIpv4UdpHeaderBytes;
+}
+
 void UdpSocket::report_send_error(NodeId peer, std::size_t datagram_size, int error_number) {
+  // MTU discovery expects larger datagrams to fail.
+  if (error_number == EMSGSIZE && datagram_size + get_header_bytes(peer) > kSafeMtu) return;
   if (loop_.get_time() < next_error_report_time_) return;
   next_error_report_time_ = loop_.get_time() + 60s;
   spdlog::warn("cannot send to peer={} with datagram_size={}: {}", peer, datagram_size,

@@ -7,13 +7,14 @@
 
 namespace obt {
 
+enum class PortUse { kExclusive, kShared };  // kShared joins a socket that has set SO_REUSEPORT.
+
 class UdpSocket final : public DatagramSocket {
  public:
   using BatchHandler = std::function<void(SourceAddress source, ByteView batch, std::size_t datagram_size)>;
 
-  // before_send runs before any datagram leaves the process.
   UdpSocket(const SocketAddress& listen_address, const ClusterConfig& cluster, NodeId self, EventLoop& loop,
-            std::function<void()> before_send);
+            PortUse port_use = PortUse::kExclusive);
 
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
   // Returns once the socket is empty, or after about 1 ms so that the loop can run its timers.
@@ -22,6 +23,7 @@ class UdpSocket final : public DatagramSocket {
   void handle_cluster_change() { resolver_.expire_addresses(); }
   Duration get_receive_delay() const override { return receive_delay_; }
   std::size_t get_buffer_bytes() const override { return buffer_bytes_; }
+  std::size_t get_header_bytes(NodeId peer) override;
   int get_descriptor() const { return socket_.get(); }
 
  private:
@@ -30,7 +32,6 @@ class UdpSocket final : public DatagramSocket {
   void report_send_error(NodeId peer, std::size_t datagram_size, int error_number);
 
   EventLoop& loop_;
-  std::function<void()> before_send_;
   FileDescriptor socket_;
   PeerResolver resolver_;
   Buffer receive_buffer_;

@@ -1,14 +1,13 @@
 #include "simulation/channel.h"
 
 #include <algorithm>
-
-#include "core/datagram_socket.h"
+#include <cmath>
 
 namespace obt {
 namespace {
 
-constexpr Duration kQueueDuration = 50ms;
 constexpr std::size_t kMinimumQueuePackets = 8;
+constexpr std::size_t kMinimumShallowQueuePackets = 2;
 
 }  // namespace
 
@@ -23,8 +22,9 @@ ChannelCounters& ChannelCounters::operator+=(const ChannelCounters& other) {
   return *this;
 }
 
-Channel::Channel(std::vector<ChannelWindow> windows, std::size_t mtu, std::uint64_t seed)
-    : windows_(std::move(windows)), mtu_(mtu), random_(seed) {
+Channel::Channel(std::vector<ChannelWindow> windows, std::size_t mtu, std::uint64_t seed,
+                 std::size_t header_bytes)
+    : windows_(std::move(windows)), mtu_(mtu), header_bytes_(header_bytes), random_(seed) {
   std::erase_if(windows_, [](const ChannelWindow& window) {
     return window.rate.bits_per_second == 0 || window.end <= window.start;
   });
@@ -37,16 +37,13 @@ std::optional<Duration> Channel::transmit_datagram(Duration now, std::size_t pay
     ++counters_.closed_packets;
     return std::nullopt;
   }
-  const std::size_t packet_bytes = payload_bytes + kIpUdpHeaderBytes;
+  const std::size_t packet_bytes = payload_bytes + header_bytes_;
   if (packet_bytes > mtu_) {
     ++counters_.oversized_packets;
     return std::nullopt;
   }
   busy_until_ = std::max(busy_until_, now);
-  const Duration backlog = busy_until_ - now;
-  const std::size_t full_packet_bytes = std::max(packet_bytes, std::min(mtu_, kDefaultMtu));
-  if (backlog >= kQueueDuration && compute_capacity_bytes(windows_[window_index_].rate, backlog) >=
-                                       kMinimumQueuePackets * full_packet_bytes) {
+  if (is_limiter_full(busy_until_ - now, packet_bytes)) {
     ++counters_.queue_dropped_packets;
     return std::nullopt;
   }
@@ -57,11 +54,21 @@ std::optional<Duration> Channel::transmit_datagram(Duration now, std::size_t pay
   }
   ++counters_.serialized_packets;
   counters_.serialized_bytes += packet_bytes;
-  if (draw_loss(*window)) return std::nullopt;
+  if (draw_loss(*window) || draw_bit_error(*window, packet_bytes)) return std::nullopt;
   ++counters_.delivered_packets;
   counters_.delivered_bytes += packet_bytes;
-  last_arrival_time_ = std::max(last_arrival_time_, busy_until_ + window->delay);
+  const Duration departure_time = window->limiter.kind == LimiterKind::kPolicer ? now : busy_until_;
+  last_arrival_time_ = std::max(last_arrival_time_, departure_time + window->delay);
   return last_arrival_time_;
+}
+
+bool Channel::is_limiter_full(Duration backlog, std::size_t packet_bytes) const {
+  const ChannelWindow& window = windows_[window_index_];
+  const std::size_t minimum_packet_count =
+      window.limiter.depth < kDefaultLimiterDepth ? kMinimumShallowQueuePackets : kMinimumQueuePackets;
+  const std::size_t full_packet_bytes = std::max(packet_bytes, std::min(mtu_, kDefaultMtu));
+  return backlog >= window.limiter.depth &&
+         compute_capacity_bytes(window.rate, backlog) >= minimum_packet_count * full_packet_bytes;
 }
 
 const ChannelWindow* Channel::serialize_packet(std::size_t packet_bytes) {
@@ -91,6 +98,11 @@ bool Channel::draw_loss(const ChannelWindow& window) {
   }
   is_previous_packet_lost_ = random_.draw_fraction() < probability;
   return is_previous_packet_lost_;
+}
+
+bool Channel::draw_bit_error(const ChannelWindow& window, std::size_t packet_bytes) {
+  return window.bit_error_rate > 0 &&
+         random_.draw_fraction() >= std::pow(1 - window.bit_error_rate, 8 * packet_bytes);
 }
 
 }  // namespace obt

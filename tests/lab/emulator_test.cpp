@@ -14,7 +14,7 @@ constexpr BitRate kPacketPerMillisecond = BitRate::from_mbps(12);
 struct Arrival {
   Duration time;
   Bytes bytes;
-  Ipv4Address source;
+  SocketAddress source;
 };
 
 // Three programs, with the ids 1 to 3. Only lower bounds on times are asserted: a busy machine adds delay.
@@ -22,7 +22,7 @@ class EmulatorTest : public testing::Test {
  protected:
   EmulatorTest() {
     for (NodeId id = 1; id <= 3; ++id) {
-      const UdpPort& port = ports.try_emplace(id, Ipv4Address{INADDR_LOOPBACK, 0}).first->second;
+      const UdpPort& port = ports.try_emplace(id, create_loopback_address()).first->second;
       config.endpoints.push_back({.id = id, .address = to_string(port.get_address())});
     }
   }
@@ -55,7 +55,9 @@ class EmulatorTest : public testing::Test {
     return arrivals;
   }
 
-  Ipv4Address get_proxy(NodeId id) const { return resolve_ipv4_address(emulator->get_proxy_address(id)); }
+  SocketAddress get_proxy(NodeId id) const {
+    return resolve_address(emulator->get_proxy_address(id), HostLookup::kNumericOnly);
+  }
 
   std::map<NodeId, UdpPort> ports;
   EmulatorConfig config;
@@ -79,7 +81,7 @@ TEST_F(EmulatorTest, DeliversWhatTheChannelModelDeliversAndNoEarlier) {
   for (std::size_t index = 0; index < expected.size(); ++index) {
     EXPECT_EQ(arrivals.at(index).bytes, expected[index].bytes);
     EXPECT_GE(arrivals.at(index).time, expected[index].time);
-    EXPECT_EQ(arrivals.at(index).source, get_proxy(1));
+    EXPECT_EQ(to_string(arrivals.at(index).source), to_string(get_proxy(1)));
   }
   const EmulatorStatistics statistics = emulator->stop_forwarding();
   EXPECT_EQ(statistics.channels.at({1, 2}).serialized_bytes, 40 * 1500);
@@ -119,12 +121,12 @@ TEST_F(EmulatorTest, DropsDatagramsOfAPartitionedNode) {
   send_datagrams(1, 3, 5);
   send_datagrams(2, 3, 1);
 
-  EXPECT_EQ(receive_datagrams(3, 1).at(0).source, get_proxy(2));
+  EXPECT_EQ(to_string(receive_datagrams(3, 1).at(0).source), to_string(get_proxy(2)));
   EXPECT_EQ(emulator->stop_forwarding().delivered_count, 1);
 }
 
 TEST(UdpPortTest, CountsReceiveBufferOverflows) {
-  UdpPort port({INADDR_LOOPBACK, 0});
+  UdpPort port(create_loopback_address());
   set_socket_option(port.get_descriptor(), SOL_SOCKET, SO_RCVBUF, 8192);
   Bytes buffer(kDatagramBytes);
   for (int index = 0; index < 100; ++index) port.send_batch(port.get_address(), buffer, buffer.size());

@@ -137,9 +137,10 @@ TEST_F(EfficiencyTest, EndOfDataNeedsNoRetransmissionRound) {
   network.set_plan({kPass});
   network.set_passes({kPass});
   network.offer_bundles(kOrbital, kStation, 50);
-  ASSERT_TRUE(network.scheduler.run_until(
-      [&] { return network.get_record(kOrbital, kStation).pending_bundle_count == 0; }, 10s));
-  network.scheduler.run_for(100ms);
+  ASSERT_TRUE(
+      network.scheduler.run_until([&] { return network.get_record(kOrbital, kStation).is_exhausted; }, 10s));
+  network.channels.erase({kStation, kOrbital});  // No report can name a loss in the last bundle.
+  network.scheduler.run_for(110ms);  // That bundle takes 50 ms, its repair symbols 15 ms, and the path 45 ms.
   EXPECT_EQ(network.get_record(kStation, kOrbital).received_tokens.size(), 50);
 }
 

@@ -6,7 +6,7 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kEthernetDatagramBytes = 1500 - kIpUdpHeaderBytes;
+constexpr std::size_t kEthernetDatagramBytes = 1500 - kIpv4UdpHeaderBytes;
 
 struct SearchResult {
   std::size_t datagram_bytes = 0;

@@ -58,7 +58,8 @@ std::optional<OutboundBundle> RecordingClient::take_bundle(NodeId peer) {
   PeerRecord& record = peers[peer];
   const LinkStatus status = link->get_status(peer);
   OBT_CHECK(status.state != ContactState::kClosed);
-  if (record.pending_bundle_count == 0) return std::nullopt;
+  record.is_exhausted = record.pending_bundle_count == 0;
+  if (record.is_exhausted) return std::nullopt;
   --record.pending_bundle_count;
   const std::size_t size =
       record.draw_payload_size
@@ -138,8 +139,9 @@ void TestNetwork::start_node(NodeId id) {
   stop_node(id);
   Node& node = nodes_.try_emplace(id, *this, id).first->second;
   node.client.self = id;
-  node.client.link = create_link_layer(
-      {cluster, id, random_.draw_value<BootId>(), node.keys, node.loop, random_, node}, node.client);
+  node.client.link = create_link_layer({cluster, id, random_.draw_value<BootId>(), node.keys,
+                                        node.engine_loop, random_, node.link_threads, node.problems},
+                                       node.client);
   node.client.link->set_plan(plan_);
 }
 
@@ -159,16 +161,17 @@ void TestNetwork::set_plan(const std::vector<TestPass>& passes) {
 
 void TestNetwork::set_passes(const std::vector<TestPass>& passes, std::size_t mtu) {
   passes_ = passes;
-  const auto create_channel = [&](double TestPass::*mbps) {
+  const auto create_channel = [&](double TestPass::*mbps, RateLimiter TestPass::*limiter) {
     std::vector<ChannelWindow> windows(passes.size());
     std::ranges::transform(passes, windows.begin(), [&](const TestPass& pass) {
-      return ChannelWindow{pass.start,         pass.end,   BitRate::from_mbps(pass.*mbps),
-                           pass.loss_fraction, pass.delay, pass.burst_packets};
+      return ChannelWindow{pass.start,         pass.end,           BitRate::from_mbps(pass.*mbps),
+                           pass.loss_fraction, pass.delay,         pass.burst_packets,
+                           pass.*limiter,      pass.bit_error_rate};
     });
-    return std::make_shared<Channel>(windows, mtu, random_.draw_bits());
+    return std::make_shared<Channel>(windows, mtu, random_.draw_bits(), header_bytes);
   };
-  channels[{kOrbital, kStation}] = create_channel(&TestPass::downlink_mbps);
-  channels[{kStation, kOrbital}] = create_channel(&TestPass::uplink_mbps);
+  channels[{kOrbital, kStation}] = create_channel(&TestPass::downlink_mbps, &TestPass::downlink_limiter);
+  channels[{kStation, kOrbital}] = create_channel(&TestPass::uplink_mbps, &TestPass::uplink_limiter);
 }
 
 void TestNetwork::connect_nodes(NodeId first, NodeId second, const ChannelWindow& window, std::size_t mtu) {
@@ -180,6 +183,17 @@ void TestNetwork::offer_bundles(NodeId from, NodeId to, std::uint64_t bundle_cou
   get_record(from, to).pending_bundle_count += bundle_count;
   get_link(from).notify_bundle_ready(to);
 }
+
+TestNetwork::Node::Node(TestNetwork& network, NodeId id)
+    : network(network),
+      id(id),
+      loop(network.scheduler),
+      engine_loop(network.scheduler),
+      link_threads(
+          {network.cluster_overrides.contains(id) ? network.cluster_overrides.at(id) : network.cluster, loop,
+           *this},
+          id, engine_loop),
+      keys(id) {}
 
 void TestNetwork::Node::send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) {
   OBT_CHECK(batch.size() <= std::min(kMaximumBatchBytes, datagram_size * kMaximumBatchDatagrams));
@@ -206,7 +220,7 @@ void TestNetwork::deliver_datagram(CapturedDatagram datagram) {
   node.loop.schedule_callback(node.loop.get_time(), [&node, time = node.loop.get_time(),
                                                      bytes = std::move(datagram.bytes)]() mutable {
     node.arrival_time = time;
-    node.client.link->handle_datagrams(0, bytes, bytes.size());
+    node.link_threads.handle_datagrams(0, bytes, bytes.size());
   });
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "link/link_layer.h"
+#include "link/threads/single_loop_threads.h"
 #include "simulation/channel.h"
 #include "simulation/simulated_event_loop.h"
 
@@ -36,6 +37,7 @@ struct PeerRecord {
   std::uint64_t pending_bundle_count = 0;
   std::function<std::size_t()> draw_payload_size;  // If empty, the link's preferred size.
   std::uint64_t taken_bundle_count = 0;
+  bool is_exhausted = false;  // The link has started the last bundle and asked for another.
   std::map<std::uint64_t, BundleOutcome> outcomes;
   std::map<std::uint64_t, IntervalSet> partial_deliveries;
   std::uint64_t blind_loss_end_token = 0;
@@ -87,6 +89,9 @@ struct TestPass {
   double loss_fraction = 0.05;
   Duration delay = 30ms;
   double burst_packets = 1;
+  RateLimiter downlink_limiter;
+  RateLimiter uplink_limiter;
+  double bit_error_rate = 0;
 };
 
 class TestNetwork {
@@ -106,7 +111,9 @@ class TestNetwork {
   void run_to(Duration elapsed_time) { scheduler.run_for(elapsed_time - scheduler.get_elapsed_time()); }
 
   LinkLayer& get_link(NodeId node) { return *nodes_.at(node).client.link; }
-  SimulatedEventLoop& get_loop(NodeId node) { return nodes_.at(node).loop; }
+  SimulatedEventLoop& get_loop(NodeId node) { return nodes_.at(node).loop; }  // Of its link threads.
+  SimulatedEventLoop& get_engine_loop(NodeId node) { return nodes_.at(node).engine_loop; }
+  const ProblemRegistry& get_problems(NodeId node) { return nodes_.at(node).problems; }
   TestKeyRing& get_keys(NodeId node) { return nodes_.at(node).keys; }
   PeerRecord& get_record(NodeId node, NodeId peer) { return nodes_.at(node).client.peers[peer]; }
   LinkStatus get_status(NodeId node, NodeId peer) { return get_link(node).get_status(peer); }
@@ -114,22 +121,28 @@ class TestNetwork {
   double compute_efficiency(NodeId from, NodeId to);
 
   VirtualScheduler scheduler;
-  ClusterConfig cluster;
+  ClusterConfig cluster;  // start_node() gives it to the node, unless cluster_overrides has another.
+  std::map<NodeId, ClusterConfig> cluster_overrides;
+  std::size_t header_bytes = kIpv4UdpHeaderBytes;
   std::map<std::pair<NodeId, NodeId>, std::shared_ptr<Channel>> channels;
   std::function<bool(const CapturedDatagram&)> filter_datagram;  // Returns false to drop it.
 
  private:
   struct Node final : DatagramSocket {
-    Node(TestNetwork& network, NodeId id) : network(network), id(id), loop(network.scheduler), keys(id) {}
+    Node(TestNetwork& network, NodeId id);
     void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
 
     Duration get_receive_delay() const override { return loop.get_time() - arrival_time; }
+    std::size_t get_header_bytes(NodeId) override { return network.header_bytes; }
 
     TestNetwork& network;
     NodeId id;
     MonotonicTime arrival_time;
     SimulatedEventLoop loop;
+    SimulatedEventLoop engine_loop;
+    SingleLoopThreads link_threads;
     TestKeyRing keys;
+    ProblemRegistry problems;
     RecordingClient client;
   };
 

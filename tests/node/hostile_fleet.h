@@ -1,6 +1,7 @@
 // Real engines in permanent contact, and one node that has valid keys but sends whatever a test tells it to.
 #pragma once
 
+#include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
 #include "security/node_key_ring.h"
 #include "simulation/simulated_event_loop.h"
@@ -34,9 +35,9 @@ class HostileFleet : private LinkClient {
     for (const NodeConfig& config : cluster_.nodes) {
       Node& node = nodes_.try_emplace(config.id, *this, config.id).first->second;
       if (config.id == hostile_node) {
-        hostile_link_ = create_link_layer(
-            {cluster_, config.id, node.random.draw_value<BootId>(), node.keys, node.loop, node.random, node},
-            *this);
+        hostile_link_ = create_link_layer({cluster_, config.id, node.random.draw_value<BootId>(), node.keys,
+                                           node.loop, node.random, node.link_threads, hostile_problems_},
+                                          *this);
         hostile_link_->set_plan(plan_);
         continue;
       }
@@ -108,15 +109,14 @@ class HostileFleet : private LinkClient {
           id(node_id),
           loop(owner.scheduler_, id),
           random(id),
-          keys(create_seeded_key_set(id, 1)) {}
+          keys(create_seeded_key_set(id, 1)),
+          link_threads({owner.cluster_, loop, *this}, id, loop) {}
 
     void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override {
       if (std::min(id, peer) <= kOtherSatellite && std::max(id, peer) != kStation) return;
       fleet.scheduler_.schedule_after(5ms, [&fleet = fleet, id = id, peer, datagram_size,
                                             bytes = Bytes(batch.begin(), batch.end())]() mutable {
-        if (peer == fleet.hostile_node_)
-          return fleet.hostile_link_->handle_datagrams(id, bytes, datagram_size);
-        fleet.get_engine(peer).handle_datagrams(id, bytes, datagram_size);
+        fleet.nodes_.at(peer).link_threads.handle_datagrams(id, bytes, datagram_size);
       });
     }
 
@@ -125,6 +125,7 @@ class HostileFleet : private LinkClient {
     SimulatedEventLoop loop;
     SeededRandom random;
     NodeKeyRing keys;
+    SingleLoopThreads link_threads;
     std::unique_ptr<Archive> archive;
     std::unique_ptr<Engine> engine;
   };
@@ -133,8 +134,8 @@ class HostileFleet : private LinkClient {
     const NodeConfig& config = cluster_.get_node(node.id);
     if (config.role == Role::kArchive)
       node.archive = open_archive(cluster_.archive, config.name, disk_, node.random);
-    node.engine = create_engine({cluster_, node.id, plan_, node.keys, node.loop, node.random, node, disk_,
-                                 node.archive.get(), nullptr, false});
+    node.engine = create_engine({cluster_, node.id, plan_, node.keys, node.loop, node.random,
+                                 node.link_threads, disk_, node.archive.get(), nullptr, false});
   }
 
   void handle_contact_state(NodeId peer, ContactState state) override {
@@ -164,6 +165,7 @@ class HostileFleet : private LinkClient {
   VirtualScheduler scheduler_;
   SimulatedFileSystem disk_{1};
   std::map<NodeId, Node> nodes_;
+  ProblemRegistry hostile_problems_;
   std::unique_ptr<LinkLayer> hostile_link_;
   std::set<NodeId> open_peers_;
   std::multimap<NodeId, EncodedBundle> bundles_;

@@ -17,7 +17,7 @@ TEST_P(UdpSocketTest, DeliversABatchAsItsDatagrams) {
   const auto bind_ephemeral_port = [&](NodeId self) {
     SocketAddress address = resolve_address("127.0.0.1:1", HostLookup::kNumericOnly);
     address.storage.sin6_port = 0;
-    return UdpSocket(address, cluster, self, loop, [] {});
+    return UdpSocket(address, cluster, self, loop);
   };
   UdpSocket sender = bind_ephemeral_port(1);
   UdpSocket receiver = bind_ephemeral_port(2);

@@ -25,22 +25,22 @@ struct ProxySocket {
 };
 
 struct Endpoint {
-  explicit Endpoint(EmulatorEndpoint endpoint_config) : config(std::move(endpoint_config)) {
+  Endpoint(EmulatorEndpoint endpoint_config, int family) : config(std::move(endpoint_config)) {
     OBT_CHECK(config.thread_count == 1 || !config.ingress);
-    const Ipv4Address proxy_address = config.proxy_address.empty()
-                                          ? Ipv4Address{INADDR_LOOPBACK, 0}
-                                          : resolve_ipv4_address(config.proxy_address);
+    if (!config.address.empty()) address = resolve_address(config.address, HostLookup::kBlocking, family);
+    const SocketAddress proxy_address =
+        config.proxy_address.empty() ? create_loopback_address(family)
+                                     : resolve_address(config.proxy_address, HostLookup::kBlocking, family);
     sockets.push_back({*this, UdpPort(proxy_address)});
     while (sockets.size() < config.thread_count) {
       get_port().allow_sharing();
       sockets.push_back({*this, UdpPort(get_port().get_address(), true)});
     }
-    if (!config.address.empty()) address = resolve_ipv4_address(config.address);
   }
 
   UdpPort& get_port() { return sockets.front().port; }
 
-  Ipv4Address get_address() {
+  SocketAddress get_address() {
     const std::scoped_lock lock(mutex);
     return address;
   }
@@ -48,7 +48,7 @@ struct Endpoint {
   EmulatorEndpoint config;
   std::deque<ProxySocket> sockets;
   std::mutex mutex;  // Guards `address` and config.egress, which all workers use.
-  Ipv4Address address;
+  SocketAddress address;
 };
 
 }  // namespace
@@ -56,7 +56,7 @@ struct Endpoint {
 struct Emulator::Network {
   Duration get_time() const { return std::chrono::steady_clock::now() - origin.load(); }
 
-  Endpoint* find_sender(const Endpoint& receiver, const Ipv4Address& source) {
+  Endpoint* find_sender(const Endpoint& receiver, const SocketAddress& source) {
     if (endpoints.size() != 2) {
       const auto entry = endpoints_by_address.find(source);
       return entry == endpoints_by_address.end() ? nullptr : entry->second;
@@ -70,7 +70,7 @@ struct Emulator::Network {
   }
 
   std::deque<Endpoint> endpoints;
-  std::map<Ipv4Address, Endpoint*> endpoints_by_address;
+  std::map<SocketAddress, Endpoint*, AddressOrder> endpoints_by_address;
   std::map<NodePair, Channel> channels;  // Each is used by one worker only.
   PartitionSchedule partitions{{}};
   std::optional<PacketCapture> capture;
@@ -195,8 +195,8 @@ class Emulator::Worker {
   }
 
   void deliver_batch(Endpoint& sender, Endpoint& receiver, std::span<const DelayLine::Datagram> batch) {
-    const Ipv4Address destination = receiver.get_address();
-    if (destination.port == 0) return;
+    const SocketAddress destination = receiver.get_address();
+    if (destination.size == 0) return;
     const Duration now = network_.get_time();
     const ByteView bytes(batch.front().bytes.data(), batch.back().bytes.data() + batch.back().bytes.size());
     if (!sender.get_port().send_batch(destination, bytes, batch.front().bytes.size())) {
@@ -230,7 +230,8 @@ Emulator::Emulator(EmulatorConfig config) : network_(std::make_unique<Network>()
   network_->partitions = std::move(config.partitions);
   if (!config.capture_path.empty()) network_->capture.emplace(config.capture_path);
   for (EmulatorEndpoint& endpoint_config : config.endpoints) {
-    Endpoint& endpoint = network_->endpoints.emplace_back(std::move(endpoint_config));
+    Endpoint& endpoint =
+        network_->endpoints.emplace_back(std::move(endpoint_config), config.uses_ipv6 ? AF_INET6 : AF_INET);
 
     network_->endpoints_by_address[endpoint.address] = &endpoint;
   }

@@ -24,6 +24,7 @@ struct EmulatorConfig {
   PartitionSchedule partitions{{}};
   Path capture_path;  // A pcap file of the delivered datagrams. Empty: none.
   std::size_t thread_count = 2;
+  bool uses_ipv6 = false;
 };
 
 class Emulator {

@@ -29,7 +29,15 @@ struct RecordHeader {
   std::uint32_t original_length;
 };
 
-iphdr create_ip_header(const Ipv4Address& source, const Ipv4Address& destination,
+// Of an IPv6 address, its last 32 bits. In network byte order.
+std::uint32_t get_ipv4_host(const SocketAddress& address) {
+  if (address.get_family() == AF_INET6) return address.storage.sin6_addr.s6_addr32[3];
+  sockaddr_in native{};
+  std::memcpy(&native, &address.storage, sizeof native);
+  return native.sin_addr.s_addr;
+}
+
+iphdr create_ip_header(const SocketAddress& source, const SocketAddress& destination,
                        std::uint32_t packet_bytes) {
   iphdr header{};
   header.version = 4;
@@ -38,8 +46,8 @@ iphdr create_ip_header(const Ipv4Address& source, const Ipv4Address& destination
   header.frag_off = htons(IP_DF);
   header.ttl = IPDEFTTL;
   header.protocol = IPPROTO_UDP;
-  header.saddr = htonl(source.host);
-  header.daddr = htonl(destination.host);
+  header.saddr = get_ipv4_host(source);
+  header.daddr = get_ipv4_host(destination);
   const auto words = std::bit_cast<std::array<std::uint16_t, sizeof header / 2>>(header);
   header.check = 0xfffe - (std::accumulate(words.begin(), words.end(), 0U) - 1) % 0xffff;  // RFC 1071.
   return header;
@@ -52,12 +60,12 @@ PacketCapture::PacketCapture(const Path& path) : file_(path, std::ios::binary) {
   write_object(FileHeader{});
 }
 
-void PacketCapture::record_datagram(const Ipv4Address& source, const Ipv4Address& destination,
+void PacketCapture::record_datagram(const SocketAddress& source, const SocketAddress& destination,
                                     ByteView payload) {
-  const auto packet_bytes = static_cast<std::uint32_t>(payload.size() + kIpUdpHeaderBytes);
+  const auto packet_bytes = static_cast<std::uint32_t>(payload.size() + kIpv4UdpHeaderBytes);
   udphdr udp_header{};
-  udp_header.source = htons(source.port);
-  udp_header.dest = htons(destination.port);
+  udp_header.source = htons(get_port(source));
+  udp_header.dest = htons(get_port(destination));
   udp_header.len = htons(payload.size() + sizeof udp_header);
 
   const std::scoped_lock lock(mutex_);

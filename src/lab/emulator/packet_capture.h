@@ -14,7 +14,7 @@ class PacketCapture {
   explicit PacketCapture(const Path& path);  // Throws kIo.
 
   // Thread-safe.
-  void record_datagram(const Ipv4Address& source, const Ipv4Address& destination, ByteView payload);
+  void record_datagram(const SocketAddress& source, const SocketAddress& destination, ByteView payload);
 
  private:
   void write_object(const auto& value) { file_.write(reinterpret_cast<const char*>(&value), sizeof value); }

@@ -1,6 +1,7 @@
 #include "lab/runner/lab_network.h"
 
 #include <cmath>
+#include <deque>
 
 #include "core/parallel_jobs.h"
 #include "lab/emulator/udp_port.h"
@@ -29,7 +30,8 @@ std::size_t choose_thread_count(const Scenario& scenario, NodeId station = kNoNo
 
 EmulatorConfig create_space_config(const Scenario& scenario, const ClusterConfig& cluster) {
   EmulatorConfig config{.channels = create_space_channels(scenario),
-                        .thread_count = choose_thread_count(scenario)};
+                        .thread_count = choose_thread_count(scenario),
+                        .uses_ipv6 = scenario.uses_ipv6};
   for (const NodeConfig& node : cluster.nodes) {
     config.endpoints.push_back(
         {.id = node.id, .address = node.listen, .thread_count = choose_thread_count(scenario, node.id)});
@@ -39,7 +41,8 @@ EmulatorConfig create_space_config(const Scenario& scenario, const ClusterConfig
 
 std::optional<EmulatorConfig> create_ground_config(const Scenario& scenario, const ClusterConfig& cluster) {
   EmulatorConfig config{.partitions = PartitionSchedule(scenario.events),
-                        .thread_count = choose_thread_count(scenario)};
+                        .thread_count = choose_thread_count(scenario),
+                        .uses_ipv6 = scenario.uses_ipv6};
   const std::size_t threads_per_archive =
       std::max<std::size_t>(config.thread_count / cluster.list_nodes(Role::kArchive).size(), 1);
   bool is_constrained = false;
@@ -61,8 +64,12 @@ std::optional<EmulatorConfig> create_ground_config(const Scenario& scenario, con
 }  // namespace
 
 LabNetwork::LabNetwork(const Scenario& scenario, ClusterConfig& cluster) {
+  // IPv6 has one loopback address, so these ports are reserved only until the emulators have bound theirs.
+  std::deque<UdpPort> ipv6_ports;
   for (NodeConfig& node : cluster.nodes) {
-    node.listen = reserve_address(SOCK_DGRAM);
+    node.listen = scenario.uses_ipv6
+                      ? to_string(ipv6_ports.emplace_back(create_loopback_address(AF_INET6)).get_address())
+                      : reserve_address(SOCK_DGRAM);
     node.api = reserve_address(SOCK_STREAM);
   }
   space_emulator_.emplace(create_space_config(scenario, cluster));
@@ -79,7 +86,7 @@ LabNetwork::LabNetwork(const Scenario& scenario, ClusterConfig& cluster) {
 std::string LabNetwork::reserve_address(int socket_type) {
   const int descriptor =
       reservations_.emplace_back(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0), "create a socket").get();
-  return to_string(Ipv4Address{INADDR_LOOPBACK + 1, bind_socket(descriptor, {INADDR_LOOPBACK, 0}).port});
+  return fmt::format("127.0.0.2:{}", get_port(bind_socket(descriptor, create_loopback_address())));
 }
 
 void LabNetwork::set_origin(MonotonicTime origin) {

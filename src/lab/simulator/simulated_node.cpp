@@ -28,6 +28,7 @@ void SimulatedNode::start_process() {
   loop_ = std::make_unique<SimulatedEventLoop>(context_.scheduler, random_.draw_bits(), config_.name);
   loop_->set_wall_clock_offset(clock_offset_);
   loop_->set_maximum_work_delay(maximum_work_delay_);
+  link_threads_.emplace(LinkDevices{context_.cluster, *loop_, *this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)
       archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
@@ -37,7 +38,7 @@ void SimulatedNode::start_process() {
                              .keys = keys_,
                              .loop = *loop_,
                              .random = random_,
-                             .socket = *this,
+                             .link_threads = *link_threads_,
                              .file_system = file_system_,
                              .archive = archive_.get(),
                              .trace = this,
@@ -56,6 +57,7 @@ void SimulatedNode::stop_process() {
   loop_->stop();
   engine_.reset();
   archive_.reset();
+  link_threads_.reset();
   loop_.reset();
   for (SimulatedFileSystem* disk : disks) disk->clear_failures();
 }
@@ -65,7 +67,7 @@ void SimulatedNode::receive_datagram(NodeId sender, Bytes datagram) {
   queued_datagram_bytes_ += datagram.size();
   loop_->run_callback([this, sender, datagram = std::move(datagram)]() mutable {
     queued_datagram_bytes_ -= datagram.size();
-    engine_->handle_datagrams(sender, datagram, datagram.size());
+    link_threads_->handle_datagrams(sender, datagram, datagram.size());
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include "lab/simulator/node_file_system.h"
 #include "lab/simulator/simulated_network.h"
+#include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
 #include "security/node_key_ring.h"
 #include "simulation/simulated_event_loop.h"
@@ -44,6 +45,7 @@ class SimulatedNode final : private DatagramSocket, private TraceSink {
 
  private:
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
+  std::size_t get_header_bytes(NodeId) override { return context_.scenario.get_header_bytes(); }
   void record_event(const TraceEvent& event) override { observer_.handle_trace_event(*this, event); }
 
   SimulationContext& context_;
@@ -60,6 +62,7 @@ class SimulatedNode final : private DatagramSocket, private TraceSink {
   std::uint64_t start_count_ = 0;
   std::size_t queued_datagram_bytes_ = 0;
   std::unique_ptr<SimulatedEventLoop> loop_;
+  std::optional<SingleLoopThreads> link_threads_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<Engine> engine_;
 };

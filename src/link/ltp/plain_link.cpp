@@ -26,7 +26,7 @@ std::uint64_t find_peer_engine_id(const ClusterConfig& cluster, NodeId self, Nod
 }  // namespace
 
 // A random first session number keeps a restarted node's sessions apart from those that its peer remembers.
-PlainLink::PlainLink(const LinkEnvironment& environment, NodeId peer, LinkClient& client)
+PlainLink::PlainLink(const ShardEnvironment& environment, NodeId peer, ShardClient& client)
     : environment_(environment),
       peer_(peer),
       peer_engine_id_(find_peer_engine_id(environment.cluster, environment.self, peer)),
@@ -46,7 +46,7 @@ bool PlainLink::accepts_segment(const ltp::Segment& segment) {
 }
 
 std::vector<Buffer> PlainLink::handle_datagram(ByteView datagram) {
-  received_bytes_ += datagram.size() + kIpUdpHeaderBytes;
+  received_bytes_ += datagram.size() + kIpv4UdpHeaderBytes;
   timer_.arm_after(0s);
   layer_.handle_segment(environment_.loop.get_time(), datagram);
   return std::exchange(received_blocks_, {});
@@ -101,6 +101,7 @@ void PlainLink::send_segments() {
     continue;
   }
   batch_.flush_datagrams();
+  client_.handle_status_change(peer_);
   if (is_open_ && !pacer_.has_credit()) timer_.arm_at(pacer_.get_next_batch_time());
   if (const std::optional<MonotonicTime> deadline = layer_.get_deadline()) timer_.arm_at(*deadline);
 }
@@ -112,8 +113,8 @@ MutableByteView PlainLink::get_segment_buffer() const {
 bool PlainLink::commit_segment(std::size_t size) {
   if (size == 0) return false;
   batch_.commit_datagram(peer_, size);
-  pacer_.consume_credit(size + kIpUdpHeaderBytes);
-  sent_bytes_ += size + kIpUdpHeaderBytes;
+  pacer_.consume_credit(size + kIpv4UdpHeaderBytes);
+  sent_bytes_ += size + kIpv4UdpHeaderBytes;
   return true;
 }
 

@@ -1,6 +1,7 @@
 // One peer's side of a plain-ltp link: unencrypted LTP segments, one in each datagram, at the planned rate.
 #pragma once
 
+#include "link/link_shard.h"
 #include "link/ltp/ltp_layer.h"
 #include "link/rate/pacer.h"
 #include "link/session/datagram_batch.h"
@@ -10,7 +11,7 @@ namespace obt {
 // It outlasts contacts, because a relay's LTP engine knows nothing of them.
 class PlainLink final : ConvergenceHost {
  public:
-  PlainLink(const LinkEnvironment& environment, NodeId peer, LinkClient& client);
+  PlainLink(const ShardEnvironment& environment, NodeId peer, ShardClient& client);
 
   std::uint64_t get_peer_engine_id() const { return peer_engine_id_; }  // The peer's, or its relay's.
   bool accepts_segment(const ltp::Segment& segment);
@@ -35,11 +36,11 @@ class PlainLink final : ConvergenceHost {
   MutableByteView get_segment_buffer() const;
   bool commit_segment(std::size_t size);  // Returns false for size 0.
 
-  LinkEnvironment environment_;
+  ShardEnvironment environment_;
   NodeId peer_;
   std::uint64_t peer_engine_id_;
   PathEstimate path_;
-  LinkClient& client_;
+  ShardClient& client_;
   LtpLayer layer_;
   Pacer pacer_;
   DatagramBatch batch_;

@@ -6,19 +6,20 @@
 namespace obt {
 namespace {
 
-// LTP's version nibble is 0, which no encrypted packet starts with.
-bool is_ltp_datagram(ByteView datagram) { return datagram[0] >> 4 == 0; }
-
 // It is the encrypted layer's client and socket, and passes on all that concerns other peers.
-class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
+class PlainLinkLayer final : public LinkShard, ShardClient, DatagramSocket {
  public:
-  PlainLinkLayer(const LinkEnvironment& environment, LinkClient& client, const std::set<NodeId>& plain_peers,
-                 const LinkLayerFactory& create_encrypted_layer)
+  PlainLinkLayer(const ShardEnvironment& environment, ShardClient& client,
+                 const std::set<NodeId>& plain_peers, const LinkShardFactory& create_encrypted_layer)
       : self_(environment.self), keys_(environment.keys), client_(client), socket_(environment.socket) {
-    LinkClient& interceptor = *this;
+    ShardClient& interceptor = *this;
     for (const NodeId peer : plain_peers) links_.try_emplace(peer, environment, peer, client);
-    encrypted_ = create_encrypted_layer({environment.cluster, environment.self, environment.boot_id,
-                                         environment.keys, environment.loop, environment.random, *this},
+    encrypted_ = create_encrypted_layer({{environment.cluster, environment.loop, *this},
+                                         environment.self,
+                                         environment.boot_id,
+                                         environment.keys,
+                                         environment.random,
+                                         environment.problems},
                                         interceptor);
   }
 
@@ -31,7 +32,7 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
         handle_ltp_datagram(source, datagram);
       } catch (const Error& error) {
         if (error.get_code() != ErrorCode::kMalformedData) throw;
-        ++malformed_count_;
+        ++rejected_packets_.malformed;
       }
     });
   }
@@ -55,12 +56,11 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
 
   RejectedPacketCounts get_rejected_packet_counts() const override {
     RejectedPacketCounts counts = encrypted_->get_rejected_packet_counts();
-    counts.malformed += malformed_count_;
-    counts.unauthenticated += unauthenticated_count_;
+    counts += rejected_packets_;
     return counts;
   }
 
-  void set_plan(SharedPlan plan) override { encrypted_->set_plan(std::move(plan)); }
+  void set_windows(SharedWindows windows) override { encrypted_->set_windows(std::move(windows)); }
   void request_contact(NodeId peer, MonotonicTime end_time) override {
     encrypted_->request_contact(peer, end_time);
   }
@@ -82,6 +82,7 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
 
   Duration get_receive_delay() const override { return socket_.get_receive_delay(); }
   std::size_t get_buffer_bytes() const override { return socket_.get_buffer_bytes(); }
+  std::size_t get_header_bytes(NodeId peer) override { return socket_.get_header_bytes(peer); }
 
   void handle_contact_state(NodeId peer, ContactState state) override {
     if (const auto link = links_.find(peer); link != links_.end()) {
@@ -115,6 +116,8 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
     client_.handle_beacon_payload(peer, payload);
   }
   bool has_transfers() const override { return client_.has_transfers(); }
+  void handle_status_change(NodeId peer) override { client_.handle_status_change(peer); }
+  bool may_transmit(NodeId peer) const override { return client_.may_transmit(peer); }
 
   PlainLink& find_link(SourceAddress source, const ltp::Segment& segment) {
     for (auto& [peer, link] : links_) {
@@ -156,31 +159,35 @@ class PlainLinkLayer final : public LinkLayer, LinkClient, DatagramSocket {
     if (const auto original = remove_bundle_tag(is_encapsulated ? document->data : bundle, peer, keys_)) {
       client_.handle_bundle(peer, *original);
     } else {
-      ++unauthenticated_count_;
+      ++rejected_packets_.unauthenticated;
     }
   }
 
   NodeId self_;
   const KeyRing& keys_;
-  LinkClient& client_;
+  ShardClient& client_;
   DatagramSocket& socket_;
   std::map<NodeId, PlainLink> links_;
   std::map<NodeId, SourceAddress> source_addresses_;  // Of each link's latest datagram.
-  std::unique_ptr<LinkLayer> encrypted_;
-  std::uint64_t malformed_count_ = 0;
-  std::uint64_t unauthenticated_count_ = 0;
+  std::unique_ptr<LinkShard> encrypted_;
+  RejectedPacketCounts rejected_packets_;
 };
 
 }  // namespace
 
-std::unique_ptr<LinkLayer> add_plain_links(const LinkEnvironment& environment, LinkClient& client,
-                                           const LinkLayerFactory& create_encrypted_layer) {
-  std::set<NodeId> plain_peers;
-  for (const LinkConfig& link : environment.cluster.links) {
+std::set<NodeId> list_plain_peers(const ClusterConfig& cluster, NodeId self) {
+  std::set<NodeId> peers;
+  for (const LinkConfig& link : cluster.links) {
     if (link.protocol != LinkProtocol::kPlainLtp) continue;
-    if (link.from == environment.self) plain_peers.insert(link.to);
-    if (link.to == environment.self) plain_peers.insert(link.from);
+    if (link.from == self) peers.insert(link.to);
+    if (link.to == self) peers.insert(link.from);
   }
+  return peers;
+}
+
+std::unique_ptr<LinkShard> add_plain_links(const ShardEnvironment& environment, ShardClient& client,
+                                           const LinkShardFactory& create_encrypted_layer) {
+  const std::set<NodeId> plain_peers = list_plain_peers(environment.cluster, environment.self);
   if (plain_peers.empty()) return create_encrypted_layer(environment, client);
   return std::make_unique<PlainLinkLayer>(environment, client, plain_peers, create_encrypted_layer);
 }

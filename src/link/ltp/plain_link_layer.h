@@ -5,14 +5,19 @@
 // bypass it.
 #pragma once
 
-#include "link/link_layer.h"
+#include <set>
+
+#include "link/link_shard.h"
 
 namespace obt {
 
-using LinkLayerFactory = std::function<std::unique_ptr<LinkLayer>(const LinkEnvironment&, LinkClient&)>;
+using LinkShardFactory = std::function<std::unique_ptr<LinkShard>(const ShardEnvironment&, ShardClient&)>;
 
+// LTP's version nibble is 0, which no encrypted packet starts with.
+inline bool is_ltp_datagram(ByteView datagram) { return datagram[0] >> 4 == 0; }
+std::set<NodeId> list_plain_peers(const ClusterConfig& cluster, NodeId self);
 // Returns the encrypted layer itself if this node has no plain-ltp link.
-std::unique_ptr<LinkLayer> add_plain_links(const LinkEnvironment& environment, LinkClient& client,
-                                           const LinkLayerFactory& create_encrypted_layer);
+std::unique_ptr<LinkShard> add_plain_links(const ShardEnvironment& environment, ShardClient& client,
+                                           const LinkShardFactory& create_encrypted_layer);
 
 }  // namespace obt

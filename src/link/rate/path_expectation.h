@@ -7,6 +7,10 @@ namespace obt {
 
 enum class LinkKind { kSpace, kGround };
 
+inline LinkKind get_link_kind(const NodeConfig& first, const NodeConfig& second) {
+  return first.role == Role::kOrbital || second.role == Role::kOrbital ? LinkKind::kSpace : LinkKind::kGround;
+}
+
 struct PathExpectation {
   BitRate send_rate;  // Never 0.
   BitRate receive_rate;

@@ -17,6 +17,7 @@ struct PlannedWindow {
   Duration get_distance(WallTime time) const {
     return std::max<Duration>({start - time, time - end + 1ns, 0s});
   }
+  bool plans_transmission(WallTime time) const { return get_distance(time) == 0s && send_rate > BitRate{}; }
 };
 
 class PlannedWindows {
@@ -49,5 +50,7 @@ class PlannedWindows {
   std::map<NodeId, std::vector<Row>> rows_by_peer_;  // Sorted by start.
   BitRate typical_send_rate_;
 };
+
+using SharedWindows = std::shared_ptr<const PlannedWindows>;
 
 }  // namespace obt

@@ -21,7 +21,7 @@ constexpr double kControlDebtPacketCount = 2;
 
 }  // namespace
 
-Connection::Connection(const LinkEnvironment& environment, LinkClient& client,
+Connection::Connection(const ShardEnvironment& environment, LinkClient& client,
                        const ConnectionOptions& options, const PathExpectation& expectation,
                        OutboundSession& session, LinkStatus& status)
     : loop_(environment.loop),
@@ -132,7 +132,7 @@ bool Connection::accept_packet(MonotonicTime now, std::uint64_t packet_number, s
   needs_poll_ |= is_peer_overdue();
   schedule_.record_received_packet(now);
   status_.last_heard_time = now;
-  status_.received_bytes += datagram_bytes + kIpUdpHeaderBytes;
+  status_.received_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
   update_receive_rate(now);
   return true;
 }
@@ -149,7 +149,7 @@ bool Connection::handle_packet(MonotonicTime now, std::uint64_t packet_number, P
     content = frames.is_padded ? ByteView() : decoder.get_remaining();
   } else {
     schedule_.record_traffic(now);
-    receive_period_bytes_ += datagram_bytes + kIpUdpHeaderBytes;
+    receive_period_bytes_ += datagram_bytes + kIpv4UdpHeaderBytes;
   }
   if (!content.empty()) needs_poll_ |= layer_->handle_segment(now, content);
   return true;
@@ -270,7 +270,7 @@ void Connection::send_mtu_probes(MonotonicTime now) {
     std::ranges::fill(session_.get_content_buffer().first(content_size), 0);
     write_frames({.is_padded = true});
     monitor_.record_sent_packet(now, session_.get_next_packet_number(), 0, pacer_.get_unused_bytes());
-    status_.sent_bytes += session_.send_packet(PacketKind::kFrames, content_size) + kIpUdpHeaderBytes;
+    status_.sent_bytes += session_.send_packet(PacketKind::kFrames, content_size) + kIpv4UdpHeaderBytes;
     schedule_.request_immediate_report();  // A small packet after the probes lets the peer report on them.
   }
 }
@@ -302,20 +302,20 @@ PacketKind Connection::get_segment_kind() const {
 }
 
 void Connection::send_feedback_packet(MonotonicTime now, PacketKind kind, std::size_t content_size) {
-  status_.sent_feedback_bytes += content_size + kPacketOverheadBytes + kIpUdpHeaderBytes;
+  status_.sent_feedback_bytes += content_size + kPacketOverheadBytes + kIpv4UdpHeaderBytes;
   send_packet(now, kind, content_size);
 }
 
 void Connection::send_packet(MonotonicTime now, PacketKind kind, std::size_t content_size) {
   const std::size_t datagram_bytes = session_.send_packet(kind, content_size);
-  status_.sent_bytes += datagram_bytes + kIpUdpHeaderBytes;
+  status_.sent_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
   record_sent_datagram(now, datagram_bytes);
 }
 
 void Connection::record_sent_datagram(MonotonicTime now, std::size_t datagram_bytes) {
   const std::uint64_t packet_number = session_.get_next_packet_number() - 1;
-  pacer_.consume_credit(datagram_bytes + kIpUdpHeaderBytes);
-  monitor_.record_sent_packet(now, packet_number, datagram_bytes + kIpUdpHeaderBytes,
+  pacer_.consume_credit(datagram_bytes + kIpv4UdpHeaderBytes);
+  monitor_.record_sent_packet(now, packet_number, datagram_bytes + kIpv4UdpHeaderBytes,
                               pacer_.get_unused_bytes());
   if (path_.has_feedback) mtu_.record_sent_packet(packet_number, datagram_bytes);
 }

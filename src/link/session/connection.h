@@ -1,6 +1,7 @@
 // The traffic of one contact: what to send next, and what to do with each authenticated packet.
 #pragma once
 
+#include "link/link_shard.h"
 #include "link/rate/pacer.h"
 #include "link/rate/path_expectation.h"
 #include "link/rate/rate_controller.h"
@@ -24,7 +25,7 @@ struct ConnectionOptions {
 class Connection {
  public:
   // Keeps the measurements and totals in `status` up to date. Sends only blind until open_contact().
-  Connection(const LinkEnvironment& environment, LinkClient& client, const ConnectionOptions& options,
+  Connection(const ShardEnvironment& environment, LinkClient& client, const ConnectionOptions& options,
              const PathExpectation& expectation, OutboundSession& session, LinkStatus& status);
 
   // Both return false for a replay. The first is for a beacon, whose content is not for this class.

@@ -30,8 +30,9 @@ void ContactSearch::update_stations() {
 
 void ContactSearch::send_beacons() {
   update_stations();
-  const bool needs_contact = context_.contact_count == 0 && context_.client.has_transfers();
-  const Duration period = needs_contact ? std::min(idle_period_, kMaximumSearchPeriod) : idle_period_;
+  const bool should_search_faster =
+      idle_period_ > kMaximumSearchPeriod && context_.contact_count == 0 && context_.client.has_transfers();
+  const Duration period = should_search_faster ? kMaximumSearchPeriod : idle_period_;
   const Duration interval = std::min(period, kMaximumSearchTimerInterval);
   const std::int64_t station_count = std::ssize(stations_);
   for (auto count = (interval * station_count + period - 1ns) / period; count > 0; --count) {

@@ -16,7 +16,7 @@ constexpr std::array<std::size_t, 11> kCommonMtus{400,  576,  1000, 1200, 1280, 
 std::vector<std::size_t> list_common_sizes(std::size_t minimum_bytes, std::size_t maximum_bytes) {
   std::vector<std::size_t> sizes;
   for (const std::size_t mtu : kCommonMtus) {
-    const std::size_t size = mtu - kIpUdpHeaderBytes;
+    const std::size_t size = mtu - kIpv4UdpHeaderBytes;
     if (size >= minimum_bytes && size < maximum_bytes) sizes.push_back(size);
   }
   sizes.push_back(maximum_bytes);

@@ -8,7 +8,7 @@ MutableByteView OutboundSession::get_content_buffer() const {
 
 std::size_t OutboundSession::send_packet(PacketKind kind, std::size_t content_size) {
   const MutableByteView datagram = batch_.get_next_datagram().first(content_size + kPacketOverheadBytes);
-  const ShortHeader header{kind, get_session_hint(cipher_.get_token()),
+  const ShortHeader header{kind, get_sender_hint(id_.sender),
                            static_cast<std::uint32_t>(next_packet_number_)};
   write_short_header(header, datagram);
   cipher_.encrypt_in_place(next_packet_number_++, build_associated_data(header, peer_token_),
@@ -18,9 +18,9 @@ std::size_t OutboundSession::send_packet(PacketKind kind, std::size_t content_si
 }
 
 std::size_t OutboundSession::send_beacon(const Beacon& beacon) {
-  Bytes header = encode_value(BeaconHeader{id_, next_packet_number_});
+  Bytes header = encode_value(BeaconHeader{id_, next_packet_number_, peer_});
   header.insert(header.begin(), kBeaconFirstByte);
-  const Bytes content = encode_value(beacon);
+  const Bytes content = encode_tagged(beacon);
   const MutableByteView datagram =
       batch_.get_next_datagram().first(header.size() + content.size() + kAuthenticationTagBytes);
   std::ranges::copy(content, std::ranges::copy(header, datagram.begin()).out);

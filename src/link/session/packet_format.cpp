@@ -18,17 +18,28 @@ unsigned select_flag(bool condition, FrameFlag flag) { return condition ? flag :
 
 }  // namespace
 
+// A beacon's second byte starts the varint of its sender.
+std::uint8_t read_sender_hint(ByteView datagram) {
+  if (datagram.size() < 2) return 0;
+  return (datagram[0] < kSenderHintCount ? datagram[1] : datagram[0]) % kSenderHintCount;
+}
+
+std::optional<BeaconPrefix> parse_beacon_prefix(ByteView datagram) {
+  if (datagram.empty() || datagram[0] >> 4 != kBeaconNibble) return std::nullopt;
+  return BeaconPrefix{datagram[0] & 0xF, Decoder(datagram.subspan(1)).read_value<NodeId>()};
+}
+
 void write_short_header(const ShortHeader& header, MutableByteView datagram) {
-  datagram[0] = static_cast<unsigned>(header.kind) * kSessionHintCount + header.session_hint;
+  datagram[0] = static_cast<unsigned>(header.kind) * kSenderHintCount + header.sender_hint;
   datagram[1] = header.truncated_packet_number >> 16;
   datagram[2] = header.truncated_packet_number >> 8;
   datagram[3] = header.truncated_packet_number;
 }
 
 std::optional<ShortHeader> parse_short_header(ByteView datagram) {
-  if (datagram.size() <= kPacketOverheadBytes || datagram[0] < kSessionHintCount) return std::nullopt;
-  return ShortHeader{static_cast<PacketKind>(datagram[0] / kSessionHintCount),
-                     static_cast<std::uint8_t>(datagram[0] % kSessionHintCount),
+  if (datagram.size() <= kPacketOverheadBytes || datagram[0] < kSenderHintCount) return std::nullopt;
+  return ShortHeader{static_cast<PacketKind>(datagram[0] / kSenderHintCount),
+                     static_cast<std::uint8_t>(datagram[0] % kSenderHintCount),
                      static_cast<std::uint32_t>(datagram[1] << 16 | datagram[2] << 8 | datagram[3])};
 }
 

@@ -1,21 +1,25 @@
 // The wire format of link packets. docs/link.md describes it.
 #pragma once
 
+#include "config/cluster_config.h"
 #include "core/datagram_socket.h"
-#include "wire/serialization.h"
+#include "link/session/aes_gcm.h"
+#include "wire/tagged_encoding.h"
 
 namespace obt {
 
-inline constexpr std::uint8_t kBeaconFirstByte = 0x12;  // The low nibble is the wire format's version.
+inline constexpr int kWireVersion = 2;
+inline constexpr std::uint8_t kBeaconNibble = 1;
+inline constexpr std::uint8_t kBeaconFirstByte = kBeaconNibble << 4 | kWireVersion;
 inline constexpr std::size_t kShortHeaderBytes = 4;
-inline constexpr std::size_t kAuthenticationTagBytes = 12;
+inline constexpr std::size_t kAuthenticationTagBytes = Aes256Gcm::kTagBytes;
 inline constexpr std::size_t kPacketOverheadBytes = kShortHeaderBytes + kAuthenticationTagBytes;
 inline constexpr int kPacketNumberBits = 24;
 inline constexpr std::uint64_t kMaximumPacketNumber = std::uint64_t{1} << 48;
-inline constexpr std::size_t kSessionHintCount = 64;
-inline constexpr std::size_t kMinimumDatagramBytes = 256 - kIpUdpHeaderBytes;
-inline constexpr std::size_t kDefaultDatagramBytes = 1500 - kIpUdpHeaderBytes;
-inline constexpr std::size_t kMaximumDatagramBytes = 9000 - kIpUdpHeaderBytes;
+inline constexpr std::size_t kSenderHintCount = 64;
+inline constexpr std::size_t kMinimumDatagramBytes = 256 - kIpv4UdpHeaderBytes;
+inline constexpr std::size_t kDefaultDatagramBytes = 1500 - kIpv4UdpHeaderBytes;
+inline constexpr std::size_t kMaximumDatagramBytes = 9000 - kIpv4UdpHeaderBytes;
 
 // One direction of one contact. Each session has its own key and its own packet numbers.
 struct SessionId {
@@ -29,15 +33,29 @@ struct SessionId {
 
 // A digest of a SessionId under the pair key.
 using SessionToken = std::array<std::uint8_t, 8>;
-inline std::uint8_t get_session_hint(const SessionToken& token) { return token[0] % kSessionHintCount; }
+
+// Every packet shows these bits of its sender's id. They select the link thread, and the keys to try.
+inline std::uint8_t get_sender_hint(NodeId sender) { return sender % kSenderHintCount; }
+std::uint8_t read_sender_hint(ByteView datagram);
+
+// The beacons of every wire version start with these, so that a node can name a peer that it cannot decrypt.
+struct BeaconPrefix {
+  int wire_version = 0;
+  NodeId sender = kNoNode;
+};
+
+std::optional<BeaconPrefix> parse_beacon_prefix(ByteView datagram);  // Throws kMalformedData.
 
 struct BeaconHeader {
   SessionId session;
   std::uint64_t packet_number = 0;
+  NodeId receiver = kNoNode;
 
-  OBT_FIELDS(session, packet_number)
+  OBT_FIELDS(session, packet_number, receiver)
 };
 
+// In the tagged encoding. A later release announces a capability by a new field, and uses it only with a peer
+// that announces it too.
 struct Beacon {
   WallTime send_time;
   std::optional<SessionToken> echo;  // The receiver's session that the sender heard last.
@@ -45,8 +63,9 @@ struct Beacon {
   bool is_blind = false;
   std::uint32_t receiving_milliseconds = 0;  // For how long the sender has accepted the receiver's packets.
   Bytes payload;
+  LinkProtocol protocol = LinkProtocol::kLtp;
 
-  OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload)
+  OBT_FIELDS(send_time, echo, is_bound, is_blind, receiving_milliseconds, payload, protocol)
 };
 
 // The top two bits of a short header. All kinds but kBlindSegment authenticate the receiver's session token.
@@ -54,7 +73,7 @@ enum class PacketKind : std::uint8_t { kBlindSegment = 1, kSegment = 2, kFrames 
 
 struct ShortHeader {
   PacketKind kind = PacketKind::kSegment;
-  std::uint8_t session_hint = 0;
+  std::uint8_t sender_hint = 0;
   std::uint32_t truncated_packet_number = 0;
 };
 

@@ -59,7 +59,7 @@ void PeerLink::send_control_message(ByteView message, Duration maximum_delay) {
 
 bool PeerLink::create_outbound_session() {
   if (outbound_) return true;
-  const LinkEnvironment& environment = context_.environment;
+  const ShardEnvironment& environment = context_.environment;
   const std::vector<PairKey> keys = environment.keys.get_pair_keys(status_.peer);
   if (keys.empty()) return false;
   outbound_.emplace(keys.front(), SessionId{environment.self, environment.boot_id, ++session_count_},
@@ -84,11 +84,26 @@ void PeerLink::handle_key_change() {
   }
 }
 
+void PeerLink::handle_mismatch(const PeerMismatch& mismatch) {
+  if (is_open()) return;  // The datagram is forged, or the contact is about to time out.
+  if (mismatch_monitor_.record_mismatch(mismatch)) {
+    is_beacon_requested_ = true;
+    schedule_poll();
+  }
+  context_.client.handle_status_change(status_.peer);
+}
+
+LinkProtocol PeerLink::get_protocol() const {
+  return context_.environment.cluster.get_link_protocol(context_.environment.self, status_.peer);
+}
+
 bool PeerLink::is_echo_current(const Beacon& beacon) const {
   return outbound_ && beacon.echo == outbound_->get_cipher().get_token();
 }
 
+// A node that cannot answer opens no contact, but still accepts what is sent blind.
 bool PeerLink::is_beacon_fresh(const Beacon& beacon) const {
+  if (!may_transmit()) return false;
   return is_echo_current(beacon) || (loop_.get_time() >= echo_required_until_ &&
                                      history_.is_send_time_fresh(beacon.send_time, loop_.get_wall_time()));
 }
@@ -106,6 +121,9 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
     ++context_.rejected_packets.replayed;
     return;
   }
+  if (beacon.protocol != get_protocol())
+    return handle_mismatch({.kind = MismatchKind::kProtocol, .protocol = beacon.protocol});
+  mismatch_monitor_.clear_mismatch();
   const bool is_fresh = is_beacon_fresh(beacon);
   if ((!inbound_ || inbound_->id != header.session) && !accept_session(header, cipher, beacon)) {
     if (is_open()) ++context_.rejected_packets.replayed;
@@ -146,12 +164,12 @@ bool PeerLink::accept_session(const BeaconHeader& header, const SessionCipher& c
   if (!connection_) create_connection();
   connection_->reject_packets_below(header.packet_number);
   inbound_ = InboundSession{header.session, cipher, now};
-  context_.links_by_hint[get_session_hint(cipher.get_token())].push_back({this});
+  context_.links_by_hint[get_sender_hint(status_.peer)].push_back({this});
   return true;
 }
 
 void PeerLink::retire_inbound_session() {
-  std::erase_if(context_.links_by_hint[get_session_hint(inbound_->cipher.get_token())],
+  std::erase_if(context_.links_by_hint[get_sender_hint(status_.peer)],
                 [this](const LinkCandidate& candidate) { return candidate.link == this; });
   history_.retire_session(inbound_->id, connection_->get_expected_packet_number() - 1);
   inbound_.reset();
@@ -186,14 +204,14 @@ void PeerLink::handle_batch_end() {
 
 PathExpectation PeerLink::build_expectation() const {
   if (kind_ == LinkKind::kSpace)
-    return build_space_expectation(context_.windows, status_.peer, loop_.get_wall_time());
+    return build_space_expectation(*context_.windows, status_.peer, loop_.get_wall_time());
   const ClusterConfig& cluster = context_.environment.cluster;
   return build_ground_expectation(cluster.get_node(context_.environment.self),
                                   cluster.get_node(status_.peer));
 }
 
 void PeerLink::create_connection() {
-  const LinkEnvironment& environment = context_.environment;
+  const ShardEnvironment& environment = context_.environment;
   ConnectionOptions options{kind_, environment.cluster.get_link_protocol(environment.self, status_.peer)};
   if (kind_ == LinkKind::kSpace) {
     options.datagram_bytes = context_.space_datagram_bytes;
@@ -217,7 +235,10 @@ void PeerLink::open_contact(MonotonicTime now, Duration peer_receiving_duration)
 
 void PeerLink::close_contact(MonotonicTime now) {
   connection_->finish_bundles();
-  if (is_open()) search_start_time_ = now;
+  if (is_open()) {
+    search_start_time_ = now;
+    beacon_payload_.clear();
+  }
   if (is_open() && kind_ == LinkKind::kSpace) {
     context_.space_datagram_bytes = std::min(connection_->get_datagram_bytes(), kDefaultDatagramBytes);
     context_.space_loss_fraction = status_.loss_fraction;
@@ -232,7 +253,9 @@ void PeerLink::close_contact(MonotonicTime now) {
 
 void PeerLink::set_state(ContactState state) {
   context_.contact_count += (state != ContactState::kClosed) - (status_.state != ContactState::kClosed);
-  if (std::exchange(status_.state, state) != state) context_.client.handle_contact_state(status_.peer, state);
+  if (std::exchange(status_.state, state) == state) return;
+  if (state == ContactState::kClosed) ++status_.contact_number;
+  context_.client.handle_contact_state(status_.peer, state);
 }
 
 SilenceTolerance PeerLink::get_silence_tolerance(MonotonicTime now,
@@ -245,9 +268,8 @@ SilenceTolerance PeerLink::get_silence_tolerance(MonotonicTime now,
 }
 
 void PeerLink::update_contact_state(MonotonicTime now, const std::optional<PlannedWindow>& window) {
-  const bool should_send_blind = may_send_blind_ && window &&
-                                 window->get_distance(loop_.get_wall_time()) == 0s &&
-                                 window->send_rate > BitRate{};
+  const bool should_send_blind =
+      may_send_blind_ && window && window->plans_transmission(loop_.get_wall_time()) && may_transmit();
   if (is_open()) {
     connection_->keep_open_until(requested_until_);
     if (is_permanent_) connection_->set_permanent();
@@ -290,6 +312,7 @@ void PeerLink::poll_link() {
     }
   }
   context_.batch.flush_datagrams();
+  context_.client.handle_status_change(status_.peer);
   if (poll_time != MonotonicTime::max()) timer_.arm_at(poll_time);
 }
 
@@ -337,9 +360,10 @@ void PeerLink::send_search_beacon() {
   if (now < next_search_time_ || status_.state != ContactState::kClosed) return;
   send_beacon(now);
   context_.batch.flush_datagrams();
+  context_.client.handle_status_change(status_.peer);
   const WallTime wall_time = loop_.get_wall_time();
-  const std::optional<PlannedWindow> window = context_.windows.find_nearest_window(status_.peer, wall_time);
-  if (window && wall_time < context_.windows.get_plan_end())
+  const std::optional<PlannedWindow> window = context_.windows->find_nearest_window(status_.peer, wall_time);
+  if (window && wall_time < context_.windows->get_plan_end())
     next_search_time_ =
         now + std::min(window->get_distance(wall_time) / kDistancePerSearchInterval, kMaximumSearchPause);
 }
@@ -347,7 +371,7 @@ void PeerLink::send_search_beacon() {
 void PeerLink::send_beacon(MonotonicTime now) {
   last_beacon_time_ = now;
   is_beacon_requested_ = false;
-  if (!create_outbound_session()) return;
+  if (!may_transmit() || !create_outbound_session()) return;
   const std::size_t datagram_bytes = outbound_->send_beacon(
       {.send_time = loop_.get_wall_time(),
        .echo = inbound_ ? inbound_->cipher.get_token() : heard_token_,
@@ -356,9 +380,10 @@ void PeerLink::send_beacon(MonotonicTime now) {
        .receiving_milliseconds =
            static_cast<std::uint32_t>(inbound_ ? (now - inbound_->start_time) / 1ms : 0),
        .payload =
-           is_open() && inbound_->is_bound && connection_->is_peer_overdue() ? Bytes() : beacon_payload_});
-  status_.sent_bytes += datagram_bytes + kIpUdpHeaderBytes;
-  status_.sent_feedback_bytes += datagram_bytes + kIpUdpHeaderBytes;
+           is_open() && inbound_->is_bound && connection_->is_peer_overdue() ? Bytes() : beacon_payload_,
+       .protocol = get_protocol()});
+  status_.sent_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
+  status_.sent_feedback_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
   if (connection_) connection_->record_sent_datagram(now, datagram_bytes);
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "link/session/connection.h"
+#include "link/session/mismatch_monitor.h"
 #include "link/session/session_history.h"
 
 namespace obt {
@@ -20,19 +21,19 @@ struct LinkCandidate {
   SourceAddress source = 0;  // Of its last authenticated packet.
 };
 
-// What all of a node's peer links share.
+// What the peer links of one link thread share.
 struct LinkContext {
-  LinkEnvironment environment;
-  LinkClient& client;
+  ShardEnvironment environment;
+  ShardClient& client;
   WallTime boot_time;
   DatagramBatch batch;
   Bytes plaintext_buffer = Bytes(kMaximumDatagramBytes);
-  PlannedWindows windows;
+  SharedWindows windows = std::make_shared<PlannedWindows>();
   RejectedPacketCounts rejected_packets;
   int contact_count = 0;  // Of links that are blind or open.
 
   // The links that accept a session with each hint.
-  std::array<std::vector<LinkCandidate>, kSessionHintCount> links_by_hint;
+  std::array<std::vector<LinkCandidate>, kSenderHintCount> links_by_hint;
   // Measured in the last space contact. A blind contact cannot measure them.
   std::size_t space_datagram_bytes = kDefaultDatagramBytes;
   double space_loss_fraction = 0.05;
@@ -48,6 +49,7 @@ class PeerLink {
   bool handle_packet(MonotonicTime now, const ShortHeader& header, ByteView datagram);
   void handle_batch_end();  // Call it after consecutive calls of the two methods above.
   void handle_key_change();
+  void handle_mismatch(const PeerMismatch& mismatch);
   // Updates the contact state and sends what is due. Invokes the client's callbacks.
   void poll_link();
 
@@ -70,6 +72,8 @@ class PeerLink {
   };
 
   bool is_open() const { return status_.state == ContactState::kOpen; }
+  bool may_transmit() const { return context_.client.may_transmit(status_.peer); }
+  LinkProtocol get_protocol() const;
   bool create_outbound_session();  // False if the key ring has no key for the peer.
   bool is_echo_current(const Beacon& beacon) const;
   bool is_beacon_fresh(const Beacon& beacon) const;
@@ -95,6 +99,7 @@ class PeerLink {
   LinkKind kind_;
   bool may_send_blind_;
   LinkStatus status_;
+  MismatchMonitor mismatch_monitor_{context_.environment, status_};
   Timer timer_;
 
   std::uint64_t session_count_ = 0;

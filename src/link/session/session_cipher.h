@@ -1,12 +1,14 @@
-// AES-256-GCM under the key of one session.
+// The token and the packet keys of one session.
 #pragma once
 
 #include "link/session/packet_format.h"
 #include "security/key_ring.h"
 
-struct gcm_key_data;  // NOLINT(readability-identifier-naming): intel-ipsec-mb's name.
-
 namespace obt {
+
+// AES-GCM's confidentiality limit in RFC 9001, section 6.6. Each such epoch of packet numbers has its own
+// key.
+inline constexpr std::uint64_t kPacketsPerKey = std::uint64_t{1} << 23;
 
 class SessionCipher {
  public:
@@ -14,17 +16,32 @@ class SessionCipher {
 
   const SessionToken& get_token() const { return token_; }
   const PairKey& get_pair_key() const { return pair_key_; }
-  // `message` is the plaintext followed by space for the tag. packet_number is the nonce.
-  void encrypt_in_place(std::uint64_t packet_number, ByteView associated_data, MutableByteView message) const;
-  // `message` is the ciphertext followed by the tag. Returns the part of `output` that holds the plaintext,
-  // or nullopt if the tag does not match.
+  // Both are as in Aes256Gcm. The nonce is the index of packet_number in its epoch.
+  void encrypt_in_place(std::uint64_t packet_number, ByteView associated_data,
+                        MutableByteView message) const {
+    select_key(packet_number).encrypt_in_place(packet_number % kPacketsPerKey, associated_data, message);
+  }
   std::optional<ByteView> decrypt_message(std::uint64_t packet_number, ByteView associated_data,
-                                          ByteView message, MutableByteView output) const;
+                                          ByteView message, MutableByteView output) const {
+    return select_key(packet_number)
+        .decrypt_message(packet_number % kPacketsPerKey, associated_data, message, output);
+  }
 
  private:
+  struct EpochKey {
+    std::uint64_t epoch;
+    Aes256Gcm cipher;
+  };
+
+  const Aes256Gcm& select_key(std::uint64_t packet_number) const;
+
   PairKey pair_key_;
-  SessionToken token_{};
-  std::shared_ptr<gcm_key_data> expanded_key_;
+  SessionId session_;
+  NodeId receiver_;
+  SessionToken token_;
+  // A truncated packet number expands to the current epoch or an adjacent one, so a forged packet cannot
+  // evict the current key.
+  mutable std::array<std::optional<EpochKey>, 2> keys_;
 };
 
 // What a packet with a short header authenticates besides its content.

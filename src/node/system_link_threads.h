@@ -1,0 +1,48 @@
+// The link threads of a real node. Their sockets share one UDP port, and the kernel selects among them.
+#pragma once
+
+#include <deque>
+#include <thread>
+
+#include "link/link_threads.h"
+#include "platform/system_event_loop.h"
+#include "platform/udp_socket.h"
+
+namespace obt {
+
+class SystemLinkThreads final : public LinkThreads {
+ public:
+  // before_post runs on the engine's thread before any of its calls can reach the network.
+  SystemLinkThreads(const ClusterConfig& cluster, NodeId self, SystemEventLoop& engine_loop,
+                    std::function<void()> before_post);
+  ~SystemLinkThreads() override { stop_threads(); }
+
+  void start_threads();
+  void stop_threads();
+  void set_cluster(const ClusterConfig& cluster);
+  void set_wall_clock_offset(Duration offset);
+
+  std::size_t get_thread_count() const override { return threads_.size(); }
+  LinkDevices get_devices(std::size_t thread_index) override;
+  void set_datagram_handler(std::size_t thread_index, DatagramHandler handler) override;
+  void post_from_engine(std::size_t thread_index, std::function<void()> callback) override;
+  void post_between_threads(std::size_t thread_index, std::function<void()> callback) override;
+  void post_to_engine(std::function<void()> callback) override;
+
+ private:
+  struct LinkThread {
+    LinkThread(ClusterConfig initial_cluster, NodeId self, const SocketAddress& address, PortUse port_use)
+        : cluster(std::move(initial_cluster)), socket(address, cluster, self, loop, port_use) {}
+
+    ClusterConfig cluster;
+    SystemEventLoop loop{HeapTrimming::kNever};
+    UdpSocket socket;
+    std::thread thread;
+  };
+
+  SystemEventLoop& engine_loop_;
+  std::function<void()> before_post_;
+  std::deque<LinkThread> threads_;
+};
+
+}  // namespace obt
