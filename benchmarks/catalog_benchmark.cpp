@@ -1,8 +1,6 @@
-// Usage: catalog_benchmark
-// Fills a catalog's history with visible files, then measures the two steps of a restart that depend on it.
-#include <malloc.h>
-
-#include "core/temporary_directory.h"
+// Usage: catalog_benchmark FILE_COUNT DATA_DIRECTORY
+// Fills a gateway's catalog with visible files. catalog_queries.py runs it, and then measures that gateway.
+#include "core/split_mix.h"
 #include "platform/posix_file_system.h"
 #include "platform/process_settings.h"
 #include "platform/system_event_loop.h"
@@ -12,48 +10,68 @@
 namespace obt {
 namespace {
 
-constexpr NodeId kOrbitalNode = 1;
+constexpr int kNodeCount = 48;
+constexpr int kStreamCount = 100;
+constexpr std::size_t kRowsPerChange = 50'000;
 
-void fill_catalog(const Path& directory, const ClusterConfig& cluster) {
-  PosixFileSystem file_system;
-  SystemEventLoop loop;
-  const auto store = open_custody_store({.directory = directory}, file_system, loop);
-  Catalog catalog(*store, cluster);
-  for (std::uint64_t sequence = 1; sequence <= Catalog::kDefaultHistoryLimit; ++sequence) {
-    TransferStatus status{.id = {sequence, 0},
-                          .orbital_node = kOrbitalNode,
-                          .stream = "checkpoints",
-                          .name = "model.safetensors",
-                          .content = Content{},
+// A few nodes and streams get most of the files.
+class FileGenerator {
+ public:
+  TransferStatus create_status(const ClusterConfig& cluster) {
+    const int node = draw_skewed_number(kNodeCount);
+    const int stream = draw_skewed_number(kStreamCount);
+    const std::uint64_t sequence = ++last_sequences_[{node, stream}];
+    TransferStatus status{.id = {++file_count_, random_.draw_integer()},
+                          .orbital_node = static_cast<NodeId>(node),
+                          .stream = fmt::format("stream-{}", stream),
+                          .name = fmt::format("step-{}.safetensors", sequence),
+                          .content = Content{.size_bytes = random_.draw_integer() % kGibibyte},
                           .state = TransferState::kVisible,
-                          .final_time = loop.get_wall_time(),
                           .sequence = sequence};
+    status.content->sha256.fill(1);
+    status.content->payload_sha256.fill(1);
+    status.final_time = get_creation_time(status.id);
+    status.node_name = fmt::format("sat-{:02}", node);
     status.path = format_visible_path(cluster, status);
-    catalog.set_status(std::move(status));
+    return status;
   }
-  store->request_commit([&] { loop.request_stop(); });
-  loop.run_until_stopped();
-}
 
-void measure_restart(const Path& directory, const ClusterConfig& cluster) {
+ private:
+  int draw_skewed_number(int maximum) {
+    return static_cast<int>(std::pow(maximum + 1, random_.draw_fraction()));
+  }
+
+  SplitMix64 random_{1};
+  std::uint64_t file_count_ = 0;
+  std::map<std::pair<int, int>, std::uint64_t> last_sequences_;
+};
+
+void fill_catalog(std::uint64_t file_count, const Path& directory) {
+  const ClusterConfig cluster{.archive = {"/srv/archive"}};
   PosixFileSystem file_system;
   SystemEventLoop loop;
-  const MonotonicTime start_time = loop.get_time();
+  ProblemRegistry problems;
   const auto store = open_custody_store({.directory = directory}, file_system, loop);
-  const MonotonicTime open_time = loop.get_time();
-  const Catalog catalog(*store, cluster);
-  fmt::print("{} statuses: store {:.3f} s, catalog {:.3f} s\n", catalog.get_counts().last_cursor,
-             to_seconds(open_time - start_time), to_seconds(loop.get_time() - open_time));
+  const CatalogOptions options{directory / "catalog.sqlite"};
+  Catalog catalog(*store, cluster, loop, problems, options);
+  FileGenerator generator;
+  while (file_count > options.recent_count) {
+    CatalogChange change;
+    for (; file_count > options.recent_count && change.rows.size() < kRowsPerChange; --file_count)
+      change.rows.push_back({generator.create_status(cluster)});
+    catalog.apply_change(change);
+  }
+  for (; file_count > 0; --file_count) catalog.set_status(generator.create_status(cluster));
+  store->request_commit([&] { store->request_commit([&] { loop.request_stop(); }); });
+  loop.run_until_stopped();
+  catalog.apply_change({});
 }
 
 }  // namespace
 }  // namespace obt
 
-int main() {
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) return 2;
   obt::apply_process_settings();
-  const obt::TemporaryDirectory directory;
-  const obt::ClusterConfig cluster{.archive = {"/srv/archive"}, .nodes = {{"sat-01", obt::kOrbitalNode}}};
-  obt::fill_catalog(directory.get_path(), cluster);
-  malloc_trim(0);  // A new process also faults in its heap.
-  obt::measure_restart(directory.get_path(), cluster);
+  obt::fill_catalog(std::stoull(arguments[1]), arguments[2]);
 }

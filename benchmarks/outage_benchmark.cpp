@@ -86,10 +86,11 @@ void print_mean_usage_destructively(double day, Role role, const ClusterConfig& 
   }
 
   const std::size_t store_heap_bytes = get_heap_bytes();
+  ProblemRegistry problems;
   std::list<Catalog> catalogs;
   std::uint64_t transfer_count = 0;
   for (const auto& store : stores)
-    transfer_count += catalogs.emplace_back(*store, cluster).get_counts().last_cursor;
+    transfer_count += catalogs.emplace_back(*store, cluster, loop, problems).get_last_serial();
   std::list<PassLog::History> pass_histories;
   std::uint64_t pass_count = 0;
   for (const std::vector<PassRecord>& passes : pass_lists) {

@@ -72,6 +72,7 @@ bool submit_item(const ApiCall& call, const BatchItem& item, const std::shared_p
   const bool may_miss_deadline =
       item.submission.deadline && item.submission.if_infeasible == InfeasiblePolicy::kRefuse;
   if (!item.content) {
+    call.node.get_catalog().load_idempotency_key(item.submission.idempotency_key);
     call.node.run_on_engine([&](Engine& engine) {
       engine.submit_pull(item.destination, item.submission, ReplyList::append_slot(replies));
     });

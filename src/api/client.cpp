@@ -36,7 +36,7 @@ void ApiClient::set_cancellation_check(std::function<bool()> is_cancelled) {
 
 std::string ApiClient::perform_call(const HttpCall& call) {
   HttpResult result = http_.perform_call(call);
-  if (result.status == 200 || result.status == kRefusedHttpStatus) return std::move(result.body);
+  if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
   const Json document = Json::parse(result.body, nullptr, false);
   if (!document.contains("error")) {
     throw Error(ErrorCode::kIo, "unexpected HTTP status {} for {}", result.status, call.target.path);
@@ -132,8 +132,8 @@ ContactPlan ApiClient::get_plan() {
   return {plan["version"], parse_plan_text(plan["csv"].get<std::string>(), cluster_).get_contacts()};
 }
 
-void ApiClient::download_content(const std::string& id, const ByteSink& sink) {
-  perform_call({.target = {get_transfer_path(id) + "/content"}, .sink = sink});
+void ApiClient::download_content(const std::string& id, std::uint64_t offset, const ByteSink& sink) {
+  perform_call({.target = {get_transfer_path(id) + "/content"}, .sink = sink, .response_offset = offset});
 }
 
 }  // namespace obt

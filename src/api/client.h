@@ -44,7 +44,7 @@ class ApiClient {
   void stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink);
   Json get_json(const std::string& path, const QueryParameters& query = {});
   Json post_json(const std::string& path, const QueryParameters& query = {});
-  void download_content(const std::string& id, const ByteSink& sink);
+  void download_content(const std::string& id, std::uint64_t offset, const ByteSink& sink);
 
  private:
   std::string perform_call(const HttpCall& call);  // Returns the response body.

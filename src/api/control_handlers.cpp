@@ -12,6 +12,7 @@ constexpr Duration kRemoteDecisionTimeout = 1s;  // Enough for the answer of a n
 }  // namespace
 
 HttpResponse abandon_transfer(const ApiCall& call) {
+  if (call.get_transfer().is_missing) return delete_file(call);
   const TransferId id = call.get_transfer().id;
   auto status = call.node.call_engine<TransferStatus>(
       [&](Engine& engine, const auto& callback) { engine.abandon_transfer(id, callback); });

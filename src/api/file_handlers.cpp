@@ -1,11 +1,17 @@
-// Requests for visible files: pushes on an archive node, the inbox on an orbital node.
+// Requests for published files: pushes on an archive node, the inbox on an orbital node.
+#include "api/byte_range.h"
 #include "api/handlers.h"
-#include "content/tar_packer.h"
 #include "manifest/hash_chain.h"
 #include "publication/chain_verifier.h"
 
 namespace obt {
 namespace {
+
+constexpr unsigned kPartialContent = 206;
+constexpr unsigned kRangeNotSatisfiable = 416;
+
+enum class FileState { kVisible, kRecovered, kDeleted };
+constexpr std::array<std::string_view, 3> kFileStateNames = {"visible", "recovered", "deleted"};
 
 // The direction of the transfers that end at this node.
 Direction get_inbound_direction(const NodeConfig& node) {
@@ -16,13 +22,9 @@ Direction get_inbound_direction(const NodeConfig& node) {
   return node.role == Role::kArchive ? Direction::kPush : Direction::kPull;
 }
 
-bool is_deleted_from_inbox(NodeRuntime& node, const TransferStatus& status) {
-  return status.direction == Direction::kPull && !node.get_file_system().get_status(status.path);
-}
-
-TransferStatus get_visible_transfer(const ApiCall& call) {
+TransferStatus get_published_transfer(const ApiCall& call) {
   TransferStatus status = call.get_transfer();
-  if (status.state != TransferState::kVisible) {
+  if (status.path.empty()) {
     throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", call.id_text,
                 to_string(status.state));
   }
@@ -31,24 +33,15 @@ TransferStatus get_visible_transfer(const ApiCall& call) {
                 to_string(status.direction),
                 status.direction == Direction::kPush ? "an archive node" : "its orbital node");
   }
-  if (is_deleted_from_inbox(call.node, status))
-    throw Error(ErrorCode::kNotFound, "{} was deleted", status.path);
   return status;
 }
 
-std::function<void(const ByteSink&)> create_content_reader(const ApiCall& call,
-                                                           const TransferStatus& status) {
-  if (status.direction == Direction::kPush) {
-    const VisibleFile file{call.get_name_lookup()(status.orbital_node), status.stream, status.sequence,
-                           status.name, *status.content};
-    return [&archive = call.node.get_archive(), file](const ByteSink& sink) {
-      archive.read_visible_file(file, sink);
-    };
-  }
-  return [&file_system = call.node.get_file_system(), status](const ByteSink& sink) {
-    if (status.content->is_directory) return TarPacker(file_system, status.path).write_archive(sink);
-    BulkReader(file_system, status.path, CacheMode::kDirect).read_to_end(sink);
-  };
+TransferStatus get_existing_file(const ApiCall& call) {
+  TransferStatus file = get_published_transfer(call);
+  call.get_published_files().mark_absent_files({&file, 1});
+  if (!file.is_deleted) return file;
+  throw Error(ErrorCode::kNotFound, "{} {}", file.path,
+              file.is_missing ? "is missing from the store" : "was deleted");
 }
 
 // A push that cannot be published in order may be the only copy of its file.
@@ -66,45 +59,87 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
   };
 }
 
-}  // namespace
-
-HttpResponse list_files(const ApiCall& call) {
-  CatalogQuery query = call.get_page_query();
-  query.direction = get_inbound_direction(call.node.get_self());
-  query.sequence = get_integer_parameter<std::uint64_t>(call.query, "sequence", 0);
-  query.states = {TransferState::kVisible};
+CatalogQuery parse_file_query(const ApiCall& call) {
+  const Direction direction = get_inbound_direction(call.node.get_self());
   call.wait_until_caught_up();
-  CatalogPage page = call.node.get_catalog().list_statuses(query);
-  JsonWriter document = call.describe_paging(page);
-  std::ranges::sort(page.statuses, {}, [](const TransferStatus& status) {
-    return std::tie(status.orbital_node, status.stream, status.sequence);
+  call.node.get_catalog().wait_until_durable();
+  CatalogQuery query = call.get_page_query();
+  query.direction = direction;
+  const FileState state = call.query.contains("state")
+                              ? parse_parameter(call.query, "state", parse_enum<FileState, kFileStateNames>)
+                              : FileState::kVisible;
+  query.states = {state == FileState::kRecovered ? TransferState::kRefused : TransferState::kVisible};
+  query.is_deleted = state == FileState::kDeleted;
+  return query;
+}
+
+HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::vector<TransferStatus> files) {
+  std::ranges::sort(files, {}, [](const TransferStatus& file) {
+    return std::tie(file.node_name, file.stream, file.sequence);
   });
-  std::erase_if(page.statuses, [&](const TransferStatus& status) {
-    return (call.query.contains("name") && call.query.at("name") != Path(status.name).filename()) ||
-           is_deleted_from_inbox(call.node, status);
-  });
-  return make_listing_response(std::move(document), "files", std::move(page.statuses),
+  return make_listing_response(std::move(document), "files", std::move(files),
                                [get_node_name = call.get_name_lookup()](const TransferStatus& status) {
                                  return describe_transfer(status, get_node_name);
                                });
 }
 
+}  // namespace
+
+HttpResponse list_files(const ApiCall& call) {
+  CatalogQuery query = parse_file_query(call);
+  const std::string store_error = call.get_snapshot().store_error;
+  CatalogPage page;
+  if (get_parameter(call.query, "sequence") == "latest") {
+    page.statuses = call.get_published_files().list_latest_files(query);
+  } else {
+    query.sequence = get_integer_parameter<std::uint64_t>(call.query, "sequence", 0);
+    if (query.sequence == 0 && call.query.contains("sequence"))
+      throw Error(ErrorCode::kInvalidArgument, "sequence=0 is invalid: sequence numbers start at 1");
+    page = store_error.empty() ? call.get_published_files().list_files(query)
+                               : call.node.get_catalog().list_statuses(query);
+  }
+  JsonWriter document = ApiCall::describe_paging(page);
+  if (!store_error.empty())
+    document.add_field("warning", "the listing was not checked against the store: " + store_error);
+  return make_file_listing(call, std::move(document), std::move(page.statuses));
+}
+
 HttpResponse download_content(const ApiCall& call) {
+  HttpResponse response{.content_type = "application/octet-stream"};
   const TransferStatus status = call.get_transfer();
-  const bool is_failed_push =
-      status.state == TransferState::kFailed && status.direction == Direction::kPush && status.content;
-  return {.content_type = "application/octet-stream",
-          .write_body = is_failed_push ? create_failed_push_reader(call, status)
-                                       : create_content_reader(call, get_visible_transfer(call))};
+  if (status.state == TransferState::kFailed && status.direction == Direction::kPush && status.content) {
+    response.write_body = create_failed_push_reader(call, status);
+    return response;
+  }
+  const TransferStatus file = get_existing_file(call);
+  const std::uint64_t size_bytes = file.content->size_bytes;
+  const std::optional<Range> requested_range = parse_range_header(call.request.range, size_bytes);
+  if (requested_range && requested_range->empty()) {
+    response = make_json_response({{"error", fmt::format("the range is outside size_bytes={}", size_bytes)}},
+                                  kRangeNotSatisfiable);
+    response.headers["Content-Range"] = fmt::format("bytes */{}", size_bytes);
+    return response;
+  }
+  const Range range = requested_range.value_or(Range{0, size_bytes});
+  response.headers = {{"Accept-Ranges", "bytes"}, {"ETag", '"' + format_hex(file.content->sha256) + '"'}};
+  if (requested_range) {
+    response.status = kPartialContent;
+    response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range.begin, range.end - 1, size_bytes);
+  }
+  response.body_bytes = range.size();
+  response.write_body = [files = call.get_published_files(), file, range](const ByteSink& sink) {
+    files.read_file(file, range, sink);
+  };
+  return response;
 }
 
 HttpResponse verify_content(const ApiCall& call) {
-  const TransferStatus status = get_visible_transfer(call);
-  const std::string expected_sha256 = format_hex(status.content->sha256);
+  const TransferStatus file = get_existing_file(call);
+  const std::string expected_sha256 = format_hex(file.content->sha256);
   std::string problem;
   try {
     Sha256Hasher hasher;
-    create_content_reader(call, status)([&](ByteView bytes) {
+    call.get_published_files().read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {
       if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
       hasher.append_bytes(bytes);
     });
@@ -115,11 +150,57 @@ HttpResponse verify_content(const ApiCall& call) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     problem = error.what();
   }
-  return make_json_response({{"id", status.id},
-                             {"path", status.path},
+  return make_json_response({{"id", file.id},
+                             {"path", file.path},
                              {"sha256", expected_sha256},
                              {"ok", problem.empty()},
                              {"reason", problem}});
+}
+
+HttpResponse delete_file(const ApiCall& call) {
+  const TransferStatus file = get_published_transfer(call);
+  call.node.get_catalog().wait_until_durable();
+  if (!file.is_deleted) call.get_published_files().delete_files({&file, 1});
+  return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup()));
+}
+
+HttpResponse prune_files(const ApiCall& call) {
+  if (!call.query.contains("keep") && !call.query.contains("older_than"))
+    throw Error(ErrorCode::kInvalidArgument, "a retention rule needs keep, older_than or both");
+  RetentionRule rule;
+  rule.kept_count = get_integer_parameter(call.query, "keep", rule.kept_count);
+  if (call.query.contains("older_than"))
+    rule.published_before =
+        call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_duration);
+  const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
+  const CatalogQuery query = parse_file_query(call);
+  const PublishedFiles published_files = call.get_published_files();
+  std::vector<TransferStatus> listed_files;
+  std::uint64_t file_count = 0;
+  std::uint64_t size_bytes = 0;
+  published_files.visit_expired_files(query, rule, [&](std::vector<TransferStatus> files) {
+    if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    if (!is_dry_run) published_files.delete_files(files);
+    for (TransferStatus& file : files) {
+      file.is_deleted = !is_dry_run;
+      size_bytes += file.content->size_bytes;
+      if (++file_count <= kDefaultPageSize) listed_files.push_back(std::move(file));
+    }
+  });
+  JsonWriter document;
+  document.add_field("dry_run", is_dry_run);
+  document.add_field("file_count", file_count);
+  document.add_field("size_bytes", size_bytes);
+  return make_file_listing(call, std::move(document), std::move(listed_files));
+}
+
+HttpResponse accept_store(const ApiCall& call) {
+  const auto error = call.node.call_engine<std::optional<Error>>(
+      [](Engine& engine, const auto& callback) { engine.accept_store(callback); });
+  if (error) throw Error(*error);
+  return make_json_response({{"store", call.node.read_cluster([](const ClusterConfig& cluster) {
+                                return cluster.archive.store;
+                              })}});
 }
 
 }  // namespace obt

@@ -10,6 +10,17 @@ constexpr Duration kCatchUpCheckInterval = 20ms;
 // An archive node learns of a transfer from a node in contact, or from another gateway, within this time.
 constexpr Duration kPropagationTimeout = 1s;
 
+// The files of a node outlive its entry in the cluster file.
+std::string resolve_node_name(const NodeRuntime& node, const std::string& name) {
+  try {
+    return node.read_cluster([&](const ClusterConfig& cluster) { return cluster.get_node(name).name; });
+  } catch (const Error&) {
+    const CatalogPage page = node.get_catalog().list_statuses({.node_name = name, .limit = 1});
+    if (page.statuses.empty()) throw;
+    return page.statuses.front().node_name;
+  }
+}
+
 }  // namespace
 
 NodeSnapshot ApiCall::get_snapshot() const {
@@ -18,7 +29,10 @@ NodeSnapshot ApiCall::get_snapshot() const {
 }
 
 void ApiCall::wait_until_caught_up() const {
-  for (Duration elapsed = 0s; get_snapshot().is_catching_up; elapsed += kCatchUpCheckInterval) {
+  for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
+    const NodeSnapshot snapshot = get_snapshot();
+    if (!snapshot.is_catching_up) return;
+    if (!snapshot.store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);
     if (elapsed >= kCatchUpTimeout) {
       throw Error(ErrorCode::kUnavailable, "node {} is still reading the archive's records",
                   node.get_self().name);
@@ -44,10 +58,10 @@ NodeId ApiCall::get_node_parameter() const {
 
 TransferStatus ApiCall::get_transfer() const {
   const TransferId id = parse_transfer_id(id_text);
-  if (!node.get_catalog().find_status(id)) wait_until_caught_up();
+  if (!node.get_catalog().read_status(id)) wait_until_caught_up();
   const bool is_archive = node.get_self().role == Role::kArchive;
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
-    if (auto status = node.get_catalog().find_status(id)) return *std::move(status);
+    if (auto status = node.get_catalog().read_status(id)) return *std::move(status);
     if (!is_archive || elapsed >= kPropagationTimeout) break;
     std::this_thread::sleep_for(kCatchUpCheckInterval);
   }
@@ -56,19 +70,21 @@ TransferStatus ApiCall::get_transfer() const {
 }
 
 CatalogQuery ApiCall::get_page_query() const {
-  CatalogQuery page_query{.orbital_node = get_node_parameter(),
-                          .stream = get_parameter(query, "stream"),
-                          .limit = get_integer_parameter<std::size_t>(query, "limit", kDefaultPageSize)};
+  CatalogQuery page_query{
+      .node_name = query.contains("node") ? resolve_node_name(node, query.at("node")) : "",
+      .stream = get_parameter(query, "stream"),
+      .file_name = get_parameter(query, "name"),
+      .limit = get_integer_parameter<std::size_t>(query, "limit", kDefaultPageSize)};
   if (page_query.limit == 0) page_query.limit = SIZE_MAX;
   if (query.contains("before")) page_query.before = parse_transfer_id(query.at("before"));
   return page_query;
 }
 
-JsonWriter ApiCall::describe_paging(const CatalogPage& page) const {
+JsonWriter ApiCall::describe_paging(const CatalogPage& page) {
   JsonWriter document;
   document.add_field("truncated", page.is_truncated);
   document.add_field("next_before", page.is_truncated ? Json(page.statuses.front().id) : Json());
-  document.add_field("expired_count", node.get_catalog().get_counts().expired_count);
+  document.add_field("expired_count", 0);
   return document;
 }
 

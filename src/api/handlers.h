@@ -5,6 +5,7 @@
 #include "api/overview.h"
 #include "api/parameters.h"
 #include "api/transfer_json.h"
+#include "archive/published_files.h"
 #include "node/node_runtime.h"
 
 namespace obt {
@@ -22,8 +23,9 @@ struct ApiCall {
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.
-  CatalogQuery get_page_query() const;  // From `node`, `stream`, `before` and `limit`.
-  JsonWriter describe_paging(const CatalogPage& page) const;
+  CatalogQuery get_page_query() const;  // From `node`, `stream`, `name`, `before` and `limit`.
+  PublishedFiles get_published_files() const { return {node.get_catalog(), node.open_file_store()}; }
+  static JsonWriter describe_paging(const CatalogPage& page);
 };
 
 // Throws kInvalidArgument for a request without a length, whose body would otherwise count as empty.
@@ -67,6 +69,9 @@ HttpResponse show_advice(const ApiCall& call);
 HttpResponse list_files(const ApiCall& call);
 HttpResponse download_content(const ApiCall& call);
 HttpResponse verify_content(const ApiCall& call);
+HttpResponse delete_file(const ApiCall& call);
+HttpResponse prune_files(const ApiCall& call);
+HttpResponse accept_store(const ApiCall& call);
 
 // monitoring_handlers.cpp
 Overview collect_overview(const ApiCall& call);

@@ -43,7 +43,7 @@ std::size_t read_request_body(char* data, std::size_t, std::size_t size, CallSta
 
 std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallState* state) {
   try {
-    if (state->call.sink && get_response_status(state->handle) == 200) {
+    if (state->call.sink && get_response_status(state->handle) / 100 == 2) {
       state->call.sink(as_bytes({data, size}));
     } else {
       state->response_body.append(data, size);
@@ -119,6 +119,7 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
+  curl_easy_setopt(handle, CURLOPT_RESUME_FROM_LARGE, static_cast<curl_off_t>(call.response_offset));
   if (call.source) configure_upload(handle, call.body_bytes, headers.get());
 
   const CURLcode result = curl_easy_perform(handle);

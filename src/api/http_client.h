@@ -13,6 +13,7 @@ struct HttpCall {
   ByteSource source;
   std::optional<std::uint64_t> body_bytes;   // nullopt: `source` is sent in chunks.
   ByteSink sink;                             // If set, it receives the body of a successful response.
+  std::uint64_t response_offset = 0;         // Requests the response body from this offset on.
   Duration stall_timeout = Duration::max();  // The longest wait for the next bytes of the response.
 };
 

@@ -129,6 +129,7 @@ class Exchange {
     return {.method = is_head_request() ? "GET" : std::string(header.method_string()),
             .target = parse_target(std::string(header.target())),
             .authorization = std::string(header[http::field::authorization]),
+            .range = std::string(header[http::field::range]),
             .body_bytes = remaining_bytes_,
             .declares_body = parser_.chunked() || parser_.content_length().has_value(),
             .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
@@ -141,8 +142,12 @@ class Exchange {
     message.set(http::field::cache_control, "no-store");
     message.set("X-Content-Type-Options", "nosniff");
     message.keep_alive(is_body_read() && parser_.keep_alive());
+    for (const auto& [name, value] : response.headers) message.set(name, value);
+    if (response.body_bytes) message.content_length(*response.body_bytes);
     if (is_head_request()) {
       http::write(stream_, message);
+    } else if (response.body_bytes) {
+      write_sized_body(message, response);
     } else if (response.write_body && is_http_1_0()) {
       write_until_close(message, response);
     } else if (response.write_body) {
@@ -221,6 +226,27 @@ class Exchange {
     parser_.get().body().size = bytes.size();
     http::read(stream_, buffer_, parser_, error);
     return bytes.size() - parser_.get().body().size;
+  }
+
+  // The last byte is withheld until the size is confirmed, so that a wrong size truncates the response.
+  void write_sized_body(http::response<http::string_body>& message, const HttpResponse& response) {
+    http::response_serializer<http::string_body> serializer(message);
+    http::write_header(stream_, serializer);
+    std::uint64_t remaining_bytes = *response.body_bytes;
+    Bytes last_byte;
+    const auto make_size_error = [&] {
+      return Error(ErrorCode::kMalformedData, "the content does not have size_bytes={}",
+                   *response.body_bytes);
+    };
+    response.write_body([&](ByteView bytes) {
+      if (bytes.size() > remaining_bytes) throw make_size_error();
+      if (bytes.empty()) return;
+      remaining_bytes -= bytes.size();
+      if (remaining_bytes == 0) last_byte = {bytes.back()};
+      boost::asio::write(stream_, boost::asio::buffer(bytes.data(), bytes.size() - last_byte.size()));
+    });
+    if (remaining_bytes > 0) throw make_size_error();
+    boost::asio::write(stream_, boost::asio::buffer(last_byte));
   }
 
   void write_chunked(http::response<http::string_body>& message, const HttpResponse& response) {

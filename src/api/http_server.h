@@ -15,6 +15,7 @@ struct HttpRequest {
   std::string method;
   HttpTarget target;
   std::string authorization;
+  std::string range;                        // The Range header.
   std::optional<std::uint64_t> body_bytes;  // nullopt for a chunked body.
   bool declares_body = false;               // It has Content-Length or is chunked. Otherwise body_bytes is 0.
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
@@ -28,6 +29,8 @@ struct HttpResponse {
   std::string body;
   // Replaces `body` if set. An exception closes the connection, so the client sees a truncated response.
   std::function<void(const ByteSink&)> write_body;
+  std::optional<std::uint64_t> body_bytes;  // What write_body must write, if that is known.
+  std::map<std::string, std::string> headers;
 };
 
 class HttpServer {

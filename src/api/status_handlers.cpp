@@ -46,7 +46,7 @@ HttpResponse list_transfers(const ApiCall& call) {
   const NodeSummary& summary = snapshot.nodes.front();
   // A status may predate a pause of this process, or be mirrored from a gateway that has stopped.
   for (TransferStatus& status : page.statuses) update_lateness(status, snapshot.time);
-  JsonWriter document = call.describe_paging(page);
+  JsonWriter document = ApiCall::describe_paging(page);
   document.add_field("node", call.node.get_self().name);
   document.add_field("role", to_string(call.node.get_self().role));
   document.add_field("time", snapshot.time);
@@ -83,13 +83,8 @@ HttpResponse list_events(const ApiCall& call) {
   const Catalog& catalog = call.node.get_catalog();
   const auto after_cursor = get_integer_parameter<std::uint64_t>(call.query, "after", 0);
   const auto limit = get_integer_parameter<std::size_t>(call.query, "limit", 1000);
-  const CatalogCounts counts = catalog.get_counts();
-  if (after_cursor > counts.last_cursor) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "cursor {} is past last_cursor={}: it is from another node, or the data directory was replaced",
-        after_cursor, counts.last_cursor);
-  }
+  call.wait_until_caught_up();
+  catalog.wait_until_durable();
   std::vector<CatalogEvent> events;
   wait_while_connected(call, [&](Duration timeout) {
     events = catalog.wait_for_events(after_cursor, std::min(limit, kDefaultPageSize), timeout);
@@ -102,7 +97,7 @@ HttpResponse list_events(const ApiCall& call) {
   }
   JsonWriter document;
   document.add_field("cursor", events.empty() ? after_cursor : events.back().cursor);
-  document.add_field("expired_count", counts.expired_count);
+  document.add_field("expired_count", 0);
   document.add_field("events", entries);
   return make_json_response(document);
 }

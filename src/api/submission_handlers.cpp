@@ -64,6 +64,7 @@ HttpResponse push_file(const ApiCall& call) {
 HttpResponse pull_shard(const ApiCall& call) {
   const Submission submission = parse_submission(call.query);
   const NodeId destination = get_pull_destination(call);
+  call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   const auto status = call.node.call_engine<TransferStatus>(
       [&](Engine& engine, const auto& callback) { engine.submit_pull(destination, submission, callback); });
   check_pull_reply(status, submission, destination);

@@ -18,6 +18,7 @@ void check_same_submission(const TransferStatus& status, Direction direction, co
 }  // namespace
 
 PushStart begin_push(const ApiCall& call, const Submission& submission) {
+  call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   return call.node.call_engine<PushStart>(
       [&](Engine& engine, const auto& callback) { engine.begin_push(submission, callback); });
 }

@@ -32,7 +32,8 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   JsonWriter transfer;
   const std::optional<Content>& content = status.content;
   transfer.add_field("id", status.id);
-  transfer.add_field("node", get_node_name(status.orbital_node));
+  transfer.add_field("node",
+                     status.node_name.empty() ? get_node_name(status.orbital_node) : status.node_name);
   transfer.add_field("direction", to_string(status.direction));
   transfer.add_field("stream", status.stream);
   transfer.add_field("name", status.name);
@@ -40,7 +41,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   const bool has_sha256 =
       content && content->sha256 != Content().sha256;  // A refusal can precede the upload.
   transfer.add_field("sha256", has_sha256 ? std::optional(format_hex(content->sha256)) : std::nullopt);
-  transfer.add_field("state", to_string(status.state));
+  transfer.add_field("state", to_string(get_reported_state(status)));
   transfer.add_field("reason", status.reason.text);
   const bool has_version_1_reason = status.reason.code == ReasonCode::kNone && !status.reason.text.empty();
   transfer.add_field("reason_code",
@@ -65,6 +66,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   if (status.state == TransferState::kVisible) {
     transfer.add_field("sequence", status.sequence);
     transfer.add_field("path", status.path);
+    transfer.add_field("is_deleted", status.is_deleted);
   }
   return transfer;
 }

@@ -9,6 +9,7 @@ void register_submit_commands(Command root);
 void register_status_commands(Command root);
 void register_control_commands(Command root);
 void register_file_commands(Command root);
+void register_archive_commands(Command root);
 void register_watch_command(Command root);
 void register_advise_command(Command root);
 void register_init_command(Command root);

@@ -1,6 +1,10 @@
 #include "cli/download.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <cstring>
+#include <thread>
 
 #include "cli/standard_output.h"
 #include "content/tar_unpacker.h"
@@ -13,16 +17,27 @@ namespace obt {
 namespace {
 
 constexpr int kUnpackingThreadCount = 32;  // The file system commits concurrent syncs together.
+constexpr Duration kReconnectInterval = 500ms;
+constexpr Duration kReconnectTimeout = 60s;
 
-// SIGINT, SIGTERM and SIGHUP take effect only after its removal.
-class TemporaryDirectory {
+// Holds a download until it is complete. A later run for the same content and destination finds it again.
+// SIGINT, SIGTERM and SIGHUP take effect only after its destruction.
+class DownloadDirectory {
  public:
-  explicit TemporaryDirectory(const Path& parent) : path_(parent / ".obt-get-XXXXXX") {
-    if (mkdtemp(path_.data()) == nullptr) {
-      throw Error(ErrorCode::kIo, "cannot write to directory {}: {}", parent.string(), std::strerror(errno));
+  DownloadDirectory(const Path& destination, const std::string& sha256) {
+    const Sha256Digest digest = compute_sha256(as_bytes(destination.filename().native() + sha256));
+    path_ = destination.parent_path() / (".obt-get-" + format_hex(ByteView(digest).first(8)));
+    const bool is_new = mkdir(path_.c_str(), S_IRWXU) == 0;
+    if (!is_new && errno != EEXIST) {
+      throw Error(ErrorCode::kIo, "cannot write to directory {}: {}", destination.parent_path().string(),
+                  std::strerror(errno));
     }
+    if (struct stat status{}; !is_new && (lstat(path_.c_str(), &status) != 0 || status.st_uid != geteuid()))
+      throw Error(ErrorCode::kAlreadyExists, "{} belongs to another user: delete it first", path_.string());
+    lock_.emplace(acquire_lock_file(path_ / "lock"));
   }
-  ~TemporaryDirectory() {
+  ~DownloadDirectory() {
+    lock_.reset();  // NFS cannot remove a directory that has an open file.
     std::error_code ignored_error;
     if (!is_kept_) std::filesystem::remove_all(path_, ignored_error);
     interrupts_.unblock_signals();
@@ -34,21 +49,89 @@ class TemporaryDirectory {
 
  private:
   SignalDescriptor interrupts_{SIGINT, SIGTERM, SIGHUP};
-  std::string path_;
+  Path path_;
+  std::optional<FileDescriptor> lock_;
   bool is_kept_ = false;
 };
 
-void download_verified(ApiClient& client, const Json& transfer, const ByteSink& sink) {
-  Sha256Hasher hasher;
-  client.download_content(transfer["id"], [&](ByteView bytes) {
-    hasher.append_bytes(bytes);
-    sink(bytes);
+// Passes a file's bytes to a sink, and continues at the same offset when the connection breaks.
+class Download {
+ public:
+  Download(ApiClient& client, const Json& transfer) : client_(client), transfer_(transfer) {}
+
+  std::uint64_t get_offset() const { return offset_; }
+  void skip_bytes(ByteView bytes) {
+    hasher_.append_bytes(bytes);
+    offset_ += bytes.size();
+  }
+
+  void fetch_remainder(const ByteSink& sink, const std::function<bool()>& is_cancelled) {
+    std::optional<MonotonicTime> deadline;
+    while (offset_ == 0 || offset_ < transfer_["size_bytes"]) {
+      try {
+        return client_.download_content(transfer_["id"], offset_, [&](ByteView bytes) {
+          sink(bytes);
+          skip_bytes(bytes);
+          deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
+        });
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kUnavailable || !deadline ||
+            !wait_for_node(*deadline, is_cancelled))
+          throw;
+        deadline.reset();
+      }
+    }
+  }
+
+  bool is_intact() const { return transfer_["sha256"] == format_hex(hasher_.get_digest()); }
+  void check_digest() const {
+    if (is_intact()) return;
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
+                transfer_.value("path", transfer_["name"].get<std::string>()),
+                format_hex(hasher_.get_digest()), transfer_["sha256"].get<std::string>());
+  }
+
+ private:
+  bool wait_for_node(MonotonicTime deadline, const std::function<bool()>& is_cancelled) {
+    while (!is_cancelled() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kReconnectInterval);
+      if (client_.is_healthy()) return true;
+    }
+    return false;
+  }
+
+  ApiClient& client_;
+  const Json& transfer_;
+  Sha256Hasher hasher_;
+  std::uint64_t offset_ = 0;
+};
+
+// Appends to what an earlier run has left in `path`.
+void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& staging, const Path& path) {
+  PosixFileSystem file_system;
+  const auto file = file_system.open_file(path, OpenMode::kCreateIfMissing, CacheMode::kBuffered);
+  Download download(client, transfer);
+  BulkReader(file_system, path, CacheMode::kBuffered).read_to_end([&](ByteView bytes) {
+    download.skip_bytes(bytes);
   });
-  const std::string sha256 = format_hex(hasher.get_digest());
-  if (transfer["sha256"] == sha256) return;
-  throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
-              transfer.value("path", transfer["name"].get<std::string>()), sha256,
-              transfer["sha256"].get<std::string>());
+  const bool is_resumed = download.get_offset() > 0;
+  if (is_resumed) fmt::print(stderr, "obt: resuming the download at offset {}\n", download.get_offset());
+  try {
+    download.fetch_remainder([&](ByteView bytes) { file->write_at(download.get_offset(), bytes); },
+                             [&] { return staging.is_interrupted(); });
+  } catch (const Error& error) {
+    if (download.get_offset() == 0 || error.get_code() == ErrorCode::kNotFound) throw;
+    staging.keep_contents();
+    fmt::print(stderr, "obt: run the command again to resume the download in {}\n",
+               staging.get_path().string());
+    throw;
+  }
+  if (is_resumed && !download.is_intact()) {  // A power loss may have damaged the first part.
+    file->set_size(0);
+    return complete_file(client, transfer, staging, path);
+  }
+  download.check_digest();
+  if (transfer["is_directory"] != true) file->sync_data();
 }
 
 // NFS and FUSE lack RENAME_NOREPLACE, so this reserves the name with an empty entry, and replaces that.
@@ -71,23 +154,17 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   PosixFileSystem file_system;
   const Path directory = std::filesystem::absolute(destination).parent_path();
   std::filesystem::create_directories(directory);
-  TemporaryDirectory staging(directory);
+  DownloadDirectory staging(directory / destination.filename(), transfer["sha256"]);
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
   Path staged_path = staging.get_path() / "content";
-  const auto file = file_system.open_file(staged_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
-  std::uint64_t offset = 0;
-  download_verified(client, transfer, [&](ByteView bytes) {
-    file->write_at(offset, bytes);
-    offset += bytes.size();
-  });
+  complete_file(client, transfer, staging, staged_path);
   client.set_cancellation_check([] { return false; });
   if (transfer["is_directory"] == true) {
     const Path tar_path = std::exchange(staged_path, staging.get_path() / "unpacked");
+    file_system.remove_path(staged_path);
     const std::vector<BlockingJob> jobs = begin_unpacking(file_system, tar_path, staged_path);
     run_parallel_jobs(
         jobs.size(), [&](std::size_t index) { jobs[index](); }, kUnpackingThreadCount);
-  } else {
-    file->sync_data();
   }
   try {
     move_download(file_system, staged_path, destination, rename_mode);
@@ -100,7 +177,9 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
 }
 
 void download_to_standard_output(ApiClient& client, const Json& transfer) {
-  download_verified(client, transfer, write_standard_output);
+  Download download(client, transfer);
+  download.fetch_remainder(write_standard_output, [] { return false; });
+  download.check_digest();
 }
 
 }  // namespace obt

@@ -1,19 +1,19 @@
 // obt ls, get and verify.
-#include "cli/client_session.h"
+#include <mutex>
+
 #include "cli/commands.h"
 #include "cli/download.h"
+#include "cli/file_selector.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
+#include "core/parallel_jobs.h"
 
 namespace obt {
 namespace {
 
-constexpr std::size_t kTransferIdLength = 32;
 constexpr std::uint64_t kDefaultTableRowCount = 1000;
+constexpr std::uint64_t kVerifiedPageSize = 10'000;
 constexpr Duration kOutcomeTimeout = 1s;  // Another node may have learned the outcome first.
-constexpr const char* kSelectorHelp =
-    "A selector is a transfer id, a path that `obt ls` or `obt status` printed, or its leading components:\n"
-    "NODE/STREAM/SEQUENCE/NAME on an archive node, STREAM/SEQUENCE/NAME on an orbital node.\n";
 
 struct FileOptions {
   std::string selector;
@@ -21,74 +21,31 @@ struct FileOptions {
   std::optional<std::uint64_t> limit;
   Path destination = ".";
   bool should_replace = false;
+  std::int32_t job_count = 16;
 };
 
-bool is_transfer_id(std::string_view text) {
-  return text.size() == kTransferIdLength && text.find_first_not_of("0123456789abcdefABCDEF") == text.npos;
-}
-
-// Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.
-Path remove_root(const ClientSession& session, const std::string& selector) {
-  const Path root = session.node.role == Role::kOrbital ? session.node.data_directory / "inbox"
-                                                        : Path(session.cluster.archive.store) / "objects";
-  for (const Path& path :
-       {Path(selector), root.parent_path() / selector, std::filesystem::current_path() / selector}) {
-    Path remainder = path.lexically_normal().lexically_relative(root);
-    if (!selector.empty() && !remainder.empty() && *remainder.begin() != "..") return remainder;
-  }
-  return selector;
-}
-
-QueryParameters create_file_query(const ClientSession& session, const FileOptions& options) {
-  const Path selector = remove_root(session, options.selector);
-  constexpr std::array kComponentNames = {"node", "stream", "sequence", "name"};
-  QueryParameters query = options.filters;
-  std::size_t index = session.node.role == Role::kOrbital ? 1 : 0;
-  for (const Path& component : selector.relative_path()) {
-    if (component.empty() || component == ".") continue;
-    if (index == kComponentNames.size())
-      throw UsageError(fmt::format("selector '{}' has components after NAME", options.selector));
-    query[kComponentNames.at(index++)] = component;
-  }
-  return query;
-}
-
 void require_visible(const Json& transfer) {
-  if (transfer["state"] == "visible") return;
+  if (transfer.value("is_deleted", false))
+    throw Error(ErrorCode::kNotFound, "{} was deleted", transfer["path"].get<std::string>());
+  if (transfer["state"] == "visible" || transfer["state"] == "recovered") return;
   throw Error(ErrorCode::kNotFound, "transfer {} is {}, not visible", transfer["id"].get<std::string>(),
               transfer["state"].get<std::string>());
 }
 
 Json select_files(ClientSession& session, const FileOptions& options, std::uint64_t limit) {
   if (!is_transfer_id(options.selector)) {
-    QueryParameters query = create_file_query(session, options);
+    QueryParameters query = parse_selector(session, options.selector, options.filters);
     query["limit"] = std::to_string(limit);
     return session.client.get_json("/v1/files", query);
   }
   const Json transfer = session.client.get_transfer(options.selector, kOutcomeTimeout);
   require_visible(transfer);
-  return {{"truncated", false}, {"expired_count", 0}, {"files", Json::array({transfer})}};
-}
-
-void report_expired_files(const Json& page) {
-  if (page["truncated"] == true || page["expired_count"] == 0) return;
-  fmt::print(stderr, "{} older transfers have left the node's history and are not included.\n",
-             page["expired_count"].dump());
-}
-
-// A pull is published under the last component of its object name.
-std::string get_file_name(const Json& file) { return Path(file["name"].get<std::string>()).filename(); }
-
-std::string format_selector(const Json& file) {
-  return fmt::format("{}{}/{:08}/{}{}",
-                     file["direction"] == "push" ? file["node"].get<std::string>() + '/' : "",
-                     file["stream"].get<std::string>(), file["sequence"].get<std::uint64_t>(),
-                     get_file_name(file), file["is_directory"] == true ? "/" : "");
+  return {{"truncated", false}, {"files", Json::array({transfer})}};
 }
 
 ExitStatus run_ls(ClientSession& session, const FileOptions& options) {
   if (session.use_json && !is_transfer_id(options.selector)) {
-    QueryParameters query = create_file_query(session, options);
+    QueryParameters query = parse_selector(session, options.selector, options.filters);
     if (options.limit) query["limit"] = std::to_string(*options.limit);
     session.client.stream_response("/v1/files", query, write_standard_output);
     return ExitStatus::kSuccess;
@@ -101,23 +58,16 @@ ExitStatus run_ls(ClientSession& session, const FileOptions& options) {
   }
   session.print_result(page, format_table(rows));
   report_truncation(page);
-  report_expired_files(page);
+  if (page.contains("warning")) fmt::print(stderr, "obt: {}\n", page["warning"].get<std::string>());
   return ExitStatus::kSuccess;
 }
 
 Json select_download(ClientSession& session, const FileOptions& options) {
-  if (is_transfer_id(options.selector)) {
-    Json transfer = session.client.get_transfer(options.selector, kOutcomeTimeout);
-    const bool is_failed_push = transfer["state"] == "failed" && transfer["direction"] == "push";
-    if (!is_failed_push || transfer["sha256"].is_null()) require_visible(transfer);
-    return transfer;
-  }
-  const Json files = select_files(session, options, 2)["files"];
-  if (files.size() != 1) {
-    throw Error(ErrorCode::kNotFound, "'{}' selects {} visible file on node {}", options.selector,
-                files.empty() ? "no" : "more than one", session.node.name);
-  }
-  return files.front();
+  Json transfer =
+      session.client.get_transfer(resolve_transfer_id(session, options.selector), kOutcomeTimeout);
+  const bool is_failed_push = transfer["state"] == "failed" && transfer["direction"] == "push";
+  if (!is_failed_push || transfer["sha256"].is_null()) require_visible(transfer);
+  return transfer;
 }
 
 void check_destination(const Path& destination, const Json& file, bool should_replace) {
@@ -148,27 +98,64 @@ ExitStatus run_get(ClientSession& session, const FileOptions& options) {
   return ExitStatus::kSuccess;
 }
 
+// Returns null for a file that was deleted after it was listed.
+Json verify_file(ApiClient& client, const Json& file) {
+  try {
+    return client.verify_content(file["id"]);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    return {};
+  }
+}
+
+// Verifies several files at a time, and calls handle_result(file, result) in the order of `files`.
+void verify_files(const ClientSession& session, const Json& files, int job_count,
+                  const std::function<void(const Json&, const Json&)>& handle_result) {
+  std::mutex mutex;
+  std::vector<std::unique_ptr<ApiClient>> idle_clients;
+  std::map<std::size_t, Json> results;
+  std::size_t handled_count = 0;
+  const auto run_job = [&](std::size_t index) {
+    std::unique_lock lock(mutex);
+    if (idle_clients.empty())
+      idle_clients.push_back(std::make_unique<ApiClient>(session.cluster, session.node));
+    std::unique_ptr<ApiClient> client = std::move(idle_clients.back());
+    idle_clients.pop_back();
+    lock.unlock();
+    Json result = verify_file(*client, files[index]);
+    lock.lock();
+    idle_clients.push_back(std::move(client));
+    results[index] = std::move(result);
+    for (; const auto next = results.extract(handled_count); ++handled_count) {
+      if (!next.mapped().is_null()) handle_result(files[handled_count], next.mapped());
+    }
+  };
+  run_parallel_jobs(files.size(), run_job, job_count);
+}
+
 ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
-  const Json page = select_files(session, options, 0);
-  if (page["files"].empty() && !options.selector.empty()) {
+  Json results = Json::array();
+  std::size_t verified_count = 0;
+  std::size_t failed_count = 0;
+  const auto handle_result = [&](const Json& file, const Json& result) {
+    const bool is_intact = result["ok"] == true;
+    ++(is_intact ? verified_count : failed_count);
+    if (session.use_json) return results.push_back(result);
+    fmt::print("{}", format_table({{is_intact ? "OK" : "FAILED", format_selector(file), result["reason"]}}));
+  };
+  for (FileOptions page_options = options;;) {
+    const Json page = select_files(session, page_options, kVerifiedPageSize);
+    verify_files(session, page["files"], options.job_count, handle_result);
+    if (page["truncated"] != true) break;
+    page_options.filters["before"] = page["next_before"];
+  }
+  if (verified_count + failed_count == 0 && !options.selector.empty()) {
     throw Error(ErrorCode::kNotFound, "'{}' selects no visible file on node {}", options.selector,
                 session.node.name);
   }
-  Json results = Json::array();
-  std::size_t failed_count = 0;
-  for (const Json& file : page["files"]) {
-    const Json& result = results.emplace_back(session.client.verify_content(file["id"]));
-    if (result["ok"] != true) ++failed_count;
-    if (!session.use_json)
-      fmt::print(
-          "{}",
-          format_table({{result["ok"] == true ? "OK" : "FAILED", format_selector(file), result["reason"]}}));
-  }
-  const std::size_t verified_count = results.size() - failed_count;
   session.print_result(
       {{"verified_count", verified_count}, {"failed_count", failed_count}, {"files", results}},
       fmt::format("{} verified, {} failed\n", verified_count, failed_count));
-  report_expired_files(page);
   return failed_count == 0 ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
@@ -176,6 +163,9 @@ void register_ls(Command command) {
   FileOptions& options = set_client_action(command, run_ls);
   command.add_option("selector", &options.selector, "The files to list; by default all");
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
+  command.add_option("--name", &options.filters["name"], "Only files with this name");
+  command.add_option("--state", &options.filters["state"], "Which files to list (default: visible)")
+      .set_choices({"visible", "recovered", "deleted"});
   command.add_option("--limit", &options.limit,
                      "The newest N files; 0 for all (default: 1000, or 10000 with --json)");
   command.add_option("--before", &options.filters["before"], "Continue a truncated listing")
@@ -198,6 +188,9 @@ void register_verify(Command command) {
   FileOptions& options = set_client_action(command, run_verify);
   command.add_option("selector", &options.selector, "The files to verify; by default all");
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
+  command.add_option("--jobs", &options.job_count, "Files to verify at a time")
+      .set_range(1, 256)
+      .show_default();
   command.set_footer(
       fmt::format("{}The exit status is 1 if any file is corrupt or unreadable.", kSelectorHelp));
 }

@@ -3,6 +3,7 @@
 
 #include "api/parameters.h"
 #include "cli/commands.h"
+#include "cli/file_selector.h"
 #include "cli/problem_text.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
@@ -31,6 +32,11 @@ struct EventOptions {
   std::uint64_t after_cursor = 0;
   bool should_follow = false;
 };
+
+// Other text than a path is passed on, so that a mistyped id is reported as one.
+std::string resolve_argument(ClientSession& session, const std::string& text) {
+  return text.find('/') == text.npos || text.starts_with("..") ? text : resolve_transfer_id(session, text);
+}
 
 std::string format_node_summary(const Json& page) {
   const Json& storage = page["storage"];
@@ -69,7 +75,7 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
 
 ExitStatus run_status(ClientSession& session, const StatusOptions& options) {
   if (!options.id.empty()) {
-    const Json transfer = session.client.get_transfer(options.id);
+    const Json transfer = session.client.get_transfer(resolve_argument(session, options.id));
     session.print_result(transfer, format_transfer_details(transfer));
   } else if (session.use_json) {
     QueryParameters query = options.filters;
@@ -89,10 +95,11 @@ ExitStatus run_wait(ClientSession& session, const WaitOptions& options) {
   const MonotonicTime deadline = parse_wait_deadline(options.timeout);
   const MonotonicTime lookup_deadline =
       std::min(deadline, std::chrono::steady_clock::now() + kShardLookupTimeout);
-  Json transfer = wait_for_transfer(session, options.id, deadline);
+  const std::string id = resolve_argument(session, options.id);
+  Json transfer = wait_for_transfer(session, id, deadline);
   while (is_failed_pull(transfer) && std::chrono::steady_clock::now() < lookup_deadline) {
     std::this_thread::sleep_for(100ms);
-    transfer = wait_for_transfer(session, options.id, deadline);
+    transfer = wait_for_transfer(session, id, deadline);
   }
   if (!transfer.is_null()) session.print_result(transfer, format_transfer_details(transfer));
   const ExitStatus status = get_exit_status(transfer, ExitStatus::kTimeout);
@@ -113,10 +120,6 @@ std::string format_event(const Json& event) {
 std::uint64_t print_events(ClientSession& session, std::uint64_t cursor, bool should_wait) {
   const Json page = session.client.get_json(
       "/v1/events", {{"after", std::to_string(cursor)}, {"wait", should_wait ? "20s" : "0s"}});
-  if (page["expired_count"] > cursor) {
-    fmt::print(stderr, "obt: events {} to {} have left the node's history\n", cursor + 1,
-               page["expired_count"].dump());
-  }
   for (const Json& event : page["events"]) session.print_result(event, format_event(event));
   return page["cursor"];
 }

@@ -1,5 +1,6 @@
 #include "node/engine.h"
 
+#include "archive/archive_witness.h"
 #include "node/gateway_role.h"
 #include "node/heap_prefaulter.h"
 #include "node/orbital_role.h"
@@ -28,7 +29,7 @@ class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
       : store_(open_store(environment)),
-        catalog_(*store_, environment.cluster),
+        catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
                 *store_,
@@ -78,6 +79,10 @@ class NodeEngine final : public Engine {
     throw Error(ErrorCode::kNotFound, "transfer {} is not visible, and this node holds {} of its {} bytes",
                 to_string(id), held_bytes, content.payload_bytes);
   }
+  void accept_store(EventLoop::Completion completion) override {
+    if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");
+    archive_monitor_->accept_store(std::move(completion));
+  }
   void set_draining(bool is_draining) override {
     get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
@@ -92,32 +97,48 @@ class NodeEngine final : public Engine {
     request_gateway_contacts();
   }
 
-  const Catalog& get_catalog() const override { return catalog_; }
+  Catalog& get_catalog() override { return catalog_; }
   NodeSnapshot get_snapshot() const override {
     const CustodyCounters& counters = agent_.context.counters;
     std::vector<NodeSummary> summaries = role_->list_summaries();
     summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
-    return {.time = agent_.get_wall_time(),
-            .plan = agent_.context.plan,
-            .nodes = std::move(summaries),
-            .passes = passes_.list_passes(),
-            .pass_history_start = passes_.get_history_start(),
-            .links = agent_.link->list_statuses(),
-            .rejected_packets = agent_.link->get_rejected_packet_counts(),
-            .counters = {{"stored_bytes", counters.stored_bytes},
-                         {"duplicate_bytes", counters.duplicate_bytes},
-                         {"repair_bytes", counters.repair_bytes},
-                         {"orbital_repair_bytes", counters.orbital_repair_bytes},
-                         {"evicted_bytes", counters.evicted_bytes},
-                         {"corrupt_bytes", counters.corrupt_bytes},
-                         {"rejected_fragments", counters.rejected_fragments},
-                         {"invalid_messages", counters.invalid_messages}},
-            .is_catching_up = role_->is_catching_up()};
+    return {
+        .time = agent_.get_wall_time(),
+        .plan = agent_.context.plan,
+        .nodes = std::move(summaries),
+        .passes = passes_.list_passes(),
+        .pass_history_start = passes_.get_history_start(),
+        .links = agent_.link->list_statuses(),
+        .rejected_packets = agent_.link->get_rejected_packet_counts(),
+        .counters = {{"stored_bytes", counters.stored_bytes},
+                     {"duplicate_bytes", counters.duplicate_bytes},
+                     {"repair_bytes", counters.repair_bytes},
+                     {"orbital_repair_bytes", counters.orbital_repair_bytes},
+                     {"evicted_bytes", counters.evicted_bytes},
+                     {"corrupt_bytes", counters.corrupt_bytes},
+                     {"rejected_fragments", counters.rejected_fragments},
+                     {"invalid_messages", counters.invalid_messages}},
+        .is_catching_up = role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_open()),
+        .store_error =
+            archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()).message : ""};
   }
 
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
-    const RoleServices services{agent_, catalog_, plans_, passes_, environment.file_system};
+    if (agent_.context.is_gateway(environment.self)) {
+      const bool has_history = catalog_.get_counts().by_state[TransferState::kVisible] > 0;
+      archive_monitor_ = std::make_unique<ArchiveMonitor>(
+          agent_.context, agent_.peers, agent_.router, *environment.archive->get_object_store(), has_history);
+      const auto update_publishing = [this] {
+        agent_.peers.set_publishing(!archive_monitor_->get_obstacle());
+      };
+      archive_monitor_->obstacle_observers.add_observer(update_publishing);
+      update_publishing();
+    } else {
+      archive_witness_.emplace(agent_.context, agent_.router);
+    }
+    const RoleServices services{
+        agent_, catalog_, plans_, passes_, environment.file_system, archive_monitor_.get()};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);
@@ -164,6 +185,8 @@ class NodeEngine final : public Engine {
   TransmitInhibit inhibit_{agent_.context.get_name(agent_.context.self), *store_, *agent_.link, problems_};
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
+  std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.
+  std::optional<ArchiveWitness> archive_witness_;
   std::unique_ptr<NodeRole> role_;
 };
 

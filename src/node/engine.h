@@ -22,6 +22,7 @@ struct EngineEnvironment {
   Archive* archive = nullptr;  // Archive nodes only.
   TraceSink* trace = nullptr;
   bool use_ingest_threads = true;
+  CatalogOptions catalog;
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;
@@ -36,6 +37,7 @@ struct NodeSnapshot {
   RejectedPacketCounts rejected_packets;
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".
   bool is_catching_up = false;  // The catalog may lack files that were published before this process started.
+  std::string store_error;      // Why an archive node cannot use its store.
 };
 
 // Call it on the loop's thread only. Methods throw Error for invalid arguments or the wrong role. A
@@ -69,6 +71,8 @@ class Engine {
   // The payload of a pending transfer. Throws kNotFound unless this node holds all of it. Null if it is
   // empty.
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
+  // Archive nodes only: see ArchiveMonitor::accept_store().
+  virtual void accept_store(EventLoop::Completion completion) = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
   virtual void set_draining(bool is_draining) = 0;
   // Stops or resumes all transmissions on space links at once, and calls back when that is durable.
@@ -76,7 +80,7 @@ class Engine {
   // Call it after nodes were added to the ClusterConfig that the environment refers to.
   virtual void handle_cluster_change() = 0;
 
-  virtual const Catalog& get_catalog() const = 0;
+  virtual Catalog& get_catalog() = 0;
   virtual NodeSnapshot get_snapshot() const = 0;
 };
 

@@ -12,6 +12,7 @@ constexpr Duration kForwardedCommandPollInterval = 50ms;
 GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
+      archive_monitor_(*services.archive_monitor),
       shards_(agent_, replies_, demands_, archive),
       sources_(services),
       publication_(services, archive, statuses_, sources_, failures_, collector_),
@@ -29,6 +30,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       agent_.ledger.schedule_notification(entry);
     }
   });
+  archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
 }
 
 void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {

@@ -49,6 +49,7 @@ class GatewayRole final : public TransferEndpoint {
 
   CustodyAgent& agent_;
   Catalog& catalog_;
+  ArchiveMonitor& archive_monitor_;
   ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,

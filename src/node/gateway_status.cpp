@@ -34,6 +34,12 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   } else {
     describe_pull(entry, status);
   }
+  const bool needs_store =
+      entry.direction == Direction::kPull || (entry.manifest && agent_.ledger.has_whole_payload(entry));
+  if (archive_monitor_.get_obstacle() && needs_store && status.state != TransferState::kFailed) {
+    status.state = TransferState::kQueued;
+    status.reason = {ReasonCode::kStoreUnavailable, archive_monitor_.get_obstacle()->message};
+  }
 }
 
 void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {

@@ -6,6 +6,7 @@
 #include "config/text_file.h"
 #include "config/text_values.h"
 #include "core/file_operations.h"
+#include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
 
 namespace obt {
@@ -68,7 +69,9 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .link_threads = link_threads_,
        .file_system = file_system_,
        .archive = archive_.get(),
-       .trace = trace_.get()});
+       .trace = trace_.get(),
+       .catalog = {.database_path =
+                       self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"}});
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();
@@ -83,6 +86,11 @@ Archive& NodeRuntime::get_archive() {
   if (archive_) return *archive_;
   throw Error(ErrorCode::kInvalidArgument, "node {} has the role {}, expected archive", self_.name,
               to_string(self_.role));
+}
+
+std::shared_ptr<ObjectStore> NodeRuntime::open_file_store() {
+  if (archive_) return archive_->get_object_store();
+  return create_directory_store({self_.data_directory, self_.name}, file_system_, random_);
 }
 
 bool NodeRuntime::is_valid_token(std::string_view token) const {

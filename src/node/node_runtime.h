@@ -35,9 +35,10 @@ class NodeRuntime {
   // Any thread may call the remaining methods.
   const NodeConfig& get_self() const { return self_; }
   WallTime get_start_time() const { return start_time_; }
-  const Catalog& get_catalog() const { return engine_->get_catalog(); }
+  Catalog& get_catalog() const { return engine_->get_catalog(); }
   FileSystem& get_file_system() { return file_system_; }
-  Archive& get_archive();  // Throws unless this is an archive node.
+  Archive& get_archive();                          // Throws unless this is an archive node.
+  std::shared_ptr<ObjectStore> open_file_store();  // The archive's store, or the one that holds the inbox.
   bool is_valid_token(std::string_view token) const;
 
   // Returns reader(cluster), with reloads excluded.

@@ -10,7 +10,9 @@ void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
   for (const BlockingJob& job : jobs) job();
 }
 
-std::string ObjectStore::create_staging_name() { return process_prefix_ + std::to_string(staging_count_++); }
+std::string ObjectStore::create_staging_name() {
+  return process_prefix_ + std::to_string((*staging_count_)++);
+}
 
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "content/bulk_file.h"
 #include "core/random.h"
@@ -64,6 +65,7 @@ class ObjectStore {
   virtual void remove_record(const std::string& key) = 0;
   virtual std::vector<std::string> list_children(const std::string& key) = 0;  // Sorted last components.
 
+  // Throws kAlreadyExists if other content is known to occupy the key.
   virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                                      const ObjectDescriptor& descriptor) = 0;
   // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
@@ -72,10 +74,13 @@ class ObjectStore {
   // Atomic with respect to expose_object(), and harmless after it.
   virtual void discard_staging(const std::string& staging_name) = 0;
 
-  // Both throw kNotFound for a missing key. read_range() throws kMalformedData if the object is too short.
+  // These throw kNotFound for a missing key. read_range() throws kMalformedData if the object is too short.
   virtual void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) = 0;
+  virtual void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) = 0;
   virtual void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) = 0;
-  virtual void remove_object(const std::string& key) = 0;
+  virtual void remove_object(const std::string& key) = 0;  // Atomic and durable. The key may be missing.
+  // Those of `keys` that have no object.
+  virtual std::set<std::string> find_absent_objects(const std::set<std::string>& keys) = 0;
 
   // Runs jobs that call this store, concurrently if their time is mostly latency. If jobs throw, it throws
   // one of their errors once none is running.
@@ -88,10 +93,13 @@ class ObjectStore {
   bool is_staged_by_owner(std::string_view name) const { return name.starts_with(owner_prefix_); }
   bool is_staged_by_process(std::string_view name) const { return name.starts_with(process_prefix_); }
 
+ protected:
+  ObjectStore(const ObjectStore&) = default;  // For a decorator, which shares the staging names.
+
  private:
   std::string owner_prefix_;
   std::string process_prefix_;
-  std::atomic<std::uint64_t> staging_count_ = 0;
+  std::shared_ptr<std::atomic<std::uint64_t>> staging_count_ = std::make_shared<std::atomic<std::uint64_t>>();
 };
 
 inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.

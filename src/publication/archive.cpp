@@ -9,7 +9,8 @@ namespace {
 
 class ObjectStoreArchive final : public Archive {
  public:
-  explicit ObjectStoreArchive(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
+  explicit ObjectStoreArchive(std::unique_ptr<ObjectStore> store)
+      : store_(std::make_shared<GuardedStore>(std::move(store))) {}
 
   std::unique_ptr<ShardWriter> begin_shard(const std::string& object, bool is_directory) override {
     return obt::begin_shard(*store_, object, is_directory);
@@ -24,15 +25,10 @@ class ObjectStoreArchive final : public Archive {
     return obt::read_shard_fragment(*store_, content, descriptor, range);
   }
 
-  void read_visible_file(const VisibleFile& file, const ByteSink& sink) override {
-    const std::string key = format_object_key("objects/" + file.node, file.stream, file.sequence, file.name);
-    store_->read_object({key, file.content.sha256, file.content.is_directory}, sink);
-  }
-
-  std::shared_ptr<ObjectStore> get_object_store() override { return store_; }
+  std::shared_ptr<GuardedStore> get_object_store() override { return store_; }
 
  private:
-  std::shared_ptr<ObjectStore> store_;
+  std::shared_ptr<GuardedStore> store_;
 };
 
 // Two gateways could publish different files under one sequence number in a store that overwrites records.
@@ -52,7 +48,7 @@ void check_write_once_records(ObjectStore& store, const ArchiveConfig& config,
 
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
                                       FileSystem& file_system, RandomSource& random) {
-  std::shared_ptr<ObjectStore> store =
+  std::unique_ptr<ObjectStore> store =
       config.store.starts_with("s3://")
           ? create_s3_store(config, gateway_name, random)
           : create_directory_store({config.store, gateway_name}, file_system, random);

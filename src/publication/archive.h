@@ -3,18 +3,10 @@
 
 #include "config/cluster_config.h"
 #include "core/random.h"
-#include "object_store/object_store.h"
+#include "object_store/guarded_store.h"
 #include "shards/shard_store.h"
 
 namespace obt {
-
-struct VisibleFile {
-  std::string node;
-  std::string stream;
-  std::uint64_t sequence = 0;
-  std::string name;
-  Content content;
-};
 
 // Methods block, are thread-safe and throw Error.
 class Archive {
@@ -27,9 +19,7 @@ class Archive {
   // Supports every valid descriptor.segment_bytes, whatever find_shard() returned.
   virtual Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
                                        Range range) = 0;
-  // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
-  virtual void read_visible_file(const VisibleFile& file, const ByteSink& sink) = 0;
-  virtual std::shared_ptr<ObjectStore> get_object_store() = 0;
+  virtual std::shared_ptr<GuardedStore> get_object_store() = 0;
 };
 
 // Throws if the store is unusable, as is one that ignores If-None-Match.

@@ -1,1 +1,1 @@
-add_layer(status LAYERS custody publication routing)
+add_layer(status LAYERS custody publication routing PACKAGES sqlite3 LIBRARIES SQLiteCpp)

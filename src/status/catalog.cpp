@@ -1,150 +1,136 @@
+// The statuses in memory, and the queries that merge them with the database's.
 #include "status/catalog.h"
 
-#include "object_store/object_store.h"
+#include <ranges>
+
 #include "status/status_text.h"
 
 namespace obt {
 namespace {
 
-// A scan releases the lock after this many entries.
-constexpr std::size_t kScanBatchSize = 256;
+constexpr std::size_t kScanBatchSize = 256;  // A scan releases the lock after this many entries.
+constexpr std::size_t kVisitedPageSize = 4096;
+constexpr std::size_t kMaximumCachedCount = 16'384;
 
-std::size_t hash_stream(const std::string& stream) { return std::hash<std::string>{}(stream); }
+bool matches_query(const TransferStatus& status, const CatalogQuery& query) {
+  return (query.node_name.empty() || query.node_name == status.node_name) &&
+         (!query.direction || query.direction == status.direction) &&
+         (query.stream.empty() || query.stream == status.stream) &&
+         (query.sequence == 0 || query.sequence == status.sequence) &&
+         (query.file_name.empty() || query.file_name == get_file_name(status)) &&
+         (query.states.empty() || query.states.contains(get_reported_state(status))) &&
+         query.is_deleted != !status.is_deleted && (!query.before || status.id < *query.before);
+}
+
+// Release 0.2.0 stored the name only in the path, which ends with NODE/STREAM/SEQUENCE/NAME.
+std::string infer_node_name(const ClusterConfig& cluster, const TransferStatus& status) {
+  if (status.direction == Direction::kPush && !status.path.empty())
+    return Path(status.path).parent_path().parent_path().parent_path().filename();
+  const NodeConfig* node = cluster.find_node(status.orbital_node);
+  return node ? node->name : std::to_string(status.orbital_node);
+}
 
 }  // namespace
-
-Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, std::size_t history_limit)
-    : store_(store), history_limit_(history_limit) {
-  std::vector<std::pair<std::uint64_t, EntryMap::iterator>> entries_by_cursor;
-  store_.visit_records(RecordTable::kCatalog, [&](ByteView, ByteView value) {
-    const auto event = decode_stored_value<CatalogEvent>(value);
-    const auto entry = index_status(event.status);
-    entry->second.encoded_event.assign(value.begin(), value.end());
-    entries_by_cursor.emplace_back(event.cursor, entry);
-    const std::pair key(event.status.orbital_node, event.status.direction);
-    if (!path_prefixes_.contains(key) && cluster.find_node(key.first) != nullptr)
-      path_prefixes_[key] = format_visible_prefix(cluster, key.first, key.second);
-  });
-  std::ranges::sort(entries_by_cursor, {}, [](const auto& item) { return item.first; });
-  for (const auto& [cursor, entry] : entries_by_cursor) {
-    history_.push_back(entry);
-    last_cursor_ = durable_cursor_ = cursor;
-  }
-}
-
-// The store or the data directory may have moved since the event was stored.
-CatalogEvent Catalog::decode_event(const Entry& entry) const {
-  auto event = decode_stored_value<CatalogEvent>(entry.encoded_event);
-  const auto prefix = path_prefixes_.find({entry.orbital_node, entry.direction});
-  if (entry.state == TransferState::kVisible && prefix != path_prefixes_.end())
-    event.status.path =
-        format_object_key(prefix->second, event.status.stream, entry.sequence, event.status.name);
-  return event;
-}
-
-TransferStatus Catalog::get_status(const Entry& entry) const {
-  return entry.pending_status ? *entry.pending_status : decode_event(entry).status;
-}
 
 std::unique_lock<std::mutex> Catalog::acquire_lock() const {
   const std::lock_guard admission(admission_mutex_);
   return std::unique_lock(mutex_);
 }
 
+// The store or the data directory may have moved since the status was stored.
+void Catalog::complete_status(TransferStatus& status) const {
+  if (status.node_name.empty()) status.node_name = infer_node_name(initial_cluster_, status);
+  if (status.state == TransferState::kVisible && !status.path.empty())
+    status.path = format_visible_path(initial_cluster_, status);
+}
+
 void Catalog::set_status(TransferStatus status) {
   if (has_final_status(status.id)) return;
+  // A refusal comes from its orbital node, which must not name another.
+  if (status.node_name.empty() || status.state == TransferState::kRefused)
+    status.node_name = infer_node_name(cluster_, {.orbital_node = status.orbital_node});
   const auto lock = acquire_lock();
-  const auto entry = index_status(status);
+  erase_pending_status(status.id);
   if (has_outcome(status.state)) {
-    for (auto [waiter, end] = waiters_.equal_range(status.id); waiter != end; ++waiter) {
+    for (auto [waiter, end] = waiters_.equal_range(status.id); waiter != end; ++waiter)
       waiter->second->notify_one();
-    }
   }
   if (is_final(status.state)) {
-    append_event(entry, std::move(status));
-  } else {
-    entry->second.pending_status = std::make_unique<TransferStatus>(std::move(status));
+    ++unwritten_counts_.by_state[get_reported_state(status)];
+    recent_statuses_.add_status(std::move(status), /*is_amendment=*/false);
+    return commit_records();
   }
+  ++pending_counts_.by_state[status.state];
+  if (holds_idempotency_key(status)) pending_ids_by_idempotency_key_[status.idempotency_key] = status.id;
+  const TransferId id = status.id;
+  pending_statuses_.emplace(id, std::move(status));
 }
 
-Catalog::EntryMap::iterator Catalog::index_status(const TransferStatus& status) {
-  const auto [entry, is_new] = entries_.try_emplace(status.id);
-  if (!is_new) --state_counts_[entry->second.state];
-  if (entry->second.pending_status) release_idempotency_key(*entry->second.pending_status);
-  ++state_counts_[status.state];
-  entry->second = {status.orbital_node, status.direction, status.state, hash_stream(status.stream),
-                   status.sequence};
-  if (!status.idempotency_key.empty() && status.state != TransferState::kRefused) {
-    ids_by_idempotency_key_[status.idempotency_key] = status.id;
-  }
-  return entry;
-}
-
-void Catalog::release_idempotency_key(const TransferStatus& status) {
-  const auto found = ids_by_idempotency_key_.find(status.idempotency_key);
-  if (found != ids_by_idempotency_key_.end() && found->second == status.id)
-    ids_by_idempotency_key_.erase(found);
-}
-
-void Catalog::erase_entry(EntryMap::iterator entry) {
-  release_idempotency_key(get_status(entry->second));
-  --state_counts_[entry->second.state];
-  entries_.erase(entry);
-}
-
-void Catalog::append_event(EntryMap::iterator entry, TransferStatus status) {
-  Bytes encoded_event = encode_stored_value(CatalogEvent{++last_cursor_, std::move(status)});
-  entry->second.encoded_event = encoded_event;  // The copy has no spare capacity.
-  store_.put_record(RecordTable::kCatalog, encode_value(entry->first), std::move(encoded_event));
-  history_.push_back(entry);
-  while (history_.size() > history_limit_) {
-    store_.erase_record(RecordTable::kCatalog, encode_value(history_.front()->first));
-    erase_entry(history_.front());
-    history_.pop_front();
-  }
-  commit_events();
-}
-
-void Catalog::commit_events() {
-  if (is_committing_ || durable_cursor_ == last_cursor_) return;
-  is_committing_ = true;
-  store_.request_commit([this, cursor = last_cursor_] {
-    const auto lock = acquire_lock();
-    is_committing_ = false;
-    durable_cursor_ = cursor;
-    event_condition_.notify_all();
-    commit_events();
-  });
+void Catalog::amend_status(TransferStatus status) {
+  OBT_CHECK(is_final(status.state));
+  complete_status(status);
+  const auto lock = acquire_lock();
+  erase_pending_status(status.id);
+  if (cached_statuses_.contains(status.id)) cache_status(status);
+  recent_statuses_.add_status(std::move(status), /*is_amendment=*/true);
+  commit_records();
 }
 
 void Catalog::erase_status(const TransferId& id) {
   const auto lock = acquire_lock();
-  const auto entry = entries_.find(id);
-  if (entry != entries_.end() && !is_final(entry->second.state)) erase_entry(entry);
+  erase_pending_status(id);
+}
+
+void Catalog::erase_pending_status(const TransferId& id) {
+  const auto entry = pending_statuses_.extract(id);
+  if (!entry) return;
+  --pending_counts_.by_state[entry.mapped().state];
+  const auto key = pending_ids_by_idempotency_key_.find(entry.mapped().idempotency_key);
+  if (key != pending_ids_by_idempotency_key_.end() && key->second == id)
+    pending_ids_by_idempotency_key_.erase(key);
+}
+
+void Catalog::cache_status(TransferStatus status) const {
+  const TransferId id = status.id;
+  cached_ids_by_idempotency_key_.erase(status.idempotency_key);
+  if (holds_idempotency_key(status)) cached_ids_by_idempotency_key_[status.idempotency_key] = id;
+  if (cached_statuses_.insert_or_assign(id, std::move(status)).second) cached_ids_.push_back(id);
+  if (cached_ids_.size() <= kMaximumCachedCount) return;
+  cached_ids_by_idempotency_key_.erase(
+      cached_statuses_.extract(cached_ids_.front()).mapped().idempotency_key);
+  cached_ids_.pop_front();
+}
+
+std::optional<TransferStatus> Catalog::find_unlocked_status(const TransferId& id) const {
+  if (const auto entry = pending_statuses_.find(id); entry != pending_statuses_.end()) return entry->second;
+  std::optional<TransferStatus> status = recent_statuses_.find_status(id);
+  if (!status && cached_statuses_.contains(id)) status = cached_statuses_.at(id);
+  if (status) complete_status(*status);
+  return status;
 }
 
 std::optional<TransferStatus> Catalog::find_status(const TransferId& id) const {
   const auto lock = acquire_lock();
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return std::nullopt;
-  return get_status(entry->second);
+  return find_unlocked_status(id);
 }
 
 std::optional<TransferStatus> Catalog::find_by_idempotency_key(const std::string& key) const {
   const auto lock = acquire_lock();
-  const auto found = ids_by_idempotency_key_.find(key);
-  if (found == ids_by_idempotency_key_.end()) return std::nullopt;
-  return get_status(entries_.at(found->second));
+  if (const auto status = recent_statuses_.find_by_idempotency_key(key))
+    return find_unlocked_status(status->id);
+  for (const auto* ids : {&pending_ids_by_idempotency_key_, &std::as_const(cached_ids_by_idempotency_key_)}) {
+    if (const auto id = ids->find(key); id != ids->end()) return find_unlocked_status(id->second);
+  }
+  return std::nullopt;
 }
 
 bool Catalog::has_final_status(const TransferId& id) const {
   const auto lock = acquire_lock();
-  const auto entry = entries_.find(id);
-  return entry != entries_.end() && is_final(entry->second.state);
+  return recent_statuses_.has_status(id) || cached_statuses_.contains(id);
 }
 
-void Catalog::visit_statuses(const Visitor& visitor) const {
-  for (CatalogQuery query{.limit = kScanBatchSize};;) {
+void Catalog::visit_statuses(const Visitor& visitor, CatalogQuery query) const {
+  for (query.limit = kVisitedPageSize;;) {
     const CatalogPage page = list_statuses(query);
     for (const TransferStatus& status : page.statuses) visitor(status);
     if (!page.is_truncated) return;
@@ -155,45 +141,83 @@ void Catalog::visit_statuses(const Visitor& visitor) const {
 void Catalog::visit_pending_statuses(const Visitor& visitor) const {
   for (TransferId next_id;;) {
     const auto lock = acquire_lock();
-    auto entry = entries_.lower_bound(next_id);
-    for (std::size_t count = 0; count < kScanBatchSize && entry != entries_.end(); ++count, ++entry) {
-      if (entry->second.pending_status) visitor(*entry->second.pending_status);
-    }
-    if (entry == entries_.end()) return;
+    auto entry = pending_statuses_.lower_bound(next_id);
+    for (std::size_t count = 0; count < kScanBatchSize && entry != pending_statuses_.end(); ++count, ++entry)
+      visitor(entry->second);
+    if (entry == pending_statuses_.end()) return;
     next_id = entry->first;
   }
 }
 
-CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
-  const auto is_candidate = [&query, stream_hash = hash_stream(query.stream)](const Entry& entry) {
-    return (query.orbital_node == kNoNode || query.orbital_node == entry.orbital_node) &&
-           (!query.direction || query.direction == entry.direction) &&
-           (query.stream.empty() || stream_hash == entry.stream_hash) &&
-           (query.sequence == 0 || query.sequence == entry.sequence) &&
-           (query.states.empty() || query.states.contains(entry.state));
-  };
-  CatalogPage page;
-  for (std::optional<TransferId> before = query.before; !page.is_truncated;) {
+std::vector<StatusRecord> Catalog::list_recent_events(std::uint64_t after_serial, std::size_t limit) const {
+  const auto lock = acquire_lock();
+  std::vector<StatusRecord> records;
+  recent_statuses_.visit_records(after_serial, [&](StatusRecord record) {
+    if (record.serial > durable_serial_) return false;
+    complete_status(record.status);
+    records.push_back(std::move(record));
+    return records.size() < limit;
+  });
+  return records;
+}
+
+std::uint64_t Catalog::get_last_serial() const {
+  const auto lock = acquire_lock();
+  return durable_serial_;
+}
+
+// A status moves from the pending ones to the recent ones to the database, so they are read in that order.
+std::map<TransferId, TransferStatus> Catalog::list_unwritten_matches(const CatalogQuery& query) const {
+  std::map<TransferId, TransferStatus> matches;
+  bool has_more = query.states.empty() || !is_final(*query.states.begin());
+  for (std::optional<TransferId> before = query.before; has_more && matches.size() <= query.limit;) {
     const auto lock = acquire_lock();
-    auto entry = before ? entries_.lower_bound(*before) : entries_.end();
-    if (entry == entries_.begin()) break;
-    for (std::size_t count = 0; count < kScanBatchSize && entry != entries_.begin(); ++count) {
+    auto entry = before ? pending_statuses_.lower_bound(*before) : pending_statuses_.end();
+    for (std::size_t count = 0; count < kScanBatchSize && entry != pending_statuses_.begin(); ++count) {
       before = (--entry)->first;
-      if (!is_candidate(entry->second)) continue;
-      TransferStatus status = get_status(entry->second);
-      if (!query.stream.empty() && status.stream != query.stream) continue;
-      page.is_truncated = page.statuses.size() == query.limit;
-      if (page.is_truncated) break;
-      page.statuses.push_back(std::move(status));
+      if (matches_query(entry->second, query)) matches.insert(*entry);
     }
+    has_more = entry != pending_statuses_.begin();
   }
-  std::ranges::reverse(page.statuses);
+  for (std::uint64_t serial = 0;;) {
+    const auto lock = acquire_lock();
+    serial = std::max(serial, written_serial_);
+    if (serial >= recent_statuses_.get_last_serial()) return matches;
+    std::size_t count = 0;
+    recent_statuses_.visit_records(serial, [&](StatusRecord record) {
+      serial = record.serial;
+      complete_status(record.status);
+      if (matches_query(record.status, query)) matches[record.status.id] = record.status;
+      return ++count < kScanBatchSize;
+    });
+  }
+}
+
+CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
+  std::map<TransferId, TransferStatus> matches = list_unwritten_matches(query);
+  CatalogQuery stored_query = query;
+  stored_query.limit = std::max(query.limit, query.limit + 1);
+  run_on_database([&](CatalogDatabase& database) {
+    for (TransferStatus& status : database.list_statuses(stored_query)) {
+      complete_status(status);
+      TransferStatus& match = matches[status.id];
+      match = std::move(status);
+    }
+  });
+  CatalogPage page{.is_truncated = matches.size() > query.limit};
+  while (matches.size() > query.limit) matches.erase(matches.begin());
+  page.statuses.reserve(matches.size());
+  std::ranges::move(std::views::values(matches), std::back_inserter(page.statuses));
   return page;
 }
 
 CatalogCounts Catalog::get_counts() const {
   const auto lock = acquire_lock();
-  return {state_counts_, last_cursor_ - history_.size(), durable_cursor_};
+  CatalogCounts total = pending_counts_;
+  for (const CatalogCounts* counts : {&unwritten_counts_, &written_counts_}) {
+    for (const auto& [state, count] : counts->by_state) total.by_state[state] += count;
+  }
+  return total;
 }
 
 std::optional<TransferStatus> Catalog::wait_for_outcome(const TransferId& id, Duration timeout) const {
@@ -202,25 +226,12 @@ std::optional<TransferStatus> Catalog::wait_for_outcome(const TransferId& id, Du
     std::condition_variable condition;
     const auto waiter = waiters_.emplace(id, &condition);
     condition.wait_for(lock, timeout, [&] {
-      const auto entry = entries_.find(id);
-      return entry == entries_.end() || has_outcome(entry->second.state);
+      const auto entry = pending_statuses_.find(id);
+      return entry == pending_statuses_.end() || has_outcome(entry->second.state);
     });
     waiters_.erase(waiter);
   }
-  return find_status(id);
-}
-
-std::vector<CatalogEvent> Catalog::wait_for_events(std::uint64_t after_cursor, std::size_t limit,
-                                                   Duration timeout) const {
-  auto lock = acquire_lock();
-  event_condition_.wait_for(lock, timeout, [&] { return durable_cursor_ > after_cursor; });
-  const std::uint64_t expired_count = last_cursor_ - history_.size();
-  std::vector<CatalogEvent> events;
-  for (std::uint64_t cursor = std::max(after_cursor, expired_count);
-       cursor < durable_cursor_ && events.size() < limit; ++cursor) {
-    events.push_back(decode_event(history_[cursor - expired_count]->second));
-  }
-  return events;
+  return read_status(id);
 }
 
 }  // namespace obt

@@ -3,114 +3,121 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
-#include <set>
-#include <unordered_map>
+#include <shared_mutex>
 
 #include "config/cluster_config.h"
-#include "status/transfer_status.h"
-#include "store/custody_store.h"
+#include "core/problem.h"
+#include "status/recent_statuses.h"
 
 namespace obt {
 
-// An empty or absent member matches every transfer.
-struct CatalogQuery {
-  NodeId orbital_node = kNoNode;
-  std::optional<Direction> direction;
-  std::string stream;
-  std::uint64_t sequence = 0;
-  std::set<TransferState> states;
-  std::optional<TransferId> before;  // Only lower ids.
-  std::size_t limit = SIZE_MAX;
+inline constexpr std::size_t kRecentStatusCount = 100'000;
+
+struct CatalogOptions {
+  Path database_path;  // Empty in simulation, where the database is in memory.
+  std::size_t recent_count = kRecentStatusCount;
 };
 
-struct CatalogPage {
-  std::vector<TransferStatus> statuses;  // The matches with the highest ids, in ascending order.
-  bool is_truncated = false;             // Matches with lower ids exist.
-};
-
-struct CatalogEvent {
-  std::uint64_t cursor = 0;  // Consecutive, from 1.
-  TransferStatus status;
-
-  OBT_FIELDS(cursor, status)
-};
-
-struct CatalogCounts {
-  std::map<TransferState, std::uint64_t> by_state;
-  std::uint64_t expired_count = 0;  // Final statuses that have left the history.
-  std::uint64_t last_cursor = 0;    // Of the newest durable event.
-};
-
-// The loop's thread writes; any thread reads. Final statuses and their events are stored durably, up to a
-// bounded history. Other statuses are in memory only, and their owners set them again after a restart.
+// Pending statuses are in memory only, and their owners set them again after a restart. A final status is
+// committed with the node's other records and then copied to the database. The newest stay in memory too.
 class Catalog {
  public:
   using Visitor = std::function<void(const TransferStatus&)>;
-  static constexpr std::size_t kDefaultHistoryLimit = 200'000;
+  static constexpr std::size_t kDefaultHistoryLimit = kRecentStatusCount;
 
-  Catalog(CustodyStore& store, const ClusterConfig& cluster,
-          std::size_t history_limit = kDefaultHistoryLimit);
+  Catalog(CustodyStore& store, const ClusterConfig& cluster, EventLoop& loop, ProblemRegistry& problems,
+          CatalogOptions options = {});
 
-  // Ignored if the transfer is already final. A final status appends one event.
-  void set_status(TransferStatus status);
-  void erase_status(const TransferId& id);  // Ignored if the transfer is final.
+  // For the loop's thread only. They do not block.
+  void set_status(TransferStatus status);    // Ignored if the transfer is final. A final status is an event.
+  void amend_status(TransferStatus status);  // Replaces a final status, without another event.
+  void erase_status(const TransferId& id);   // Ignored if the transfer is final.
+  // Calls back, possibly at once, when the final statuses of `ids` are in memory, however old they are.
+  void load_statuses(std::vector<TransferId> ids, std::function<void()> callback);
 
+  // For any thread. They do not block, and cover the statuses in memory.
   std::optional<TransferStatus> find_status(const TransferId& id) const;
-  // A refused transfer releases its key, so that the submission can be tried again.
   std::optional<TransferStatus> find_by_idempotency_key(const std::string& key) const;
   bool has_final_status(const TransferId& id) const;
-  // Visits copies of all statuses, so `visitor` may call the catalog.
-  void visit_statuses(const Visitor& visitor) const;
   // Visits the statuses that are not final in ascending order of id. `visitor` must not call the catalog.
   void visit_pending_statuses(const Visitor& visitor) const;
-  CatalogPage list_statuses(const CatalogQuery& query) const;
-  CatalogCounts get_counts() const;
+  std::vector<StatusRecord> list_recent_events(std::uint64_t after_serial, std::size_t limit) const;
+  std::uint64_t get_last_serial() const;  // Of the newest durable record.
+  CatalogCounts get_counts() const;       // Of all statuses.
+  std::uint64_t get_missing_count() const;
+  // How often a corrupt database was replaced by one that has only the recent statuses.
+  std::uint64_t get_rebuild_count() const { return rebuild_count_; }
 
-  // These block for up to `timeout` of real time, so the loop's thread must pass 0.
+  // For other threads, and for start-up. They block, cover every status, and throw Error.
+  std::optional<TransferStatus> read_status(const TransferId& id) const;
+  void load_idempotency_key(const std::string& key) const;  // For find_by_idempotency_key().
+  void visit_statuses(const Visitor& visitor,
+                      CatalogQuery query = {}) const;  // `visitor` may call the catalog.
+  CatalogPage list_statuses(const CatalogQuery& query) const;
+  // Waits briefly until the final statuses so far are durable, and thus covered by events, streams and files.
+  void wait_until_durable() const;
   // Returns once the transfer is final or failed; at once, with nullopt, if it is unknown.
   std::optional<TransferStatus> wait_for_outcome(const TransferId& id, Duration timeout) const;
-  // Returns durable events only, so a cursor names the same event after a crash.
+  // Returns durable events only. Throws kInvalidArgument for a cursor that follows other events than here.
   std::vector<CatalogEvent> wait_for_events(std::uint64_t after_cursor, std::size_t limit,
                                             Duration timeout) const;
+  std::vector<TransferStatus> list_missing_files(std::size_t limit) const;  // Those that are not abandoned.
+  // See CatalogDatabase.
+  std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
+  std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
+                                         std::size_t limit) const;
+  std::uint64_t read_position(const std::string& source) const;
+  void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
 
  private:
-  // The members that queries filter on, and the status in one of two forms.
-  struct Entry {
-    NodeId orbital_node = kNoNode;
-    Direction direction = Direction::kPush;
-    TransferState state = TransferState::kQueued;
-    std::size_t stream_hash = 0;
-    std::uint64_t sequence = 0;
-    std::unique_ptr<TransferStatus> pending_status;
-    Bytes encoded_event;
-  };
-  using EntryMap = std::map<TransferId, Entry>;
-
-  CatalogEvent decode_event(const Entry& entry) const;
-  TransferStatus get_status(const Entry& entry) const;
   std::unique_lock<std::mutex> acquire_lock() const;
-  EntryMap::iterator index_status(const TransferStatus& status);
-  void erase_entry(EntryMap::iterator entry);
-  void release_idempotency_key(const TransferStatus& status);
-  void append_event(EntryMap::iterator entry, TransferStatus status);
-  void commit_events();
+  void complete_status(TransferStatus& status) const;
+  std::optional<TransferStatus> find_unlocked_status(const TransferId& id) const;
+  void erase_pending_status(const TransferId& id);
+  void cache_status(TransferStatus status) const;
+  bool has_older_statuses() const;
+  std::map<TransferId, TransferStatus> list_unwritten_matches(const CatalogQuery& query) const;
+  void commit_records();
+
+  // In catalog_storage.cpp.
+  void run_on_database(const std::function<void(CatalogDatabase&)>& operation) const;
+  void run_on_current_database(const std::function<void(CatalogDatabase&)>& operation) const;
+  void open_database() const;
+  void discard_database(const Error& error) const;
+  void start_write();
+  void write_records() const;
+  void write_records(CatalogDatabase& database) const;
 
   CustodyStore& store_;
-  std::map<std::pair<NodeId, Direction>, std::string> path_prefixes_;  // Constant after construction.
-  std::size_t history_limit_;
+  const ClusterConfig& cluster_;
+  const ClusterConfig initial_cluster_;  // For other threads than the loop's.
+  EventLoop& loop_;
+  ProblemRegistry& problems_;
+  const CatalogOptions options_;
   bool is_committing_ = false;
+  bool is_writing_ = false;
+  Timer write_timer_{loop_, [this] { start_write(); }};
+
+  mutable std::shared_mutex database_mutex_;  // Exclusive while database_ is replaced.
+  mutable std::unique_ptr<CatalogDatabase> database_;
+  mutable std::atomic<std::uint64_t> rebuild_count_ = 0;
+  mutable std::mutex write_mutex_;  // Orders the changes of the database and of written_counts_.
 
   mutable std::mutex admission_mutex_;  // Makes mutex_ fair, so that a long scan cannot starve the loop.
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;            // Guards the remaining members. It is never held during I/O.
   mutable std::condition_variable event_condition_;
   mutable std::multimap<TransferId, std::condition_variable*> waiters_;
-  EntryMap entries_;
-  std::deque<EntryMap::iterator> history_;  // In cursor order; the last has last_cursor_.
-  std::unordered_map<std::string, TransferId> ids_by_idempotency_key_;
-  std::map<TransferState, std::uint64_t> state_counts_;
-  std::uint64_t last_cursor_ = 0;
-  std::uint64_t durable_cursor_ = 0;
+  std::map<TransferId, TransferStatus> pending_statuses_;
+  std::unordered_map<std::string, TransferId> pending_ids_by_idempotency_key_;
+  RecentStatuses recent_statuses_{store_};
+  mutable std::unordered_map<TransferId, TransferStatus> cached_statuses_;  // Loaded from the database.
+  mutable std::unordered_map<std::string, TransferId> cached_ids_by_idempotency_key_;
+  mutable std::deque<TransferId> cached_ids_;  // The oldest first.
+  CatalogCounts pending_counts_;
+  mutable CatalogCounts unwritten_counts_;
+  mutable CatalogCounts written_counts_;
+  std::uint64_t durable_serial_ = recent_statuses_.get_last_serial();
+  mutable std::uint64_t written_serial_ = 0;  // The records up to it are in the database.
 };
 
 constexpr bool has_outcome(TransferState state) { return is_final(state) || state == TransferState::kFailed; }

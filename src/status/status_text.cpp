@@ -20,15 +20,30 @@ void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& range
   if (!ranges.empty()) status.custodians.push_back({node, ranges});
 }
 
-std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction) {
-  const NodeConfig& node = cluster.get_node(orbital_node);
-  return direction == Direction::kPush ? Path(cluster.archive.store) / "objects" / node.name
-                                       : node.data_directory / "inbox";
+std::string format_file_key(const TransferStatus& status) {
+  return format_object_key(status.direction == Direction::kPush ? "objects/" + status.node_name : "inbox",
+                           status.stream, status.sequence, status.name);
 }
 
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status) {
-  return format_object_key(format_visible_prefix(cluster, status.orbital_node, status.direction),
-                           status.stream, status.sequence, status.name);
+  const NodeConfig* node = cluster.find_node(status.orbital_node);
+  if (status.direction == Direction::kPull)
+    return node ? (node->data_directory / format_file_key(status)).string() : status.path;
+  if (status.node_name.empty() && node) {
+    TransferStatus named_status = status;
+    named_status.node_name = node->name;
+    return format_visible_path(cluster, named_status);
+  }
+  const std::string& store = cluster.archive.store;
+  return store + (store.ends_with('/') ? "" : "/") + format_file_key(status);
+}
+
+TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing) {
+  status.is_missing = is_missing;
+  status.reason = is_missing
+                      ? Reason{ReasonCode::kObjectMissing, "it was published, but the archive has lost it"}
+                      : Reason{};
+  return status;
 }
 
 std::string explain_overtaking(const TransferId& visible_id) {

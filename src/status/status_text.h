@@ -16,8 +16,9 @@ TransferStatus describe_manifest(const Manifest& manifest);
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges);
 // Where a visible transfer is, on its orbital node or in the archive.
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status);
-// That path without STREAM/SEQUENCE/NAME.
-std::string format_visible_prefix(const ClusterConfig& cluster, NodeId orbital_node, Direction direction);
+std::string format_file_key(
+    const TransferStatus& status);  // That path within the store or the data directory.
+TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing);
 Reason explain_blocking(const TransferId& predecessor);
 std::string explain_overtaking(const TransferId& visible_id);
 std::string explain_lost_predecessor(const TransferId& predecessor);

@@ -36,15 +36,34 @@ struct TransferStatus {
   std::optional<WallTime> final_time;
   std::uint64_t sequence = 0;  // Set when visible, as is `path`.
   std::string path;
+  std::string node_name;  // The catalog sets it. A file keeps it when its node is removed or gets another id.
+  bool is_missing = false;  // The archive has lost the published file.
+  bool is_deleted = false;  // A user has deleted the published file, or has abandoned the missing one.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
-             remote_update_time, final_time, sequence, path)
+             remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,
                        path)
 };
+
+// The state that users see. For the protocol a published file stays final.
+inline TransferState get_reported_state(const TransferStatus& status) {
+  if (!status.is_missing) return status.state;
+  return status.is_deleted ? TransferState::kAbandoned : TransferState::kFailed;
+}
+
+// The submission of a refused transfer or of a missing file can be tried again.
+inline bool holds_idempotency_key(const TransferStatus& status) {
+  return !status.idempotency_key.empty() && status.state != TransferState::kRefused && !status.is_missing;
+}
+
+// A pull is published under the last component of its object name.
+inline std::string get_file_name(const TransferStatus& status) {
+  return status.name.substr(status.name.rfind('/') + 1);
+}
 
 }  // namespace obt

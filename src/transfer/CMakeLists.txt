@@ -1,1 +1,1 @@
-add_layer(transfer LAYERS status)
+add_layer(transfer LAYERS archive)

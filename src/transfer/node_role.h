@@ -1,6 +1,7 @@
 // What the engine needs from each of the three roles, and what it gives them.
 #pragma once
 
+#include "archive/archive_monitor.h"
 #include "custody/custody_agent.h"
 #include "status/pass_log.h"
 #include "status/status_publisher.h"
@@ -14,6 +15,7 @@ struct RoleServices {
   PlanDistributor& plans;
   PassLog& passes;
   FileSystem& file_system;
+  ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

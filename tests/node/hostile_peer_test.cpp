@@ -1,6 +1,7 @@
 // One node's keys must not let it act as another node or forge a file.
 #include <gtest/gtest.h>
 
+#include "archive/messages.h"
 #include "manifest/hash_chain.h"
 #include "node/hostile_fleet.h"
 #include "transfer/plan_document.h"
@@ -88,6 +89,7 @@ TEST(HostileStationTest, CannotReplaceTheContentOfAGenuineManifest) {
   const PayloadDescriptor descriptor = manifests.at(0).get_descriptor();
   const Catalog& catalog = fleet.get_engine(kGateway).get_catalog();
 
+  ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ArchiveReply{})));
   ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ManifestList{0, manifests})));
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(descriptor, Bytes(1000, 9))));
   fleet.run_for(40s);

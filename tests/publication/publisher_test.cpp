@@ -30,8 +30,10 @@ class PublisherTest : public BackendTest {
     EXPECT_EQ(gateway.outcomes[transfer.get_id()].sequence, sequence);
     const Manifest& manifest = transfer.manifest;
     Bytes bytes;
-    gateway.archive->read_visible_file({"sat", manifest.stream, sequence, manifest.name, *manifest.content},
-                                       append_to(bytes));
+    gateway.archive->get_object_store()->read_object(
+        {format_object_key("objects/sat", manifest.stream, sequence, manifest.name), manifest.content->sha256,
+         manifest.content->is_directory},
+        append_to(bytes));
     EXPECT_TRUE(bytes == transfer.payload);
   }
 

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
+#include "core/temporary_directory.h"
+#include "status/status_text.h"
 #include "store/store_process.h"
 
 namespace obt {
@@ -15,25 +18,45 @@ TransferStatus make_status(std::uint64_t number, TransferState state, const std:
   return {.id = {number, 0}, .stream = stream, .idempotency_key = std::to_string(number), .state = state};
 }
 
-// Pairs of cursor and transfer number.
-std::vector<std::pair<int, int>> list_events(const Catalog& catalog, std::uint64_t after_cursor = 0) {
-  std::vector<std::pair<int, int>> events;
+std::vector<std::uint64_t> list_events(const Catalog& catalog, std::uint64_t after_cursor = 0) {
+  std::vector<std::uint64_t> events;
   for (const CatalogEvent& event : catalog.wait_for_events(after_cursor, 100, 0s)) {
-    events.emplace_back(event.cursor, event.status.id.creation_ms);
+    events.push_back(event.status.id.creation_ms);
   }
   return events;
+}
+
+std::uint64_t get_cursor(const Catalog& catalog, std::size_t event_count) {
+  return catalog.wait_for_events(0, event_count, 0s).at(event_count - 1).cursor;
 }
 
 class CatalogTest : public testing::Test {
  protected:
   CatalogTest() { restart_node(); }
 
-  void restart_node(std::size_t history_limit = Catalog::kDefaultHistoryLimit) {
+  void restart_node(std::size_t recent_count = 1000) {
     process.emplace(disk);
-    catalog.emplace(*process->store, cluster, history_limit);
+    catalog.emplace(*process->store, cluster, process->loop, problems,
+                    CatalogOptions{database_path, recent_count});
+  }
+
+  void replace_disk() {
+    catalog.reset();
+    process.reset();
+    disk.remove_path("/data");
+    std::filesystem::remove(database_path);
+    restart_node();
+  }
+
+  void publish_files(const std::vector<int>& numbers) {
+    for (const int number : numbers) catalog->set_status(make_status(number, TransferState::kVisible));
+    process->scheduler.run_for(2s);
   }
 
   const ClusterConfig cluster{.archive = {.store = "/new"}, .nodes = {{.name = "sat", .id = 1}}};
+  TemporaryDirectory directory;
+  Path database_path = directory.get_path() / "catalog.sqlite";
+  ProblemRegistry problems;
   SimulatedFileSystem disk{1};
   std::optional<StoreProcess> process;
   std::optional<Catalog> catalog;
@@ -45,7 +68,7 @@ TEST_F(CatalogTest, KeepsTheFirstFinalStatus) {
   catalog->erase_status({1, 0});
   process->wait_for_commit();
   EXPECT_EQ(catalog->find_status({1, 0})->state, TransferState::kVisible);
-  EXPECT_THAT(list_events(*catalog), ElementsAre(std::pair(1, 1)));
+  EXPECT_THAT(list_events(*catalog), ElementsAre(1));
 }
 
 TEST_F(CatalogTest, ExposesEventsOnceDurableAndKeepsTheirCursorsAcrossRestarts) {
@@ -57,7 +80,7 @@ TEST_F(CatalogTest, ExposesEventsOnceDurableAndKeepsTheirCursorsAcrossRestarts) 
   restart_node();
   catalog->set_status(make_status(5, TransferState::kRefused));
   process->wait_for_commit();
-  EXPECT_THAT(list_events(*catalog, 1), ElementsAre(std::pair(2, 3), std::pair(3, 5)));
+  EXPECT_THAT(list_events(*catalog, get_cursor(*catalog, 1)), ElementsAre(3, 5));
   EXPECT_FALSE(catalog->find_status({4, 0}));
   EXPECT_TRUE(catalog->find_by_idempotency_key("7"));
 }
@@ -87,21 +110,68 @@ TEST_F(CatalogTest, ReleasesTheKeyOfARefusedTransfer) {
   EXPECT_FALSE(catalog->find_by_idempotency_key("1"));
 }
 
-TEST_F(CatalogTest, ExpiresTheOldestFinalStatuses) {
+TEST_F(CatalogTest, ServesStatusesThatHaveLeftMemory) {
   restart_node(2);
-  for (int number = 1; number <= 5; ++number)
-    catalog->set_status(make_status(number, TransferState::kVisible));
-  process->wait_for_commit();
+  publish_files({1, 2, 3, 4, 5});
   restart_node(2);
-  EXPECT_THAT(list_events(*catalog), ElementsAre(std::pair(4, 4), std::pair(5, 5)));
-  EXPECT_EQ(catalog->get_counts().expired_count, 3);
-  EXPECT_EQ(catalog->get_counts().by_state[TransferState::kVisible], 2);
+  EXPECT_FALSE(catalog->has_final_status({1, 0}));
+  EXPECT_TRUE(catalog->read_status({1, 0}));
+  EXPECT_EQ(catalog->list_statuses({}).statuses.size(), 5);
+  catalog->load_idempotency_key("2");
+  EXPECT_TRUE(catalog->find_by_idempotency_key("2"));
+  process->wait_for_result<bool>([&](auto callback) {
+    catalog->load_statuses({{1, 0}}, std::bind_front(callback, true));
+  });
+  EXPECT_TRUE(catalog->has_final_status({1, 0}));
+  publish_files({3});
+  EXPECT_THAT(list_events(*catalog), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(catalog->get_counts().by_state[TransferState::kVisible], 5);
+}
+
+TEST_F(CatalogTest, AcceptsACursorOfAnotherDiskOnlyAfterTheSameEvents) {
+  publish_files({1, 2, 3});
+  const std::uint64_t first_cursor = get_cursor(*catalog, 1);
+  const std::uint64_t second_cursor = get_cursor(*catalog, 2);
+  replace_disk();
+  publish_files({2, 1, 3});
+  EXPECT_THROW(list_events(*catalog, first_cursor), Error);
+  EXPECT_THAT(list_events(*catalog, second_cursor), ElementsAre(3));
+}
+
+TEST_F(CatalogTest, RebuildsTheDatabaseWhicheverBlockIsZeroed) {
+  constexpr std::size_t kBlockBytes = 4096;
+  publish_files({1, 2, 3});
+  catalog.reset();
+  for (std::size_t offset = 0; offset < std::filesystem::file_size(database_path); offset += kBlockBytes) {
+    SCOPED_TRACE(offset);
+    std::fstream(database_path).seekp(offset) << std::string(kBlockBytes, '\0');
+    restart_node();
+    EXPECT_EQ(catalog->list_statuses({.stream = "a"}).statuses.size(), 3);
+    EXPECT_THAT(list_events(*catalog), ElementsAre(1, 2, 3));
+    EXPECT_EQ(catalog->get_counts().by_state[TransferState::kVisible], 3);
+    catalog.reset();
+  }
+}
+
+TEST_F(CatalogTest, ReportsAMissingFileAsFailedUntilItIsAbandoned) {
+  publish_files({1});
+  catalog->amend_status(copy_with_missing_flag(catalog->find_status({1, 0}).value(), true));
+  publish_files({2});
+  EXPECT_EQ(catalog->list_statuses({.states = {TransferState::kFailed}}).statuses.size(), 1);
+  EXPECT_FALSE(catalog->find_by_idempotency_key("1"));
+  catalog->apply_change({.deleted_ids = {{1, 0}}});
+  EXPECT_EQ(get_reported_state(catalog->read_status({1, 0}).value()), TransferState::kAbandoned);
+  EXPECT_EQ(catalog->get_missing_count(), 0);
+  catalog->apply_change({.clears_deletions = true});
+  EXPECT_EQ(catalog->get_missing_count(), 1);
+  EXPECT_THAT(list_events(*catalog), ElementsAre(1, 2));
 }
 
 TEST_F(CatalogTest, PagesListEveryMatchOnce) {
   for (int number = 1; number <= 3000; ++number) {
     catalog->set_status(make_status(number, number % 2 ? TransferState::kQueued : TransferState::kVisible,
                                     number % 3 ? "a" : "b"));
+    if (number == 2000) process->scheduler.run_for(2s);  // The rest are not in the database.
   }
   CatalogQuery query{.stream = "b", .states = {TransferState::kVisible}, .limit = 250};
   const CatalogPage first = catalog->list_statuses(query);

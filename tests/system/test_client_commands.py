@@ -183,10 +183,11 @@ def test_event_feed_continues_across_a_restart(cluster, tmp_path):
         events.append(json.loads(follower.stdout.readline()))
     finally:
         follower.kill()
-    assert [(event["cursor"], event["id"]) for event in events] == [(1, visible["id"]), (2, refused["id"])]
-    assert cluster.run_json("sat-01", "events", "--after", 1) == events[1]
+    assert [event["id"] for event in events] == [visible["id"], refused["id"]]
+    assert 0 < events[0]["cursor"] < events[1]["cursor"]
+    assert cluster.run_json("sat-01", "events", "--after", events[0]["cursor"]) == events[1]
     assert len(cluster.run_command("sat-01", "events").stdout.splitlines()) == 2
-    cluster.run_command("sat-01", "events", "--after", 3, expected_status=1)
+    cluster.run_command("sat-01", "events", "--after", events[1]["cursor"] + 1, expected_status=1)
 
 
 def test_loaded_plan_reaches_orbit(cluster, tmp_path):

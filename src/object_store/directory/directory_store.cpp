@@ -2,8 +2,6 @@
 // its key, so that parent never appears empty.
 #include "object_store/directory/directory_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include <mutex>
 #include <set>
 
@@ -22,6 +20,16 @@ void validate_key(const std::string& key) {
       !std::ranges::all_of(Path(key), is_name)) {
     throw Error(ErrorCode::kMalformedData, "\"{}\" is not a valid key", escape_text(key));
   }
+}
+
+// Passes on only the bytes of a stream that are within `range`.
+ByteSink create_range_filter(Range range, const ByteSink& sink) {
+  return [range, &sink, offset = std::uint64_t{0}](ByteView chunk) mutable {
+    const std::uint64_t begin = std::max(range.begin, offset);
+    const std::uint64_t end = std::min(range.end, offset + chunk.size());
+    if (begin < end) sink(chunk.subspan(begin - offset, end - begin));
+    offset += chunk.size();
+  };
 }
 
 class DirectoryStore final : public ObjectStore {
@@ -59,8 +67,10 @@ class DirectoryStore final : public ObjectStore {
     const Path directory = path.parent_path();
     if (is_staging_intact(object, origin)) {
       ensure_directory(directory.parent_path());
+      // rename() replaces a directory only while it is empty.
+      const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
       try {
-        file_system_.rename_path(get_staging_path(object.staging_name), directory, RenameMode::kNoReplace);
+        file_system_.rename_path(get_staging_path(object.staging_name), directory, mode);
         file_system_.sync_directory(directory.parent_path());
         return true;
       } catch (const Error& error) {
@@ -68,11 +78,7 @@ class DirectoryStore final : public ObjectStore {
       }
     }
     remove_staging_directory(object.staging_name);
-    if (!file_system_.get_status(directory)) return false;
-    if (!is_exposed_in(directory, object)) {
-      spdlog::error("cannot publish {}: its directory exists with other content", path.string());
-      return false;
-    }
+    if (!has_fingerprint(path, object) && !has_content(path, object.descriptor)) return false;
     file_system_.sync_directory(directory.parent_path());
     return true;
   }
@@ -86,6 +92,19 @@ class DirectoryStore final : public ObjectStore {
     read_path(get_path(descriptor.key), descriptor, sink);
   }
 
+  void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override {
+    if (descriptor.is_directory) return read_object(descriptor, create_range_filter(range, sink));
+    const auto file = file_system_.open_file(get_path(descriptor.key), OpenMode::kRead, CacheMode::kBuffered);
+    const Buffer buffer = Buffer::allocate(std::min(kBulkChunkBytes, range.size()));
+    while (!range.empty()) {
+      const MutableByteView chunk = buffer.get_view().first(std::min(buffer.size(), range.size()));
+      const std::size_t size_bytes = file->read_at(range.begin, chunk);
+      if (size_bytes == 0) return;
+      sink(chunk.first(size_bytes));
+      range.begin += size_bytes;
+    }
+  }
+
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
     const auto file = file_system_.open_file(get_path(key), OpenMode::kRead, CacheMode::kBuffered);
     if (file->read_at(offset, bytes) != bytes.size()) {
@@ -96,10 +115,23 @@ class DirectoryStore final : public ObjectStore {
 
   void remove_object(const std::string& key) override {
     const Path path = get_path(key);
+    const Path directory = path.parent_path();
     if (!file_system_.get_status(path)) return;
-    file_system_.remove_path(path);
-    if (file_system_.list_directory(path.parent_path()).empty()) file_system_.remove_path(path.parent_path());
+    const bool is_only_child = file_system_.list_directory(directory).size() == 1;
+    const Path removed_path = is_only_child ? directory : path;
+    ensure_directory(get_path(kStagingKey));
+    remove_atomically(removed_path);
+    file_system_.sync_directory(removed_path.parent_path());
   }
+
+  std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
+    std::set<std::string> absent_keys;
+    for (const std::string& key : keys) {
+      if (!file_system_.get_status(get_path(key))) absent_keys.insert(key);
+    }
+    return absent_keys;
+  }
+
   std::string format_location(const std::string& key) const override { return get_path(key); }
   bool is_remote() const override { return false; }
 
@@ -155,9 +187,13 @@ class DirectoryStore final : public ObjectStore {
   // Renames first, so that a concurrent expose_object() cannot expose a directory that is partly removed.
   void remove_staging_directory(const std::string& staging_name) {
     if (!file_system_.get_status(get_staging_path(staging_name))) return;  // A rename would lock staging/.
+    remove_atomically(get_staging_path(staging_name));
+  }
+
+  void remove_atomically(const Path& path) {
     const Path discarded_path = get_staging_path(create_staging_name());
     try {
-      file_system_.rename_path(get_staging_path(staging_name), discarded_path, RenameMode::kNoReplace);
+      file_system_.rename_path(path, discarded_path, RenameMode::kNoReplace);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
     }
@@ -226,11 +262,18 @@ class DirectoryStore final : public ObjectStore {
     });
   }
 
-  // `directory` exists. It is empty if a user has deleted the file since it was exposed.
-  bool is_exposed_in(const Path& directory, const StagedObject& object) {
-    const Path path = get_path(object.descriptor.key);
-    return has_fingerprint(path, object) || has_content(path, object.descriptor) ||
-           file_system_.list_directory(directory).empty();
+  bool is_empty_directory(const Path& path) {
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    return status && status->is_directory && file_system_.list_directory(path).empty();
+  }
+
+  void check_key_is_usable(const ObjectDescriptor& descriptor) {
+    const Path path = get_path(descriptor.key);
+    const Path directory = path.parent_path();
+    if (!file_system_.get_status(directory) || is_empty_directory(directory) || has_content(path, descriptor))
+      return;
+    throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
+                directory.string());
   }
 
   DirectoryStoreOptions options_;
@@ -333,6 +376,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
 
 std::unique_ptr<ObjectWriter> DirectoryStore::begin_object(const std::string& staging_name,
                                                            const ObjectDescriptor& descriptor) {
+  check_key_is_usable(descriptor);
   return std::make_unique<Writer>(*this, StagedObject{descriptor, staging_name});
 }
 

@@ -3,9 +3,10 @@
 // an upload, and MinIO answers it only for an exact key.
 #include "object_store/s3/s3_store.h"
 
-#include <spdlog/spdlog.h>
-
+#include <deque>
+#include <future>
 #include <pugixml.hpp>
+#include <ranges>
 #include <semaphore>
 #include <set>
 #include <sstream>
@@ -22,10 +23,17 @@ constexpr const char* kSha256Header = "x-amz-meta-sha256";
 constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
 constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
 constexpr std::size_t kMinimumCompletedPartsPerSecond = 10;
+constexpr std::size_t kKeysPerListing = 1000;
+constexpr std::size_t kMinimumListedKeyCount =
+    64;  // For fewer keys, HEAD requests are faster than a listing.
+constexpr std::size_t kMaximumPrefetchedChunks = 8;
+constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
 constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;
 
 using ThreadPermit = std::unique_ptr<std::counting_semaphore<>, void (*)(std::counting_semaphore<>*)>;
+
+enum class Comparison { kAbsent, kEqual, kDifferent };
 
 struct Upload {
   std::string key;
@@ -83,6 +91,20 @@ bool is_completion_rejected(const S3Response& response) {
   return response.status == kPreconditionFailed || response.error_code == "PreconditionFailed" ||
          response.error_code == "NoSuchUpload" || response.error_code == "InvalidPart" ||
          response.error_code == "ConditionalRequestConflict";
+}
+
+// The keys of one group differ only in their last two components.
+std::vector<std::set<std::string>> group_adjacent_keys(const std::set<std::string>& keys) {
+  std::vector<std::set<std::string>> groups;
+  std::string prefix;
+  for (const std::string& key : keys) {
+    if (groups.empty() || groups.back().size() == kKeysPerListing || !key.starts_with(prefix)) {
+      groups.emplace_back();
+      prefix = Path(key).parent_path().parent_path().native() + "/";
+    }
+    groups.back().insert(key);
+  }
+  return groups;
 }
 
 class MultipartWriter final : public ObjectWriter {
@@ -172,6 +194,10 @@ class S3Store final : public ObjectStore {
 
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override {
+    if (was_occupied(descriptor.key) && compare_object(descriptor) == Comparison::kDifferent) {
+      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
+                  format_location(descriptor.key));
+    }
     const S3Response response =
         client_.send_request({.method = "POST",
                               .key = descriptor.key,
@@ -202,7 +228,7 @@ class S3Store final : public ObjectStore {
       return true;
     }
     abort_upload(receipt.upload);
-    return is_exposed(object.descriptor);
+    return compare_object(object.descriptor) == Comparison::kEqual;
   }
 
   void discard_staging(const std::string& staging_name) override {
@@ -216,8 +242,21 @@ class S3Store final : public ObjectStore {
   }
 
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
-    for (std::uint64_t offset = 0;; offset += kMinimumPartBytes) {
-      const std::string chunk = download_range(descriptor.key, {offset, offset + kMinimumPartBytes});
+    read_object_range(descriptor, {0, kMaximumObjectBytes}, sink);
+  }
+
+  // The number of concurrent requests grows with each chunk, because the object's size is unknown.
+  void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override {
+    std::deque<std::future<std::string>> chunks;
+    for (std::size_t depth = 1; !range.empty() || !chunks.empty(); ++depth) {
+      while (!range.empty() && chunks.size() < std::min(depth, kMaximumPrefetchedChunks)) {
+        const Range part{range.begin, std::min(range.end, range.begin + kMinimumPartBytes)};
+        range.begin = part.end;
+        chunks.push_back(std::async(depth == 1 ? std::launch::deferred : std::launch::async,
+                                    &S3Store::download_range, this, descriptor.key, part));
+      }
+      const std::string chunk = chunks.front().get();
+      chunks.pop_front();
       if (!chunk.empty()) sink(as_bytes(chunk));
       if (chunk.size() < kMinimumPartBytes) return;
     }
@@ -233,6 +272,26 @@ class S3Store final : public ObjectStore {
   }
 
   void remove_object(const std::string& key) override { remove_record(key); }
+
+  std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
+    std::vector<std::set<std::string>> groups = group_adjacent_keys(keys);
+    std::vector<BlockingJob> jobs;
+    for (std::set<std::string>& group : groups) {
+      if (group.size() >= kMinimumListedKeyCount) jobs.emplace_back([&] { erase_listed_keys(group); });
+    }
+    run_jobs(std::exchange(jobs, {}));
+    std::set<std::string> absent_keys;
+    for (const std::string& key : groups | std::views::join) {
+      jobs.emplace_back([&] {
+        const S3Response response = client_.send_request({"HEAD", key});
+        if (!response.is_missing()) return response.check_success();
+        const std::scoped_lock lock(mutex_);
+        absent_keys.insert(key);
+      });
+    }
+    run_jobs(jobs);
+    return absent_keys;
+  }
 
   void run_jobs(std::span<const BlockingJob> jobs) override {
     std::vector<ThreadPermit> permits;  // The calling thread needs none.
@@ -281,19 +340,41 @@ class S3Store final : public ObjectStore {
     if (!response.is_missing()) response.check_success();
   }
 
-  bool is_exposed(const ObjectDescriptor& descriptor) {
+  Comparison compare_object(const ObjectDescriptor& descriptor) {
     S3Response response = client_.send_request({"HEAD", descriptor.key});
-    if (response.is_missing()) return false;
-    response.check_success();
-    if (response.headers[kSha256Header] == format_hex(descriptor.sha256)) return true;
-    spdlog::error("cannot publish {}: it exists with other content", format_location(descriptor.key));
-    return false;
+    if (!response.is_missing()) response.check_success();
+    const std::scoped_lock lock(mutex_);
+    occupied_keys_.erase(descriptor.key);
+    if (response.is_missing()) return Comparison::kAbsent;
+    if (response.headers[kSha256Header] == format_hex(descriptor.sha256)) return Comparison::kEqual;
+    occupied_keys_.insert(descriptor.key);
+    return Comparison::kDifferent;
+  }
+
+  bool was_occupied(const std::string& key) {
+    const std::scoped_lock lock(mutex_);
+    return occupied_keys_.contains(key);
+  }
+
+  // Erases the keys that one listing, which starts at the first of them, contains.
+  void erase_listed_keys(std::set<std::string>& keys) {
+    const Path directory = Path(client_.get_prefix() + *keys.begin()).parent_path();
+    const S3Request request{.method = "GET",
+                            .query = {{"list-type", "2"},
+                                      {"prefix", directory.parent_path().native() + "/"},
+                                      {"start-after", directory}}};
+    const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");
+    for (const pugi::xpath_node& match : document.document_element().select_nodes("Contents/Key")) {
+      const std::string key = match.node().child_value();
+      if (key.starts_with(client_.get_prefix())) keys.erase(key.substr(client_.get_prefix().size()));
+    }
   }
 
   S3Client client_;
   std::counting_semaphore<> thread_permits_{kMaximumJobThreads};
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
+  std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
 };
 
 }  // namespace

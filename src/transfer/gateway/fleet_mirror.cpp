@@ -36,7 +36,7 @@ FleetMirror::FleetMirror(const RoleServices& services, StatusPublisher& statuses
 void FleetMirror::schedule_status(const TransferStatus& status) {
   if (agent_.get_time() - sample_time_ > kDeliveryTimeout) {
     sample_time_ = agent_.get_time();
-    delivered_cursor_ = std::exchange(sampled_cursor_, catalog_.get_counts().last_cursor);
+    delivered_cursor_ = std::exchange(sampled_cursor_, catalog_.get_last_serial());
   }
   if (agent_.peers.get_open_gateways().empty() ||
       agent_.peers.select_gateway(status.orbital_node) != agent_.context.self)
@@ -68,8 +68,8 @@ void FleetMirror::send_backlog(NodeId gateway) {
   backlog.send_time = agent_.get_time();
   for (std::uint64_t cursor = backlog.after_cursor;;) {
     std::vector<TransferStatus> statuses;
-    for (CatalogEvent& event : catalog_.wait_for_events(cursor, kEventsPerPage, 0s)) {
-      cursor = event.cursor;
+    for (StatusRecord& event : catalog_.list_recent_events(cursor, kEventsPerPage)) {
+      cursor = event.serial;
       statuses.push_back(std::move(event.status));
     }
     if (statuses.empty()) return;

@@ -36,7 +36,7 @@ class FleetMirror {
   std::map<NodeId, std::set<TransferId>> inherited_ids_;
   std::map<NodeId, EventBacklog> backlogs_;
   // Samples of the catalog's cursor. Events up to the first have reached the gateways that are in contact.
-  std::uint64_t delivered_cursor_ = catalog_.get_counts().last_cursor;
+  std::uint64_t delivered_cursor_ = catalog_.get_last_serial();
   std::uint64_t sampled_cursor_ = delivered_cursor_;
   MonotonicTime sample_time_ = agent_.get_time();
   Timer send_timer_{agent_.context.loop, [this] { send_statuses(); }};

@@ -1,0 +1,161 @@
+#include "archive/published_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include "object_store/record_format.h"
+#include "status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumBatchSize = 1000;
+constexpr std::size_t kMaximumPageSize = 16'384;
+// Positions in the catalog: the number of deletion records that are applied, and that are known to be
+// finished.
+constexpr const char* kAppliedSource = "applied_deletions";
+constexpr const char* kFinishedSource = "finished_deletions";
+
+// It is created before any of its files is removed.
+struct DeletionRecord {
+  std::vector<TransferId> ids;
+  std::vector<std::string> keys;
+  bool is_finished = false;
+
+  OBT_FIELDS(ids, keys, is_finished)
+};
+
+std::string format_deletion_key(std::uint64_t index) { return fmt::format("deletions/{:012}", index); }
+
+void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(keys.size());
+  for (const std::string& key : keys) jobs.emplace_back([&] { store.remove_object(key); });
+  store.run_jobs(jobs);
+  spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
+}
+
+void finish_deletion(ObjectStore& store, std::uint64_t index, DeletionRecord record) {
+  remove_objects(store, record.keys);
+  record.is_finished = true;
+  store.replace_record(format_deletion_key(index), encode_record(record));
+}
+
+}  // namespace
+
+void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
+  std::vector<std::string> keys;
+  keys.reserve(files.size());
+  for (const TransferStatus& file : files) keys.push_back(format_file_key(file));
+  const std::set<std::string> absent_keys = store_->find_absent_objects({keys.begin(), keys.end()});
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    if (absent_keys.contains(keys[index])) files[index].is_deleted = true;
+  }
+}
+
+CatalogPage PublishedFiles::list_files(CatalogQuery query) const {
+  const bool is_deleted = query.is_deleted.value_or(false);
+  query.is_deleted = is_deleted ? std::nullopt : std::optional(false);
+  const std::size_t limit = query.limit;
+  query.limit = std::min(limit, kMaximumPageSize) + 1;
+  CatalogPage result;
+  for (bool has_more = true; has_more && !result.is_truncated;) {
+    CatalogPage page = catalog_.list_statuses(query);
+    has_more = page.is_truncated;
+    if (has_more) query.before = page.statuses.front().id;
+    query.limit = std::min(2 * query.limit, kMaximumPageSize);
+    mark_absent_files(page.statuses);
+    for (auto file = page.statuses.rbegin(); file != page.statuses.rend() && !result.is_truncated; ++file) {
+      if (file->is_deleted != is_deleted) continue;
+      result.is_truncated = result.statuses.size() == limit;
+      if (!result.is_truncated) result.statuses.push_back(std::move(*file));
+    }
+  }
+  std::ranges::reverse(result.statuses);
+  return result;
+}
+
+void PublishedFiles::visit_stream(const CatalogStream& stream,
+                                  const std::function<bool(std::vector<TransferStatus>)>& visitor) const {
+  std::uint64_t before_sequence = UINT64_MAX;
+  for (std::size_t limit = 1;; limit = std::min(10 * limit, kMaximumBatchSize)) {
+    std::vector<TransferStatus> files = catalog_.list_files(stream, before_sequence, limit);
+    if (files.empty()) return;
+    before_sequence = files.back().sequence;
+    mark_absent_files(files);
+    std::erase_if(files, std::mem_fn(&TransferStatus::is_deleted));
+    if (!files.empty() && !visitor(std::move(files))) return;
+  }
+}
+
+std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery& query) const {
+  std::vector<TransferStatus> latest_files;
+  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    visit_stream(stream, [&](std::vector<TransferStatus> files) {
+      if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
+        latest_files.push_back(std::move(files.front()));
+      return false;
+    });
+  }
+  return latest_files;
+}
+
+void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
+                                         const BatchVisitor& visitor) const {
+  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    std::uint64_t newer_count = 0;
+    visit_stream(stream, [&](std::vector<TransferStatus> files) {
+      std::vector<TransferStatus> expired_files;
+      for (TransferStatus& file : files) {
+        const bool is_old = !rule.published_before || file.final_time < rule.published_before;
+        if (newer_count++ >= rule.kept_count && is_old) expired_files.push_back(std::move(file));
+      }
+      if (!expired_files.empty()) visitor(std::move(expired_files));
+      return true;
+    });
+  }
+}
+
+void PublishedFiles::read_file(const TransferStatus& file, Range range, const ByteSink& sink) const {
+  const ObjectDescriptor descriptor{format_file_key(file), file.content->sha256, file.content->is_directory};
+  if (range == Range{0, file.content->size_bytes}) return store_->read_object(descriptor, sink);
+  store_->read_object_range(descriptor, range, sink);
+}
+
+void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
+  OBT_CHECK(!files.empty());
+  DeletionRecord record;
+  for (const TransferStatus& file : files) {
+    record.ids.push_back(file.id);
+    if (!file.is_missing) record.keys.push_back(format_file_key(file));
+  }
+  if (files.front().direction == Direction::kPull) {
+    remove_objects(*store_, record.keys);
+    return catalog_.apply_change({.deleted_ids = record.ids});
+  }
+  std::uint64_t index = apply_new_deletions();
+  while (!store_->create_record(format_deletion_key(index), encode_record(record))) ++index;
+  apply_new_deletions();
+  finish_deletion(*store_, index, std::move(record));
+}
+
+std::uint64_t PublishedFiles::apply_new_deletions() const {
+  std::uint64_t index = catalog_.read_position(kAppliedSource);
+  while (const auto record = load_record<DeletionRecord>(*store_, format_deletion_key(index)))
+    catalog_.apply_change({.deleted_ids = record->ids, .positions = {{kAppliedSource, ++index}}});
+  return index;
+}
+
+void PublishedFiles::finish_deletions() const {
+  const std::uint64_t record_count = apply_new_deletions();
+  for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
+    const auto record = load_record<DeletionRecord>(*store_, format_deletion_key(index));
+    if (record && !record->is_finished) finish_deletion(*store_, index, *record);
+    catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
+  }
+}
+
+void PublishedFiles::forget_deletions() const {
+  catalog_.apply_change({.clears_deletions = true, .positions = {{kAppliedSource, 0}, {kFinishedSource, 0}}});
+}
+
+}  // namespace obt

@@ -1,0 +1,47 @@
+// The files that transfers have left in the archive or in an inbox: which still exist, and their deletion.
+#pragma once
+
+#include "object_store/object_store.h"
+#include "status/catalog.h"
+
+namespace obt {
+
+// A file is deleted only if it meets both conditions.
+struct RetentionRule {
+  std::uint64_t kept_count = 1;  // The newest files of each stream that exist.
+  std::optional<WallTime> published_before;
+};
+
+// Methods block and throw Error. The store decides which files exist, because users may delete them there.
+class PublishedFiles {
+ public:
+  using BatchVisitor = std::function<void(std::vector<TransferStatus>)>;
+
+  PublishedFiles(Catalog& catalog, std::shared_ptr<ObjectStore> store)
+      : catalog_(catalog), store_(std::move(store)) {}
+
+  void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
+  // The matches that exist, or with query.is_deleted the others.
+  CatalogPage list_files(CatalogQuery query) const;
+  std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;  // One for each stream.
+  void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
+                           const BatchVisitor& visitor) const;
+  // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
+  void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
+
+  void delete_files(std::span<const TransferStatus> files) const;
+  // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
+  void finish_deletions() const;
+  void forget_deletions() const;  // After a restore, which may have brought files back.
+
+ private:
+  std::uint64_t apply_new_deletions() const;  // Returns the number of records.
+  // Visits batches of existing files by descending sequence number, while `visitor` returns true.
+  void visit_stream(const CatalogStream& stream,
+                    const std::function<bool(std::vector<TransferStatus>)>& visitor) const;
+
+  Catalog& catalog_;
+  std::shared_ptr<ObjectStore> store_;
+};
+
+}  // namespace obt

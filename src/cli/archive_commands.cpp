@@ -1,0 +1,105 @@
+// obt rm, prune and archive accept.
+#include "cli/commands.h"
+#include "cli/file_selector.h"
+#include "cli/text_format.h"
+
+namespace obt {
+namespace {
+
+struct RemoveOptions {
+  std::vector<std::string> selectors;
+};
+
+struct PruneOptions {
+  std::string selector;
+  QueryParameters parameters;
+  bool is_dry_run = false;
+};
+
+std::string format_deletions(const char* verb, const Json& files) {
+  std::vector<TableRow> rows;
+  for (const Json& file : files)
+    rows.push_back({verb, format_bytes(file["size_bytes"]), format_selector(file)});
+  return format_table(rows);
+}
+
+ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
+  std::vector<std::string> ids;  // All are resolved first, because a deletion changes `latest`.
+  for (const std::string& selector : options.selectors) {
+    if (!is_transfer_id(selector) && !parse_selector(session, selector).contains("sequence")) {
+      throw UsageError(fmt::format(
+          "selector '{}' has no sequence number; `obt prune --keep 0` deletes whole streams", selector));
+    }
+    ids.push_back(resolve_transfer_id(session, selector));
+  }
+  Json files = Json::array();
+  for (const std::string& id : ids)
+    files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
+  session.print_result({{"files", files}}, format_deletions("deleted", files));
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
+  QueryParameters query = parse_selector(session, options.selector, options.parameters);
+  if (query.contains("sequence"))
+    throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", options.selector));
+  if (query["keep"].empty() && query["older_than"].empty())
+    throw UsageError("a retention rule needs --keep, --older-than or both");
+  if (options.is_dry_run) query["dry_run"] = "true";
+  const Json result = session.client.post_json("/v1/prune", query);
+  const char* verb = options.is_dry_run ? "would delete" : "deleted";
+  session.print_result(result,
+                       fmt::format("{}{} {} files, {}\n", format_deletions(verb, result["files"]), verb,
+                                   result["file_count"].dump(), format_bytes(result["size_bytes"])));
+  return ExitStatus::kSuccess;
+}
+
+void register_rm(Command command) {
+  RemoveOptions& options = set_client_action(command, run_rm);
+  command.add_option("selectors", &options.selectors, "The files or directories to delete").set_required();
+  command.set_footer(fmt::format("{}Example: obt rm sat-01/checkpoints/12 --node archive-1", kSelectorHelp));
+}
+
+void register_prune(Command command) {
+  PruneOptions& options = set_client_action(command, run_prune);
+  command.add_option("selector", &options.selector,
+                     "NODE or NODE/STREAM; STREAM on an orbital node; by default all");
+  command.add_option("--stream", &options.parameters["stream"], "Only this stream");
+  command
+      .add_option("--keep,--keep-latest", &options.parameters["keep"],
+                  "Keep the newest N files of each stream (default: 1)")
+      .set_value_name("N")
+      .set_validator(parse_integer<std::uint64_t>);
+  command
+      .add_option("--older-than", &options.parameters["older_than"],
+                  "Delete only files that have been visible for this long")
+      .set_value_name("DURATION")
+      .set_validator(parse_duration);
+  command.add_flag("--dry-run", &options.is_dry_run, "List the files without deleting them");
+  command.set_footer("Example: obt prune sat-01/checkpoints --keep 10 --older-than 30d --node archive-1");
+}
+
+void register_accept(Command command) {
+  command.set_footer(
+      "Run it after restoring the store from a backup, or to continue with an empty or different store.\n"
+      "Files that the store lacks become `failed`, and streams continue after their last sequence numbers.");
+  command.set_action([](const GlobalOptions& options) {
+    ClientSession session(options);
+    const Json result = session.client.post_json("/v1/archive/accept");
+    session.print_result(result,
+                         fmt::format("{} is the fleet's archive.\n", result["store"].get<std::string>()));
+    return ExitStatus::kSuccess;
+  });
+}
+
+}  // namespace
+
+void register_archive_commands(Command root) {
+  register_rm(root.add_subcommand("rm", "Delete visible files"));
+  register_prune(root.add_subcommand("prune", "Delete old visible files by count and age"));
+  register_accept(
+      root.add_subcommand("archive", "Administer the archive's store")
+          .add_subcommand("accept", "Accept the store as the fleet's archive, whatever it lacks"));
+}
+
+}  // namespace obt

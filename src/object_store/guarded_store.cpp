@@ -1,0 +1,116 @@
+#include "object_store/guarded_store.h"
+
+namespace obt {
+
+void GuardedStore::refuse_access(StoreAccess access, std::string cause) {
+  const std::scoped_lock lock(mutex_);
+  refused_access_ = access;
+  refusal_cause_ = std::move(cause);
+}
+
+void GuardedStore::set_write_check(std::function<bool()> is_same_store) {
+  const std::scoped_lock lock(mutex_);
+  is_same_store_ = std::move(is_same_store);
+}
+
+template <typename Operation>
+auto GuardedStore::run_operation(const Operation& operation, StoreAccess access) {
+  std::unique_lock lock(mutex_);
+  if (!refusal_cause_.empty() && (refused_access_ == StoreAccess::kAny || refused_access_ == access))
+    throw Error(ErrorCode::kUnavailable, "{}", refusal_cause_);
+  lock.unlock();
+  try {
+    if constexpr (std::is_void_v<decltype(operation())>) {
+      operation();
+      ++success_count_;
+    } else {
+      auto result = operation();
+      ++success_count_;
+      return result;
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kAlreadyExists)
+      ++failure_count_;
+    throw;
+  }
+}
+
+// In a remote store the check is concurrent, so it costs no round trip.
+void GuardedStore::write_record(const BlockingJob& write) {
+  const auto check_store = [this] {
+    std::unique_lock lock(mutex_);
+    const std::function<bool()> is_same_store = is_same_store_;
+    lock.unlock();
+    if (is_same_store()) return;
+    const std::string cause = "the store was unmounted, emptied or restored";
+    refuse_access(StoreAccess::kAny, cause);
+    throw Error(ErrorCode::kUnavailable, "{}", cause);
+  };
+  run_operation(
+      [&] {
+        store_->run_jobs(std::to_array<BlockingJob>({check_store, write}));
+      },
+      StoreAccess::kRecordWrite);
+  ++written_record_count_;
+}
+
+bool GuardedStore::create_record(const std::string& key, ByteView bytes) {
+  bool is_created = false;
+  write_record([&] { is_created = store_->create_record(key, bytes); });
+  return is_created;
+}
+
+void GuardedStore::replace_record(const std::string& key, ByteView bytes) {
+  write_record([&] { store_->replace_record(key, bytes); });
+}
+
+std::optional<Bytes> GuardedStore::read_record(const std::string& key) {
+  return run_operation([&] { return store_->read_record(key); });
+}
+
+void GuardedStore::sync_records(const std::string& key) {
+  run_operation([&] { store_->sync_records(key); });
+}
+
+void GuardedStore::remove_record(const std::string& key) {
+  run_operation([&] { store_->remove_record(key); });
+}
+
+std::vector<std::string> GuardedStore::list_children(const std::string& key) {
+  return run_operation([&] { return store_->list_children(key); });
+}
+
+std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,
+                                                         const ObjectDescriptor& descriptor) {
+  return run_operation([&] { return store_->begin_object(staging_name, descriptor); });
+}
+
+bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
+  return run_operation([&] { return store_->expose_object(object, origin); });
+}
+
+void GuardedStore::discard_staging(const std::string& staging_name) {
+  run_operation([&] { store_->discard_staging(staging_name); });
+}
+
+void GuardedStore::read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) {
+  run_operation([&] { store_->read_object(descriptor, sink); });
+}
+
+void GuardedStore::read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) {
+  run_operation([&] { store_->read_object_range(descriptor, range, sink); });
+}
+
+void GuardedStore::read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) {
+  run_operation([&] { store_->read_range(key, offset, bytes); });
+}
+
+void GuardedStore::remove_object(const std::string& key) {
+  run_operation([&] { store_->remove_object(key); });
+}
+
+std::set<std::string> GuardedStore::find_absent_objects(const std::set<std::string>& keys) {
+  return run_operation([&] { return store_->find_absent_objects(keys); });
+}
+
+}  // namespace obt

@@ -1,0 +1,59 @@
+// The final statuses of a node in SQLite. See journal/sqlite-catalog.md.
+#pragma once
+
+#include <mutex>
+
+#include "core/file_system.h"
+#include "status/catalog_query.h"
+
+namespace obt {
+
+struct CatalogRow {
+  TransferStatus status;
+  bool is_amendment = false;           // It replaces a stored status. Otherwise the stored one is kept.
+  std::uint64_t version_1_cursor = 0;  // Clients may still hold it.
+};
+
+// One atomic change.
+struct CatalogChange {
+  std::vector<CatalogRow> rows;
+  bool clears_deletions = false;
+  std::vector<TransferId> deleted_ids;             // Sets is_deleted, also in statuses that are added later.
+  std::map<std::string, std::uint64_t> positions;  // How far each source of changes has been applied.
+};
+
+// Methods block, are thread-safe, and throw kMalformedData if the file is corrupt.
+class CatalogDatabase {
+ public:
+  explicit CatalogDatabase(Path path);  // An empty path keeps the database in memory.
+  ~CatalogDatabase();
+
+  void apply_change(const CatalogChange& change);
+
+  std::uint64_t read_position(const std::string& source);  // 0 if it was never set.
+  CatalogCounts read_counts();
+  std::optional<TransferStatus> read_status(const TransferId& id);
+  std::optional<TransferStatus> read_by_idempotency_key(const std::string& key);
+  // At most query.limit matches, by descending id.
+  std::vector<TransferStatus> list_statuses(const CatalogQuery& query);
+  // These two cover the visible files that are not deleted.
+  std::vector<CatalogStream> list_streams(CatalogQuery query);
+  std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
+                                         std::size_t limit);  // By descending sequence number.
+  // Returns nullopt unless after_cursor is 0 or the cursor of an event.
+  std::optional<std::vector<CatalogEvent>> list_events(std::uint64_t after_cursor, std::size_t limit);
+
+ private:
+  class Connection;
+
+  template <typename Reader>
+  auto run_reader(const Reader& reader);
+
+  const Path path_;
+  std::mutex writer_mutex_;
+  std::unique_ptr<Connection> writer_;
+  std::mutex pool_mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_readers_;
+};
+
+}  // namespace obt

@@ -1,0 +1,121 @@
+"""A cluster whose store and disks a test can back up, restore and damage, on both back ends."""
+
+import datetime
+import json
+import shutil
+import socket
+
+import pytest
+from command_support import push_path
+from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, find_free_port, run_obt, start_obt, wait_until
+from s3_support import BUCKET, format_archive_settings
+
+
+def remove_path(path):
+    if path.is_dir():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def copy_path(source, destination):
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    (shutil.copytree if source.is_dir() else shutil.copy)(source, destination)
+
+
+class ArchiveCluster:
+    """`store` is the store's root on disk. MinIO keeps each object there as a directory."""
+
+    def __init__(self, directory, minio):
+        self.directory = directory
+        self.minio = minio
+        self.store = minio.directory / "data" / BUCKET / "fleet" if minio else directory / "archive"
+        self.cluster_file = directory / "cluster.toml"
+        self.processes = {}
+        self.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21})
+
+    def configure_nodes(self, node_ids):
+        """Stops every node, and writes the configuration and the missing keys."""
+        self.kill_nodes(*self.processes)
+        self.nodes = {name: {"api": f"127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"} for name in node_ids}
+        text = format_archive_settings(self.minio.port) if self.minio else '[archive]\nstore = "archive"\n'
+        plan = f"{PLAN_HEADER}\n"
+        start = datetime.datetime.now(datetime.UTC)
+        for name, node_id in node_ids.items():
+            role = ROLES_BY_PREFIX[name.split("-")[0]]
+            text += (
+                f'[[nodes]]\nname = "{name}"\nid = {node_id}\ndata_directory = "data/{name}"\n'
+                f'role = "{role}"\nlisten = "127.0.0.1:{find_free_port()}"\n'
+                f'api = "{self.nodes[name]["api"]}"\n'
+            )
+            if role == "orbital":
+                end = start + datetime.timedelta(hours=1)
+                plan += f"{name},gs-01,{start.isoformat()},{end.isoformat()},400,100\n"
+        self.cluster_file.write_text(text)
+        (self.directory / "plan.csv").write_text(plan)
+        run_obt("keygen", "--cluster", self.cluster_file)
+
+    def start_nodes(self, *nodes):
+        for node in nodes:
+            self.processes[node] = self.start_command(node, "serve", stdout=None)
+        for node in nodes:
+            wait_until(lambda node=node: self.is_serving(node))
+
+    def is_serving(self, node):
+        assert self.processes[node].poll() is None, f"{node} exited"
+        return self.run_command(node, "status", expected_status=None).returncode == 0
+
+    def kill_nodes(self, *nodes):
+        for node in nodes:
+            self.processes[node].kill()
+            self.processes.pop(node).wait()
+
+    def get_data_directory(self, node):
+        return self.directory / "data" / node
+
+    def wipe_node(self, node):
+        self.kill_nodes(node)
+        remove_path(self.get_data_directory(node))
+
+    def start_command(self, node, *arguments, **options):
+        return start_obt(*arguments, "--cluster", self.cluster_file, "--node", node, **options)
+
+    def run_command(self, node, *arguments, **options):
+        return run_obt(*arguments, "--cluster", self.cluster_file, "--node", node, **options)
+
+    def run_json(self, node, *arguments, **options):
+        return json.loads(self.run_command(node, *arguments, "--json", **options).stdout)
+
+    def submit_file(self, name, stream="s"):
+        """Pushes a file whose content is its name."""
+        (self.directory / name).write_text(name)
+        return push_path(self, self.directory / name, stream=stream)
+
+    def wait_for_file(self, transfer):
+        return self.run_json("sat-01", "wait", transfer["id"], "--timeout", 60)
+
+    def publish_file(self, name, stream="s"):
+        return self.wait_for_file(self.submit_file(name, stream))
+
+    def list_files(self, *arguments, node="archive-1"):
+        """Returns the names by sequence number."""
+        return {file["sequence"]: file["name"] for file in self.run_json(node, "ls", *arguments)["files"]}
+
+    def get_status(self, transfer, node="archive-1"):
+        """Returns an empty dictionary while the node does not know the transfer."""
+        output = self.run_command(node, "status", transfer["id"], "--json", expected_status=None).stdout
+        return json.loads(output or "{}")
+
+    def list_problem_kinds(self, node="archive-1"):
+        return {problem["kind"] for problem in self.run_json(node, "status").get("problems", [])}
+
+
+@pytest.fixture(params=["directory", "s3"])
+def archive_cluster(request, tmp_path):
+    """sat-01, gs-01 and archive-1, running and in contact."""
+    cluster = ArchiveCluster(tmp_path, request.getfixturevalue("minio") if request.param == "s3" else None)
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        yield cluster
+    finally:
+        cluster.kill_nodes(*cluster.processes)
