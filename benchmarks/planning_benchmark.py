@@ -10,7 +10,8 @@ from planning_cases import GEOMETRIES, ORIGIN, PERIOD_S, run_scheduler, write_ca
 from scenario_files import read_rows
 
 SAMPLED_WAIT_COUNT = 80_000
-VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price 1"}
+VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price {price}"}
+PRICES = {"sun-synchronous": 0.45, "dawn-dusk": 0.55, "walker": 0.5, "large": 0.5}
 
 
 def read_advice(path: Path, push_times: dict[str, list[float]]) -> dict[str, list[float]]:
@@ -44,7 +45,9 @@ def run_case(directory: Path, geometry: str, seed: int, variants: list[str], opt
     first_come = score_plan(book_first_come(passes, stations), push_times, PERIOD_S, trial_count)
     print_score(f"{geometry} {seed} first-come", first_come, bound)
     for variant in variants:
-        elapsed_s = run_scheduler(directory, "plan.csv", f"{VARIANTS[variant]} {options}")
+        elapsed_s = run_scheduler(
+            directory, "plan.csv", f"{VARIANTS[variant].format(price=PRICES[geometry])} {options}"
+        )
         plan = read_contacts(directory / "plan.csv", ORIGIN)
         match_passes(plan, passes)
         assert book_first_come(plan, stations) == plan, "the plan exceeds a limit"

@@ -5,7 +5,7 @@ install(FILES packaging/obt.sysusers DESTINATION lib/sysusers.d RENAME obt.conf)
 install(FILES packaging/50-obt.conf DESTINATION lib/sysctl.d)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/obt)
 install(DIRECTORY docs DESTINATION share/doc/obt)
-install(DIRECTORY scenarios DESTINATION share/obt)
+install(DIRECTORY scenarios examples DESTINATION share/obt)
 install(FILES packaging/alerts.yml DESTINATION share/obt)
 
 set(CPACK_GENERATOR DEB)

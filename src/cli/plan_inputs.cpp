@@ -27,8 +27,10 @@ SelectedPlan fetch_live_plan(const GlobalOptions& global) {
       return node.id != session.node.id && plan.list_upcoming_contacts(node.id, WallTime::min(), 1).empty();
     });
   }
-  return {"the plan of " + session.node.name, plan.get_version(), to_plan_rows(plan.get_contacts(), cluster),
-          cluster};
+  std::vector<PlanRow> rows = to_plan_rows(plan.get_contacts(), cluster);
+  for (std::size_t line_number = 1; PlanRow & row : rows)
+    row.line_number = ++line_number;  // As `show --csv` prints.
+  return {"the plan of " + session.node.name, plan.get_version(), std::move(rows), cluster};
 }
 
 }  // namespace

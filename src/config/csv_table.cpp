@@ -108,9 +108,6 @@ auto parse_spreadsheet_quantity(std::string_view text, char field_separator, con
 }
 
 Duration parse_spreadsheet_duration(std::string_view text, char field_separator) {
-  // In the locales of semicolon-separated files, "10.800" is three hours.
-  if (field_separator == ';' && has_digit_grouping(text, '.') && get_leading_number(text) == text)
-    throw make_ambiguity_error(text);
   const std::vector<std::string> parts = split_csv_line(text, ':');
   if (parts.size() == 3) return parse_duration(fmt::format("{}h{}m{}s", parts[0], parts[1], parts[2]));
   return parse_spreadsheet_quantity(text, field_separator, parse_duration);
@@ -221,6 +218,7 @@ double CsvRow::get_number(std::string_view column) const {
 double CsvRow::get_number(std::string_view column, double minimum, double maximum,
                           std::string_view unit) const {
   return parse_field(column, [&](std::string_view text) {
+    if (text.ends_with(unit)) text = trim_whitespace(text.substr(0, text.size() - unit.size()));
     const double value = parse_spreadsheet_number(text, header_.separator);
     if (value < minimum || value > maximum) throw make_range_error(text, minimum, maximum, unit);
     return value;
@@ -237,7 +235,15 @@ std::uint64_t CsvRow::get_byte_size(std::string_view column) const {
   });
 }
 
+void CsvRow::reject_ambiguous_point(std::string_view column) const {
+  parse_field(column, [&](std::string_view text) {
+    if (header_.separator == ';' && has_digit_grouping(get_leading_number(text), '.'))
+      throw make_ambiguity_error(text);
+  });
+}
+
 Duration CsvRow::get_duration(std::string_view column) const {
+  reject_ambiguous_point(column);
   return parse_field(
       column, [&](std::string_view text) { return parse_spreadsheet_duration(text, header_.separator); });
 }

@@ -33,7 +33,7 @@ class CsvRow {
   bool has_value(std::string_view column) const { return !get_text(column).empty(); }
   std::string_view get_required_text(std::string_view column) const;
   double get_number(std::string_view column) const;  // Accepts a decimal comma and digit grouping.
-  // The error quotes the field as the file has it, followed by `unit`.
+  // The field may end with `unit`. The error quotes the number as the file has it.
   double get_number(std::string_view column, double minimum, double maximum,
                     std::string_view unit = {}) const;
   BitRate get_mbps(std::string_view column) const;
@@ -41,6 +41,8 @@ class CsvRow {
   std::uint64_t get_byte_size(std::string_view column) const;
   Duration get_duration(std::string_view column) const;
   bool get_boolean(std::string_view column) const;  // True or false, yes or no, 1 or 0.
+  // For a column whose values reach thousands: in a semicolon-separated file, "1.540" may be 1540.
+  void reject_ambiguous_point(std::string_view column) const;
   // From 0 to 10^15, rounded down. In a file that may have decimal commas, "20.000" and "20,000" are 20000.
   std::uint64_t get_count(std::string_view column) const;
 

@@ -11,6 +11,9 @@ constexpr std::size_t kMinimumCheckpointCount = 3;
 constexpr std::size_t kMaximumCheckpointCount = 9;
 // Files are one checkpoint if they follow each other within this fraction of the expected interval.
 constexpr int kIntervalPerFileGap = 30;
+// Smaller pushes, such as logs, are not checkpoints.
+constexpr double kMinimumFractionOfLargest = 0.1;
+constexpr double kMinimumFractionOfExpected = 0.01;
 constexpr int kMaximumSilentIntervalCount = 3;  // After that, the job that pushed has probably ended.
 constexpr double kDeviationPerMedianDeviation = 1.4826;  // For a normal distribution.
 
@@ -25,13 +28,18 @@ std::optional<double> compute_compression_ratio(std::span<const ObservedTransfer
 }
 
 std::vector<ObservedTransfer> list_recent_checkpoints(std::span<const ObservedTransfer> pushes,
-                                                      Duration maximum_gap) {
+                                                      const NodeDemand& expected) {
+  const Duration maximum_gap = expected.push_interval / kIntervalPerFileGap;
+  double minimum_bytes = kMinimumFractionOfExpected * expected.push_bytes;
   std::vector<ObservedTransfer> checkpoints;
   for (const ObservedTransfer& push : pushes) {
     if (checkpoints.empty() || push.submit_time - checkpoints.back().submit_time > maximum_gap)
       checkpoints.push_back({push.submit_time});
     checkpoints.back().size_bytes += push.size_bytes;
+    minimum_bytes = std::max(minimum_bytes, kMinimumFractionOfLargest * checkpoints.back().size_bytes);
   }
+  std::erase_if(checkpoints,
+                [&](const ObservedTransfer& checkpoint) { return checkpoint.size_bytes < minimum_bytes; });
   return {checkpoints.end() - std::min(checkpoints.size(), kMaximumCheckpointCount), checkpoints.end()};
 }
 
@@ -69,8 +77,7 @@ void apply_measurements(NodeDemand& demand, const NodeMeasurements& measurements
   apply_compression_ratios(demand, measurements);
   demand.push_backlog_bytes = measurements.push_backlog_bytes;
   demand.pull_backlog_bytes = measurements.pull_backlog_bytes;
-  const std::vector<ObservedTransfer> checkpoints =
-      list_recent_checkpoints(measurements.pushes, demand.push_interval / kIntervalPerFileGap);
+  const std::vector<ObservedTransfer> checkpoints = list_recent_checkpoints(measurements.pushes, demand);
   if (checkpoints.size() >= kMinimumCheckpointCount) apply_push_times(demand, checkpoints, now);
 }
 

@@ -16,7 +16,10 @@ class NameIndex {
     if (is_new) names_.emplace_back(name);
     return entry->second;
   }
+  // For a table with one row for each name.
   void add_unique_name(std::string_view name) {
+    if (to_lower_case(name) == "total")
+      throw Error(ErrorCode::kInvalidArgument, "'{}' is a row of sums: remove it", name);
     if (find_index(name)) throw Error(ErrorCode::kInvalidArgument, "{} has two rows", name);
     add_name(name);
   }

@@ -37,23 +37,37 @@ void attach_commitment(Candidate& candidate, std::set<TimeInterval>& contacts_of
   candidate.committed_interval = contacts_of_pair.extract(contact).value();
 }
 
+void replace_passes(SchedulingProblem& problem, std::vector<Candidate> candidates) {
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.pass.start; });
+  problem.passes.clear();
+  for (Candidate& candidate : candidates) {
+    if (candidate.committed_interval)
+      problem.commitments.push_back(
+          {{problem.passes.size(), *candidate.committed_interval}, candidate.is_frozen});
+    problem.passes.push_back(std::move(candidate.pass));
+  }
+}
+
 }  // namespace
 
 std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pass> current_plan,
                                   WallTime booking_deadline) {
   const std::vector<WallTime> freeze_times =
       compute_freeze_times(problem.traffic.size(), current_plan, booking_deadline);
+  std::set<NodeId> visible_nodes;
+  for (const Pass& pass : problem.passes) visible_nodes.insert(pass.node);
   std::vector<Pass> frozen_contacts;
   std::vector<Candidate> candidates;
   std::map<std::pair<NodeId, NodeId>, std::set<TimeInterval>> changeable_contacts;
   for (const Pass& contact : current_plan) {
     const TimeInterval interval{contact.start, contact.end};
-    // Without visibility for its time, a contact can only be kept.
-    if (contact.start < freeze_times[contact.node] || contact.end > problem.period.end) {
+    // A contact that the visibility does not cover can only be kept.
+    const bool is_covered = visible_nodes.contains(contact.node) && contact.start >= problem.period.start &&
+                            contact.end <= problem.period.end;
+    if (contact.start < freeze_times[contact.node] || !is_covered) {
       frozen_contacts.push_back(contact);
-      const Pass part =
-          clip_pass(contact, problem.period.start,
-                    problem.period.end + problem.stations[contact.station].setup + problem.slew);
+      const Duration gap = std::max(problem.stations[contact.station].setup, problem.slew);
+      const Pass part = clip_pass(contact, problem.period.start - gap, problem.period.end + gap);
       if (!part.rows.empty()) candidates.push_back({part, TimeInterval{part.start, part.end}, true});
     } else if (problem.stations[contact.station].is_available(interval)) {
       changeable_contacts[{contact.node, contact.station}].insert(interval);
@@ -68,15 +82,7 @@ std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pa
     attach_commitment(candidate, changeable_contacts[{visible.node, visible.station}]);
     if (is_bookable || candidate.committed_interval) candidates.push_back(std::move(candidate));
   }
-
-  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) { return candidate.pass.start; });
-  problem.passes.clear();
-  for (Candidate& candidate : candidates) {
-    if (candidate.committed_interval)
-      problem.commitments.push_back(
-          {{problem.passes.size(), *candidate.committed_interval}, candidate.is_frozen});
-    problem.passes.push_back(std::move(candidate.pass));
-  }
+  replace_passes(problem, std::move(candidates));
   return frozen_contacts;
 }
 

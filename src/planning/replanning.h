@@ -5,10 +5,9 @@
 
 namespace obt {
 
-// Limits `problem.passes` to what can still be booked, and adds the fleet's contacts as commitments. A
-// contact is frozen if it starts before `booking_deadline`, or if its node cannot learn of a change before it
-// starts. The period must start now. Returns the contacts that stay as they are: the frozen ones, and those
-// outside it.
+// Limits `problem.passes` to what can still be booked, and adds the fleet's contacts as commitments. Returns
+// the frozen contacts: those that start before `booking_deadline` or before their node can learn of a change,
+// and those of nodes and times that the passes do not cover.
 std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pass> current_plan,
                                   WallTime booking_deadline);
 

@@ -1,6 +1,7 @@
 #include "planning/station_table.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
 #include "config/csv_table.h"
@@ -13,19 +14,24 @@ namespace {
 constexpr double kMaximumAntennaCount = 1000;
 constexpr Duration kMaximumStationDuration = 24h;
 
-// No angle reaches 1,000, so a comma is a decimal comma. `hemispheres` has the positive letter first.
+// Accepts "-25.9" and "25,9° S". No angle reaches 1,000, so a comma is a decimal comma.
+// `hemispheres` has the positive letter first.
+double parse_angle(std::string_view field, std::string_view hemispheres) {
+  std::string text(field);
+  boost::replace_all(text, "\u2212", "-");
+  boost::replace_all(text, "\u00b0", " ");
+  boost::replace_all(text, ",", ".");
+  const std::size_t hemisphere_index = hemispheres.find(to_lower_case(text).back());
+  if (hemisphere_index == hemispheres.npos || std::isdigit(static_cast<unsigned char>(text.front())) == 0)
+    return parse_number(text);
+  text.pop_back();
+  return hemisphere_index == 0 ? parse_number(text) : -parse_number(text);
+}
+
 double read_angle(const CsvRow& row, std::string_view column, double minimum, double maximum,
                   std::string_view hemispheres = {}) {
   return row.parse_field(column, [&](std::string_view field) {
-    const std::size_t hemisphere_index =
-        field.starts_with('-') ? field.npos : hemispheres.find(to_lower_case(field).back());
-    std::string_view number =
-        trim_whitespace(field.substr(0, field.size() - (hemisphere_index == field.npos ? 0 : 1)));
-    if (constexpr std::string_view kDegreeSign = "\u00b0"; number.ends_with(kDegreeSign))
-      number.remove_suffix(kDegreeSign.size());
-    std::string text(number);
-    std::ranges::replace(text, ',', '.');
-    const double degrees = parse_number(text) * (hemisphere_index == 1 ? -1 : 1);
+    const double degrees = parse_angle(field, hemispheres);
     if (degrees < minimum || degrees > maximum) throw make_range_error(field, minimum, maximum, "degrees");
     return degrees;
   });
@@ -34,7 +40,10 @@ double read_angle(const CsvRow& row, std::string_view column, double minimum, do
 void read_site(const CsvRow& row, Site& site) {
   site.latitude_degrees = read_angle(row, "latitude", -90, 90, "ns");
   site.longitude_degrees = read_angle(row, "longitude", -180, 360, "ew");
-  if (row.has_value("altitude_m")) site.altitude_metres = row.get_number("altitude_m", -500, 30'000, "m");
+  if (row.has_value("altitude_m")) {
+    row.reject_ambiguous_point("altitude_m");
+    site.altitude_metres = row.get_number("altitude_m", -500, 30'000, "m");
+  }
   if (row.has_value("minimum_elevation"))
     site.minimum_elevation_degrees = read_angle(row, "minimum_elevation", -5, 90);
 }
@@ -58,7 +67,7 @@ void read_antennas(const CsvRow& row, Station& station) {
   if (row.has_value("whole_passes")) station.books_whole_passes = row.get_boolean("whole_passes");
   if (row.has_value("price")) station.price = row.get_number("price", 0, kMaximumPrice);
   if (row.has_value("failure_percent"))
-    station.failure_probability = row.get_number("failure_percent", 0, 100, "percent") / 100;
+    station.failure_probability = row.get_number("failure_percent", 0, 100, "%") / 100;
 }
 
 }  // namespace
@@ -93,7 +102,7 @@ void read_unavailable_periods(const TextSource& source, std::vector<Station>& st
 
 NameIndex index_station_names(std::span<const Station> stations) {
   NameIndex names;
-  for (const Station& station : stations) names.add_unique_name(station.name);
+  for (const Station& station : stations) names.add_name(station.name);
   return names;
 }
 

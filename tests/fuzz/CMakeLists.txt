@@ -2,7 +2,7 @@
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 add_library(fuzz_support STATIC ../link/test_network.cpp)
 target_include_directories(fuzz_support PUBLIC ..)
-target_link_libraries(fuzz_support PUBLIC obt_node obt_simulation)
+target_link_libraries(fuzz_support PUBLIC obt_node obt_planning obt_simulation)
 add_custom_target(fuzzers)
 
 foreach(source ${fuzzer_sources})

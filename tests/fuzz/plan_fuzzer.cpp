@@ -1,10 +1,13 @@
-// Encoded plans, plan.csv, cluster.toml and the files of every plan importer.
+// Encoded plans, plan.csv, cluster.toml and the files of every plan importer and of the planner.
 #include <sys/mman.h>
 
 #include <fstream>
 
 #include "fuzz/fuzz_target.h"
 #include "plan/import/plan_import.h"
+#include "planning/node_demand.h"
+#include "planning/orbit/orbit_file.h"
+#include "planning/orbit/visibility.h"
 #include "simulation/virtual_scheduler.h"
 
 namespace obt {
@@ -32,6 +35,15 @@ const std::vector<std::pair<std::string, std::string_view>> kSamples = {
      "Access   Start Time (UTCG)   Stop Time (UTCG)   Duration (sec)\n"
      "1   8 Jan 2027 12:01:00.250   8 Jan 2027 12:09:00.000   479.750\n"},
     {"stk", "Start Time (EpSec),Stop Time (EpSec)\n60,540\n"},
+    {"stations",
+     "station,latitude,longitude,altitude_m,antenna_count,setup_s\ngs,25.9 S,27.7,1540,2,0:00:45\n"},
+    {"demand", "node,first_push,push_interval,push_bytes,pull_per_day\nsat,60,3h,\"40,000\",1.5 GB\n"},
+    {"orbits",
+     "NODE 07\n1 A0123U 26200A   27008.50000000  .00001000  00000-0  50000-4 0  9998\n"
+     "2 A0123  97.5000 120.0000 0010000  90.0000 270.0000 15.10000000  1009\n"},
+    {"orbits",
+     R"([{"NORAD_CAT_ID": 7, "EPOCH": "2027-008T12:00:00", "MEAN_MOTION": 15.1, "ECCENTRICITY": 0.001,
+"INCLINATION": 97.5, "RA_OF_ASC_NODE": 120, "ARG_OF_PERICENTER": 90, "MEAN_ANOMALY": 270, "BSTAR": 5e-5}])"},
     {"gmat",
      "Target: N7\n\nObserver: Kiruna\nStart Time (UTC)     Stop Time (UTC)\n"
      "08 Jan 2027 12:01:00.000    08 Jan 2027 12:09:00.000\nNumber of events : 1\n"}};
@@ -62,6 +74,15 @@ void run_fuzz_input(ByteView input) {
     format_plan_rows(read_plan_rows({"plan.csv", as_text(content)}));
   } else if (format == "toml") {
     load_cluster_config(write_memory_file(content));
+  } else if (format == "stations") {
+    read_station_table({"stations.csv", as_text(content)}, StationColumns::kSite);
+    read_station_table({"stations.csv", as_text(content)}, StationColumns::kAntennas);
+  } else if (format == "demand") {
+    for (const NodeDemand& demand : read_demand_table({"demand.csv", as_text(content)}))
+      compute_traffic(demand, {kSimulationEpoch, kSimulationEpoch + 2h});
+  } else if (format == "orbits") {
+    compute_visibility(read_orbit_file(write_memory_file(content)), std::vector<Station>{{.site = {80, 0}}},
+                       {{kSimulationEpoch, kSimulationEpoch + 2h}});
   } else {
     const ImportOptions options{BitRate::from_mbps(600), BitRate::from_mbps(20), kSimulationEpoch, "sat",
                                 "gs"};

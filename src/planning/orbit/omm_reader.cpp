@@ -57,12 +57,19 @@ void validate_metadata(const OmmRecord& record) {
   check_choice("CENTER_NAME", {"earth"});
 }
 
+// A table with an empty field in the column may have been saved with "25544.0".
+std::uint32_t parse_catalog_number(std::string_view text) {
+  constexpr std::string_view kZeroFraction = ".0";
+  if (text.ends_with(kZeroFraction)) text.remove_suffix(kZeroFraction.size());
+  return parse_integer<std::uint32_t>(text);
+}
+
 ElementSet parse_record(const OmmRecord& record) {
   validate_metadata(record);
   ElementSet elements{.epoch = parse_value(record, "EPOCH", parse_time)};
   if (has_key(record, "OBJECT_NAME")) elements.name = parse_value(record, "OBJECT_NAME", std::identity());
   if (has_key(record, "NORAD_CAT_ID") || elements.name.empty())
-    elements.catalog_number = parse_value(record, "NORAD_CAT_ID", parse_integer<std::uint32_t>);
+    elements.catalog_number = parse_value(record, "NORAD_CAT_ID", parse_catalog_number);
   for (const NumericKey& key : kNumericKeys) {
     elements.*key.member = parse_value(record, key.name, [&](std::string_view text) {
       // In KVN, a unit in brackets may follow the number.
@@ -154,12 +161,13 @@ bool is_omm_text(std::string_view text) { return find_text_after_key(text).has_v
 
 std::vector<ElementSet> read_omm_text(const TextSource& source) {
   const std::string_view text = trim_whitespace(*source.text);
+  const std::string_view text_after_key = find_text_after_key(text).value_or("");
   std::vector<OmmRecord> records;
   if (text.starts_with('<')) {
     records = read_xml_records(source);
-  } else if (text.starts_with('[') || text.starts_with('{')) {
+  } else if (text.starts_with('[') || text.starts_with('{') || text_after_key.starts_with("\":")) {
     records = read_json_records(source);
-  } else if (find_text_after_key(text).value_or("").starts_with('=')) {
+  } else if (text_after_key.starts_with('=')) {
     records = read_kvn_records(source);
   } else {
     return read_csv_elements(source);

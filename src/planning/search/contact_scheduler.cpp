@@ -10,8 +10,10 @@ namespace {
 
 // Work is counted in steps of the wait estimator.
 constexpr std::uint64_t kStepsPerMove = 100;
-constexpr double kStepsPerPass = 120'000.0;
-constexpr double kMaximumStepCount = 2e9;
+constexpr double kStepsPerPass = 70'000;
+// Beyond this many passes, the work grows only with a power of their count.
+constexpr double kFullEffortPassCount = 4000;
+constexpr double kLargeProblemExponent = 0.2;
 constexpr int kStageCount = 200;
 constexpr double kInitialTemperature = 3.0;  // Minutes of wait.
 constexpr double kFinalTemperature = 0.02;
@@ -19,7 +21,7 @@ constexpr double kFinalTemperature = 0.02;
 constexpr double kTemperaturePerChangeCost = 0.2;
 
 constexpr double kPushMoveProbability = 0.1;
-constexpr double kUrgentPassProbability = 0.4;  // Of a pass that a push may use, instead of any pass.
+constexpr double kUrgentPassProbability = 0.5;  // Of a pass that a push may use, instead of any pass.
 constexpr double kBookedPassProbability = 0.2;
 constexpr double kFreeWindowProbability = 0.3;
 constexpr double kDropProbability = 0.1;
@@ -30,6 +32,11 @@ constexpr double kRestoreProbability = 0.2;
 constexpr double kCostlyExtensionProbability = 0.3;
 constexpr int kEdgeStepScaleCount = 5;  // An edge moves by up to 1, 1/2, ... 1/16 of the pass.
 
+double compute_step_budget(std::size_t pass_count) {
+  const double size = pass_count / kFullEffortPassCount;
+  return kStepsPerPass * kFullEffortPassCount * std::min(size, std::pow(size, kLargeProblemExponent));
+}
+
 class Annealer {
  public:
   Annealer(const SchedulingProblem& problem, const SearchOptions& options)
@@ -37,8 +44,7 @@ class Annealer {
 
   ContactSchedule run_search(const ProgressCallback& report_progress) {
     fill_free_time();
-    const double step_budget =
-        options_.effort * std::min(kStepsPerPass * model_.passes.size(), kMaximumStepCount);
+    const double step_budget = options_.effort * compute_step_budget(model_.passes.size());
     const double initial_temperature = problem_.commitments.empty()
                                            ? kInitialTemperature
                                            : std::clamp(kTemperaturePerChangeCost * options_.change_cost,

@@ -9,9 +9,9 @@ namespace {
 // A less likely failure is not enumerated: the pass then counts with its mean capacity.
 constexpr float kMinimumBranchProbability = 0.004F;
 constexpr std::size_t kMaximumBranchCount = 48;
-constexpr int kJitterSampleCount = 5;
-constexpr int kMaximumJitterSampleCount = 24;
-constexpr Seconds kMaximumSampleSpacing = 480;
+constexpr int kMinimumJitterStepCount = 2;
+constexpr int kMaximumJitterStepCount = 24;
+constexpr Seconds kMaximumJitterStep = 480;
 constexpr float kMinimumCapacityMargin = 0.01F;
 constexpr float kSquaredWaitWeight = 0.002F;  // For each square minute. It limits the longest waits.
 constexpr float kUnsentPushSeconds = 3600;    // After the period, for a push of which nothing was sent.
@@ -62,15 +62,15 @@ struct WaitEstimator::Completion {
 };
 
 WaitEstimate WaitEstimator::estimate_wait(const Timeline& contacts, const PushQuery& push) {
-  const int sample_count = push.spread == 0 ? 1
-                                            : std::clamp(2 * push.spread / kMaximumSampleSpacing,
-                                                         kJitterSampleCount, kMaximumJitterSampleCount);
-  const float weight = 1.0F / sample_count;
+  const int step_count =
+      std::clamp(2 * push.spread / kMaximumJitterStep, kMinimumJitterStepCount, kMaximumJitterStepCount);
   std::span<const Slot> slots = contacts.get_slots().subspan(contacts.find_index(push.time - push.spread));
   WaitEstimate estimate;
   Completion completion;
-  for (int sample = 0; sample < sample_count; ++sample) {
-    const float offset = push.spread * ((2 * sample + 1) * weight - 1);
+  // The trapezoidal rule. Without samples at both ends, the search would not allow for the latest pushes.
+  for (int sample = 0; sample <= step_count; ++sample) {
+    const float weight = (sample == 0 || sample == step_count ? 0.5F : 1.0F) / step_count;
+    const float offset = push.spread * (2.0F * sample / step_count - 1);
     const float time = push.time + offset;
     // Samples between the same two contacts complete at the same time.
     if (sample == 0 || (!slots.empty() && slots.front().start < time)) {
