@@ -112,7 +112,9 @@ void TarPacker::write_content(const TarEntry& entry, const ByteSink& sink) const
   const Path path = root_ / entry.path;
   if (!file_system_.get_status(path)) throw make_change_error(path);
   std::uint64_t remaining_bytes = entry.size_bytes;
-  BulkReader(file_system_, path, cache_mode_).read_to_end([&](ByteView chunk) {
+  const CacheMode cache_mode =
+      entry.size_bytes < kMinimumDirectFileBytes ? CacheMode::kBuffered : cache_mode_;
+  BulkReader(file_system_, path, cache_mode).read_to_end([&](ByteView chunk) {
     if (chunk.size() > remaining_bytes) throw make_change_error(path);
     remaining_bytes -= chunk.size();
     sink(chunk);

@@ -10,6 +10,8 @@
 namespace obt {
 
 inline constexpr std::size_t kMaximumTarPathBytes = 2048;
+// Direct I/O on a smaller file would wait for the disk longer than it saves.
+inline constexpr std::size_t kMinimumDirectFileBytes = 256 * kKibibyte;
 
 struct TarEntry {
   std::string path;

@@ -62,7 +62,7 @@ void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vect
   }
 }
 
-// Reads an archive's headers, and skips its contents.
+// Reads an archive's headers, and writes its small files.
 class TreeBuilder {
  public:
   TreeBuilder(FileSystem& file_system, const Path& tar_path, Path destination)
@@ -71,16 +71,17 @@ class TreeBuilder {
         input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
         input_size_(input_->get_size()) {}
 
-  // Returns one extent for each file.
+  // Returns one extent for each file that is still empty and should not be.
   std::vector<Extent> create_tree() {
     archive_read_support_format_tar(reader_.get());
     check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
     file_system_.create_directory(destination_);
     archive_entry* entry = nullptr;
     while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) create_entry(entry);
-    for (const Path& directory : directories_) file_system_.sync_directory(destination_ / directory);
-    file_system_.sync_directory(destination_);
-    return std::move(files_);
+    std::vector<Path> directories = {destination_};
+    for (const Path& directory : directories_) directories.push_back(destination_ / directory);
+    file_system_.sync_paths(small_files_, directories);
+    return std::move(large_files_);
   }
 
  private:
@@ -125,10 +126,16 @@ class TreeBuilder {
     create_directories(path.parent_path());
     if (file_system_.get_status(destination_ / path)) throw make_entry_error(name, "is a duplicate");
     const bool is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0;
-    file_system_.open_file(destination_ / path,
-                           is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
-                           CacheMode::kBuffered);
-    files_.push_back({destination_ / path, {0, size_bytes}, tar_offset});
+    const auto file = file_system_.open_file(
+        destination_ / path, is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
+        CacheMode::kBuffered);
+    if (size_bytes >= kMinimumDirectFileBytes)
+      return large_files_.push_back({destination_ / path, {0, size_bytes}, tar_offset});
+    Bytes content(size_bytes);
+    if (input_->read_at(tar_offset, content) < size_bytes)
+      throw Error(ErrorCode::kIo, "the tar archive was truncated while {} was unpacked", path.string());
+    file->write_at(0, content);
+    small_files_.push_back(destination_ / path);
   }
 
   void create_directories(const Path& path) {
@@ -147,7 +154,8 @@ class TreeBuilder {
   std::uint64_t input_offset_ = 0;
   std::array<std::uint8_t, kDirectIoAlignment> input_buffer_{};
   std::exception_ptr input_error_;
-  std::vector<Extent> files_;
+  std::vector<Extent> large_files_;
+  std::vector<Path> small_files_;
   std::set<Path> directories_;  // Relative to destination_.
   std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(), archive_read_free};
 };
@@ -165,8 +173,7 @@ std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& ta
     job_bytes = 0;
   };
   for (const Extent& file : TreeBuilder(file_system, tar_path, destination).create_tree()) {
-    // An empty file gets an extent too, so that it is synced.
-    for (std::uint64_t offset = 0; offset == 0 || offset < file.file_range.end; offset += kJobBytes) {
+    for (std::uint64_t offset = 0; offset < file.file_range.end; offset += kJobBytes) {
       extents.push_back(
           {file.path, {offset, std::min(offset + kJobBytes, file.file_range.end)}, file.tar_offset});
       job_bytes += extents.back().file_range.size();

@@ -59,6 +59,8 @@ class FileSystem {
   virtual std::vector<std::string> list_directory(const Path& path) = 0;  // Sorted names.
   virtual bool create_directory(const Path& path) = 0;  // One level. Returns false if it exists.
   virtual void sync_directory(const Path& path) = 0;
+  // All are on one file system.
+  virtual void sync_paths(std::span<const Path> files, std::span<const Path> directories);
   virtual void rename_path(const Path& from, const Path& to, RenameMode mode) = 0;  // Files or directories.
   // Returns false if the two paths are on different file systems.
   virtual bool create_hard_link(const Path& existing_path, const Path& new_path) = 0;

@@ -65,8 +65,17 @@ class PosixFile final : public File {
     if (fcntl(descriptor_, F_SETFL, O_DIRECT) != 0 && errno != EINVAL) throw_errno("set O_DIRECT on", path_);
   }
 
+  void sync_file_system() {
+    if (syncfs(descriptor_) != 0) throw_errno("sync the file system of", path_);
+  }
+
   void sync_metadata() {
     if (fsync(descriptor_) != 0) throw_errno("sync", path_);
+  }
+
+  // syncfs() reports a failed writeback only to its first caller, which may be another process.
+  void check_writeback() {
+    if (sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER) != 0) throw_errno("sync", path_);
   }
 
   std::size_t read_at(std::uint64_t offset, MutableByteView bytes) override {
@@ -176,6 +185,14 @@ bool PosixFileSystem::create_directory(const Path& path) {
 
 void PosixFileSystem::sync_directory(const Path& path) {
   PosixFile(path, O_RDONLY | O_DIRECTORY).sync_metadata();
+}
+
+// One syncfs() also waits for unrelated writes, but saves a disk flush for each file.
+void PosixFileSystem::sync_paths(std::span<const Path> files, std::span<const Path> directories) {
+  constexpr std::size_t kMaximumSingleSyncCount = 64;
+  if (files.size() <= kMaximumSingleSyncCount) return FileSystem::sync_paths(files, directories);
+  PosixFile(files.front(), O_RDONLY).sync_file_system();
+  for (const Path& path : files) PosixFile(path, O_RDONLY).check_writeback();
 }
 
 void PosixFileSystem::rename_path(const Path& from, const Path& to, RenameMode mode) {

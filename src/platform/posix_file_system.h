@@ -12,6 +12,7 @@ class PosixFileSystem final : public FileSystem {
   std::vector<std::string> list_directory(const Path& path) override;
   bool create_directory(const Path& path) override;
   void sync_directory(const Path& path) override;
+  void sync_paths(std::span<const Path> files, std::span<const Path> directories) override;
   void rename_path(const Path& from, const Path& to, RenameMode mode) override;
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
   void remove_path(const Path& path) override;
