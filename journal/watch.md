@@ -1,0 +1,27 @@
+# When a checkpoint is finished
+
+## Problem
+
+`obt watch` took a marker file as proof. Frameworks write that file inside a temporary directory (Orbax, some versions of Hugging
+Face), beside the checkpoints (DeepSpeed, Megatron), or not at all (Lightning). Rotation then deletes files in directory order, so
+the marker can outlive the weights. `tests/system/test_watch_frameworks.py` has the cases.
+
+## Decisions
+
+**The user names the framework.** Detection was rejected on paper: an unfinished Hugging Face checkpoint contains a finished
+DeepSpeed or DCP one, which a recursive search would push.
+
+**A tracker vouches for one checkpoint.** Treating everything older than the tracker as finished also pushes the remains of a
+crashed save. Pushing only the named one loses checkpoints when the watcher was down. So earlier ones are pushed unless a file is
+truncated, or their files are a strict subset of the named one's. That also skips, with a record, an unpushed checkpoint from before
+a job gained ranks.
+
+**Deletion is read from times, not remembered.** A list of files taken at first sight misses a directory that was already half
+deleted. A directory that was modified after every file in it last changed has lost an entry. Writers also remove lock files, so
+only a removal after a later checkpoint's completion, or over 2 s after the last write, counts.
+
+**Single files are checked by structure.** A settle time alone would push a crashed writer's file. ZIP has an end record, and
+safetensors states its size. Only other formats use the settle time.
+
+The rules for Orbax, DeepSpeed, Megatron, DCP and Lightning follow public copies of their saving code. Hugging Face's was written
+without its source at hand. The tests imitate the layouts, and do not run the frameworks.
