@@ -159,9 +159,7 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {
   if (!is_pull_reply(manifest)) signals_.schedule_signal(peer, manifest.id);
   if (ledger_.find_entry(manifest.id) == nullptr) {
-    // A node whose disk was rolled back must be able to repeat a pull that had finished.
-    const bool may_reopen = manifest.direction == Direction::kPull && !is_final(manifest.state);
-    if (context_.policy->is_released(manifest.id) && !may_reopen) return;
+    if (context_.policy->is_released(manifest.id)) return;
     if (ledger_.get_entries().size() >= kMaximumEntryCount) return;
   }
   if (!context_.policy->admit_manifest(manifest)) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manifest/fragment.h"
+#include "manifest/ticket.h"
 #include "security/key_ring.h"
 
 namespace obt {
@@ -58,12 +59,13 @@ struct Manifest {
   NodeId signer = kNoNode;
   Signature signature{};
   std::uint32_t signature_version = 1;  // 1 covers only the version 1 fields. sign_manifest() writes 2.
+  std::optional<Ticket> ticket;         // Pulls only.
   Bytes unknown_fields;
 
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
-             if_infeasible, priority, revision, state, sequence, signer, signature, signature_version)
+             if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

@@ -27,9 +27,10 @@ enum class MessageType {
   kCommandList,
   kStatusList,
   kBootReport,
-  kPullAuditRequest,
-  kPullAuditReply,
-  kMaximum = kPullAuditReply,
+  kStalledPullList,
+  kPullOfferList,
+  kPullLogNotice,
+  kMaximum = kPullLogNotice,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

@@ -3,7 +3,6 @@
 namespace obt {
 namespace {
 
-constexpr Duration kReopeningDelay = 2s;
 constexpr Duration kForwardedCommandTimeout = 5s;
 constexpr Duration kForwardedCommandPollInterval = 50ms;
 
@@ -13,22 +12,37 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
       archive_monitor_(*services.archive_monitor),
-      shards_(agent_, replies_, demands_, archive),
+      shards_(agent_.context, agent_.ledger, replies_, archive),
       sources_(services),
       publication_(services, archive, statuses_, sources_, failures_, collector_),
-      commands_(services, statuses_, sources_, failures_),
+      pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
+             sources_, shards_, [](NodeId, const BootId&) { return std::optional<Reason>(); }),
+      commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger, failures_),
       mirror_(services, statuses_, sources_) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
   agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState) {
     if (!agent_.context.is_gateway(peer)) return;
-    const std::uint64_t key_generation = agent_.context.keys.get_generation();
-    const bool have_keys_changed = std::exchange(signed_key_generation_, key_generation) != key_generation;
-    for (auto& [id, entry] : agent_.ledger.get_entries()) {
-      // The peer may still lack an order, and would reject it if its key has been retired since.
-      if (have_keys_changed && entry.manifest && entry.manifest->signer == agent_.context.self)
-        sign_manifest(*entry.manifest, agent_.context.self, agent_.context.keys);
-      agent_.ledger.schedule_notification(entry);
-    }
+    for (auto& [id, entry] : agent_.ledger.get_entries()) agent_.ledger.schedule_notification(entry);
+  });
+  sources_.report_observers.add_observer(std::bind_front(&CommandDispatcher::send_commands, &commands_));
+  connect_pulls();
+}
+
+void GatewayRole::connect_pulls() {
+  sources_.report_observers.add_observer([this](NodeId orbital_node) {
+    pulls_.handle_report(orbital_node, sources_.get_boot_id(orbital_node));
+  });
+  agent_.claims.signal_observers.add_observer(std::bind_front(&PullSource::handle_signal, &pulls_));
+  agent_.router.add_handler<Demand>([this](const MessageOrigin& origin, const Demand& demand) {
+    if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
+    demands_.set_demand(origin.node, demand);
+    pulls_.handle_demand(demand);
+  });
+  agent_.router.add_handler<FinalNotice>([this](const MessageOrigin& origin, const FinalNotice& notice) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+    if (entry != nullptr && entry->direction == Direction::kPull)
+      return pulls_.handle_final_notice(origin.node, *entry, notice);
+    publication_.handle_final_notice(origin, notice);
   });
   archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
 }
@@ -40,17 +54,7 @@ void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission,
   }
   Manifest request = factory_.create_manifest(orbital_node, Direction::kPull, submission);
   if (statuses_.reply_if_repeated(submission, callback)) return;
-  request.predecessor = commands_.find_last_order(orbital_node, request.stream);
-  sign_manifest(request, agent_.context.self, agent_.context.keys);
-  CustodyEntry& entry = *agent_.ledger.ensure_entry(request.id, orbital_node, Direction::kPull);
-  entry.idempotency_key = submission.idempotency_key;
-  entry.submission_index = factory_.allocate_submission_index();
-  agent_.ledger.merge_manifest(entry, request);
-  agent_.ledger.commit_manifest(entry);
-  shards_.resolve_request(entry, [this, orbital_node, id = entry.id, callback = std::move(callback)] {
-    commands_.estimate_bookings(orbital_node);
-    statuses_.reply_when_durable(id, callback);
-  });
+  pulls_.submit_ground_request(std::move(request), submission.idempotency_key, std::move(callback));
 }
 
 void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback) {
@@ -103,29 +107,17 @@ std::vector<NodeSummary> GatewayRole::list_summaries() const {
   return summaries;
 }
 
+// A gateway that is not the owner forwards, like any custodian.
 void GatewayRole::handle_change(const CustodyEntry& entry) {
-  for (const NodeId gateway : agent_.peers.get_open_gateways()) {
-    if (is_manifest_recipient(entry, gateway)) agent_.get_flow(gateway).offer_entry(entry);
-  }
-}
-
-// A gateway that is not the owner forwards, like any custodian. An order exists nowhere else until its node
-// adopts it, so every gateway gets a copy.
-bool GatewayRole::is_manifest_recipient(const CustodyEntry& entry, NodeId peer) const {
-  return peer == get_gateway(entry.orbital_node) ||
-         (is_unadopted_order(entry) && agent_.context.is_gateway(peer));
-}
-
-// A request that was still under way when its pull ended must not reopen it. A node that was rolled back
-// repeats its request.
-bool GatewayRole::admit_manifest(const Manifest& manifest) {
-  if (!is_released(manifest.id) || is_final(manifest.state)) return true;
-  return std::chrono::abs(agent_.get_wall_time() - *catalog_.find_status(manifest.id)->final_time) >
-         kReopeningDelay;
+  const NodeId owner = get_gateway(entry.orbital_node);
+  if (agent_.peers.is_open(owner)) agent_.flows.get_flow(owner).offer_entry(entry);
 }
 
 const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId peer) const {
-  if (!is_manifest_recipient(entry, peer)) return demands_.select_reply(entry, peer);
+  if (peer != get_gateway(entry.orbital_node)) return demands_.select_reply(entry, peer);
+  // The owner reads ground requests from the log. Only those of release 0.2.0 are signed, and may lack a
+  // ticket.
+  if (!entry.manifest || entry.manifest->signature == Signature{}) return nullptr;
   return entry.get_progress(peer).claim.manifest_revision < entry.get_manifest_revision() ? &*entry.manifest
                                                                                           : nullptr;
 }

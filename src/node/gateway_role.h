@@ -1,8 +1,8 @@
 // An archive node: the destination of pushes, the source of pulls, and the operator's view of the fleet.
 #pragma once
 
-#include "pull/source/pull_auditor.h"
-#include "pull/source/shard_server.h"
+#include "pull/demand_table.h"
+#include "pull/source/pull_source.h"
 #include "push/sink/publication_driver.h"
 #include "transfer/gateway/command_dispatcher.h"
 #include "transfer/gateway/fleet_mirror.h"
@@ -18,10 +18,10 @@ class GatewayRole final : public TransferEndpoint {
   void abandon_transfer(const TransferId& id, StatusCallback callback) override;
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
   std::vector<NodeSummary> list_summaries() const override;
-  bool is_catching_up() const override { return !publication_.has_read_logs(); }
+  bool is_catching_up() const override { return !publication_.has_read_logs() || !pulls_.has_read_logs(); }
 
  private:
-  bool admit_manifest(const Manifest& manifest) override;
+  bool admit_manifest(const Manifest&) override { return true; }
   bool admit_fragment(NodeId, const PayloadDescriptor&, Range) override { return true; }
   bool is_released(const TransferId& id) const override { return catalog_.has_final_status(id); }
   std::uint64_t get_credit_bytes(NodeId) const override {
@@ -36,7 +36,7 @@ class GatewayRole final : public TransferEndpoint {
   bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
 
   void handle_change(const CustodyEntry& entry);
-  bool is_manifest_recipient(const CustodyEntry& entry, NodeId peer) const;
+  void connect_pulls();
   // If another gateway owns the pending transfer, passes the command to it, replies and returns true.
   bool forward_to_owner(const TransferId& id, TransferCommand command, const StatusCallback& callback);
   void reply_when_applied(const TransferCommand& command, const TransferStatus& previous_status,
@@ -45,7 +45,6 @@ class GatewayRole final : public TransferEndpoint {
   // In gateway_status.cpp.
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
-  void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
 
   CustodyAgent& agent_;
   Catalog& catalog_;
@@ -55,16 +54,15 @@ class GatewayRole final : public TransferEndpoint {
                             agent_.ledger,  agent_.signals,
                             catalog_,       std::bind_front(&GatewayRole::describe_transfer, this)};
   TransferFactory factory_{agent_.context};
-  DemandTable demands_{agent_, replies_};
+  DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardServer shards_;
   SourceTracker sources_;
   FailureDetector failures_{agent_, sources_};
   ManifestCollector collector_{agent_, sources_};
-  PullAuditor pull_auditor_{agent_, sources_, collector_};
   PublicationDriver publication_;
+  PullSource pulls_;
   CommandDispatcher commands_;
   FleetMirror mirror_;
-  std::optional<std::uint64_t> signed_key_generation_;  // When this process last signed all of its orders.
 };
 
 }  // namespace obt

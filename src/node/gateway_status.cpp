@@ -32,7 +32,7 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   if (entry.direction == Direction::kPush) {
     describe_push(entry, status);
   } else {
-    describe_pull(entry, status);
+    pulls_.describe_pull(entry, status);
   }
   const bool needs_store =
       entry.direction == Direction::kPull || (entry.manifest && agent_.ledger.has_whole_payload(entry));
@@ -61,29 +61,6 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kInGroundCustody, "in custody at stations, on its way to the archive"};
-  }
-}
-
-void GatewayRole::describe_pull(const CustodyEntry& entry, TransferStatus& status) const {
-  if (const std::optional<SourceStatus>& source_status = sources_.get_knowledge(entry.id).source_status) {
-    const std::optional<TransferId>& predecessor = source_status->blocking_predecessor;
-    if (predecessor && !catalog_.has_final_status(*predecessor)) status.blocking_predecessor = predecessor;
-  } else {
-    const Booking booking = commands_.get_estimated_booking(entry.id);
-    status.eta = booking.eta;
-    status.deadline_status = booking.deadline_status;
-  }
-  if (entry.is_abandonment_requested) {
-    status.state = TransferState::kQueued;
-    status.reason = {ReasonCode::kAbandonmentRequested,
-                     fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason)};
-  } else if (const std::optional<std::string> reason = replies_.find_missing_object_reason(entry)) {
-    status.state = TransferState::kFailed;
-    status.reason = {ReasonCode::kObjectMissing, *reason};
-  } else if (status.blocking_predecessor && status.state == TransferState::kQueued) {
-    const std::optional<TransferStatus> predecessor = catalog_.find_status(*status.blocking_predecessor);
-    if (predecessor && predecessor->state == TransferState::kFailed)
-      status.reason = explain_blocking(predecessor->id);
   }
 }
 

@@ -6,8 +6,9 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     : agent_(services.agent),
       catalog_(services.catalog),
       schedule_(agent_.context, *agent_.link, agent_.peers, agent_.ledger, services.plans, statuses_),
-      inbox_space_(services),
-      inbox_(services, replies_, statuses_, schedule_, registry_, inbox_space_),
+      inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
+      inbox_(services.get_publisher_environment(), agent_.context.boot_id, agent_.ledger, replies_, catalog_,
+             statuses_, schedule_, registry_, inbox_space_),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);
@@ -27,7 +28,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
 
 void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {
   if (orbital_node != agent_.context.self) {
-    throw Error(ErrorCode::kInvalidArgument, "only an archive node can order a pull for node {}",
+    throw Error(ErrorCode::kInvalidArgument, "only an archive node can request a pull for node {}",
                 agent_.context.get_name(orbital_node));
   }
   inbox_.submit_pull(submission, callback);
@@ -76,7 +77,7 @@ bool OrbitalRole::admit_manifest(const Manifest& manifest) {
 
 bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) {
   const CustodyEntry* entry = agent_.ledger.find_entry(descriptor.id);
-  return entry != nullptr && inbox_.admit_fragment(*entry, descriptor);
+  return entry != nullptr && pull_reserver_.admit_fragment(*entry, descriptor);
 }
 
 IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
@@ -96,7 +97,9 @@ void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
                               notice.time);
     push_failures_.erase(notice.id);
   }
-  if (entry->direction == Direction::kPush || entry->is_closed()) agent_.ledger.release_entry(*entry);
+  if (entry->direction == Direction::kPull && !entry->is_closed())
+    return inbox_.adopt_outcome(*entry, notice.state);
+  agent_.ledger.release_entry(*entry);
 }
 
 void OrbitalRole::handle_command(const TransferCommand& command) {
@@ -104,9 +107,6 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   validate_manifest(manifest);
   if (manifest.orbital_node != agent_.context.self || is_released(manifest.id) || is_final(manifest.state))
     return;
-  if (agent_.ledger.find_entry(manifest.id) == nullptr && manifest.direction == Direction::kPull) {
-    inbox_.adopt_pull(manifest, /*is_predecessor_unknown=*/!command.failure.empty());
-  }
   CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
   if (entry == nullptr || entry->is_closed()) return;
   if (entry->direction == Direction::kPush && !command.failure.empty())

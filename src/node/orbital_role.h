@@ -1,10 +1,13 @@
 // An orbital node: the source of pushes and the destination of pulls.
 #pragma once
 
+#include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
 #include "status/ground_reporter.h"
+#include "transfer/messages.h"
+#include "transfer/node_role.h"
 
 namespace obt {
 
@@ -62,7 +65,11 @@ class OrbitalRole final : public TransferEndpoint {
   PushIntake intake_{agent_, statuses_, schedule_, registry_, inbox_space_};
   DownlinkSelector downlink_{agent_.context, *agent_.link,   agent_.peers, agent_.router, agent_.ledger,
                              agent_.claims,  agent_.auditor, agent_.flows, schedule_};
-  PullPlanner pull_planner_{agent_, replies_, statuses_, schedule_, inbox_, inbox_space_};
+  OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
+                        catalog_,       statuses_,    inbox_};
+  PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
+  PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
+                            statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
   RefusalReporter refusals_;
   GroundReporter reporter_{
       agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {

@@ -49,33 +49,26 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
 }
 
 void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& status) const {
-  status.blocking_predecessor = inbox_.find_predecessor(entry);
-  if (const std::optional<std::string> failure = inbox_.find_failure(entry)) {
+  if (entry.is_closed()) return;
+  const CustodyEntry* predecessor = inbox_.get_queue().find_predecessor(entry);
+  if (predecessor != nullptr) status.blocking_predecessor = predecessor->id;
+  if (const std::optional<Reason> failure = inbox_.find_failure(entry)) {
     status.state = TransferState::kFailed;
-    status.reason = {
-        replies_.find_missing_object_reason(entry) ? ReasonCode::kObjectMissing : ReasonCode::kContentInvalid,
-        *failure};
-  } else if (inbox_.is_waiting_for_storage(entry.id)) {
-    status.reason = {
-        ReasonCode::kWaitingForNodeStorage,
-        fmt::format("{}: size_bytes={} exceeds the {} bytes that are free for pulls", kStorageReason,
-                    status.content->size_bytes, inbox_space_.get_unreserved_bytes())};
+    status.reason = *failure;
+  } else if (const std::optional<Reason> storage_wait = pull_reserver_.explain_storage_wait(entry)) {
+    status.reason = *storage_wait;
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
     describe_complete_payload(status,
-                              inbox_.is_recovering(status.stream)
+                              awaits_ticket(*entry.manifest)
                                   ? Reason{ReasonCode::kWaitingForReply,
-                                           "waiting for the archive to confirm that no earlier pull was lost"}
+                                           "waiting for the archive to confirm its position in the stream"}
                                   : Reason{ReasonCode::kVerifying, "verifying"});
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {
     status.state = TransferState::kActive;
     status.reason = {status.content ? ReasonCode::kReceiving : ReasonCode::kWaitingForReply,
                      status.content ? "receiving" : "waiting for the archive's reply"};
-  } else if (status.blocking_predecessor &&
-             inbox_.find_failure(*agent_.ledger.find_entry(*status.blocking_predecessor))) {
-    status.reason = explain_blocking(*status.blocking_predecessor);
-  } else if (!inbox_space_.is_reserved(entry.id) && inbox_.is_waiting_for_storage(status.stream)) {
-    status.reason = {ReasonCode::kWaitingForNodeStorage,
-                     fmt::format("{}: an earlier pull of its stream does not fit", kStorageReason)};
+  } else if (predecessor != nullptr && inbox_.find_failure(*predecessor)) {
+    status.reason = explain_blocking(predecessor->id);
   }
 }
 

@@ -18,6 +18,8 @@ StationRole::StationRole(const RoleServices& services)
     : agent_(services.agent), catalog_(services.catalog), passes_(services.passes) {
   serve_manifest_queries(agent_);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
+  agent_.claims.signal_observers.add_observer(
+      std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));
   agent_.router.add_handler<FinalNotice>(std::bind_front(&StationRole::handle_final_notice, this));
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
   agent_.ledger.change_observers.add_observer(
@@ -119,9 +121,9 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   status.custody_bytes = entry.get_claimed_ranges().count_bytes();
   const NodeId next_hop =
       entry.direction == Direction::kPush ? get_gateway(entry.orbital_node) : entry.orbital_node;
-  if (const std::optional<std::string> reason = replies_.find_missing_object_reason(entry)) {
+  if (const std::optional<Reason> reason = replies_.find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
-    status.reason = {ReasonCode::kObjectMissing, *reason};
+    status.reason = *reason;
   } else if (agent_.peers.is_open(next_hop)) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kForwarding, "forwarding to " + agent_.context.get_name(next_hop)};

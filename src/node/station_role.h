@@ -47,8 +47,9 @@ class StationRole final : public NodeRole {
                             agent_.ledger,  agent_.signals,
                             catalog_,       std::bind_front(&StationRole::describe_transfer, this)};
   PushForwarder forwarder_{agent_};
-  DemandTable demands_{agent_, replies_};
-  ShardCache shard_cache_{agent_, replies_, demands_};
+  DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
+  ShardCache shard_cache_{agent_.context, agent_.peers,   agent_.router, agent_.ledger,
+                          agent_.storage, agent_.signals, replies_,      demands_};
   SignalMerger merger_{agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver};
   // Recently released pushes, so that their source does not take the release for a loss.
   std::set<TransferId> released_ids_;

@@ -7,30 +7,36 @@ IntervalSet clip_to_segments(const IntervalSet& ranges, const PayloadDescriptor&
                            descriptor);
 }
 
-DemandTable::DemandTable(CustodyAgent& agent, ReplyTable& replies) : agent_(agent), replies_(replies) {
-  agent_.ledger.change_observers.add_observer(std::bind_front(&DemandTable::handle_change, this));
-  agent_.claims.signal_observers.add_observer(std::bind_front(&DemandTable::handle_signal, this));
-  agent_.peers.contact_observers.add_observer(std::bind_front(&DemandTable::handle_contact_state, this));
+DemandTable::DemandTable(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+                         FlowTable& flows, ReplyTable& replies)
+    : context_(context), ledger_(ledger), flows_(flows), replies_(replies) {
+  ledger_.subscribe(kSendEvents, std::bind_front(&DemandTable::offer_entry, this));
+  claims.signal_observers.add_observer(std::bind_front(&DemandTable::handle_signal, this));
+  peers.contact_observers.add_observer(std::bind_front(&DemandTable::handle_contact_state, this));
 }
 
 void DemandTable::set_demand(NodeId peer, const Demand& demand) {
-  if (demand.items.size() > kMaximumDemandItems || !agent_.context.is_orbital(demand.orbital_node)) return;
+  if (demand.items.size() > kMaximumDemandItems || !context_.is_orbital(demand.orbital_node)) return;
   const Key key{demand.orbital_node, peer};
-  std::map<TransferId, std::size_t> affected = std::exchange(demands_[key], {demand}).indices;
+  IndexedDemand previous = std::exchange(demands_[key], {demand});
+  std::map<TransferId, std::size_t> affected = previous.indices;
   bool has_new_ranks = false;
   for (std::size_t index = 0; index < demand.items.size(); ++index) {
-    demands_[key].indices[demand.items[index].id] = index;
-    has_new_ranks |= affected.try_emplace(demand.items[index].id, index).first->second != index;
+    const DemandItem& item = demand.items[index];
+    demands_[key].indices[item.id] = affected[item.id] = index;
+    if (const auto known = previous.indices.find(item.id); known != previous.indices.end())
+      has_new_ranks |= known->second != index || previous.demand.items[known->second].rank != item.rank;
   }
   if (demand.items.empty()) demands_.erase(key);
 
-  if (has_new_ranks) agent_.get_flow(peer).update_ranks();
+  if (has_new_ranks) flows_.get_flow(peer).update_ranks();
   for (const auto& [id, index] : affected) {
-    CustodyEntry* entry = agent_.ledger.find_entry(id);
+    CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr || entry->direction != Direction::kPull) continue;
     if (select_reply(*entry, peer) != nullptr) replies_.renew_reply(*entry);
     entry->peers[peer].in_flight &= get_demanded_ranges(*entry, peer);
-    agent_.ledger.schedule_notification(*entry);
+    offer_entry(*entry);
+    demand_observers.notify_observers(*entry);
   }
 }
 
@@ -68,20 +74,22 @@ std::int64_t DemandTable::get_rank(const CustodyEntry& entry, NodeId peer) const
     return -2 * std::int64_t{entry.manifest->priority} - (entry.manifest->deadline ? 1 : 0);
   }
   const DemandItem* item = find_item(entry, peer);
-  return item == nullptr ? 0 : item - demands_.at({entry.orbital_node, peer}).demand.items.data();
+  if (item == nullptr) return 0;
+  const std::size_t index = demands_.at({entry.orbital_node, peer}).indices.at(entry.id);
+  return static_cast<std::int64_t>(item->rank * kMaximumDemandItems + index);
 }
 
-void DemandTable::handle_change(const CustodyEntry& entry) {
+void DemandTable::offer_entry(const CustodyEntry& entry) {
   if (entry.direction != Direction::kPull) return;
   for (auto indexed = demands_.lower_bound({entry.orbital_node, kNoNode});
        indexed != demands_.end() && indexed->first.first == entry.orbital_node; ++indexed) {
-    if (indexed->second.indices.contains(entry.id)) agent_.get_flow(indexed->first.second).offer_entry(entry);
+    if (indexed->second.indices.contains(entry.id)) flows_.get_flow(indexed->first.second).offer_entry(entry);
   }
 }
 
 void DemandTable::handle_signal(NodeId peer, const CustodySignal& signal) {
   for (const Holding& holding : signal.holdings) {
-    const CustodyEntry* entry = agent_.ledger.find_entry(holding.id);
+    const CustodyEntry* entry = ledger_.find_entry(holding.id);
     if (entry == nullptr || find_item(*entry, peer) == nullptr) continue;
     IndexedDemand& indexed = demands_.at({entry->orbital_node, peer});
     indexed.demand.items[indexed.indices.at(entry->id)].ranges -= entry->get_progress(peer).claim.ranges;

@@ -1,15 +1,17 @@
 // The sending side of a pull hop, for stations and gateways: records what each receiver demands.
 #pragma once
 
-#include "custody/custody_agent.h"
+#include "custody/claim_tracker.h"
+#include "custody/flow_table.h"
+#include "pull/messages.h"
 #include "pull/reply_table.h"
-#include "transfer/messages.h"
 
 namespace obt {
 
 class DemandTable {
  public:
-  DemandTable(CustodyAgent& agent, ReplyTable& replies);
+  DemandTable(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims, FlowTable& flows,
+              ReplyTable& replies);
 
   void set_demand(NodeId peer, const Demand& demand);
   // The items that remain after the peer's acknowledgments.
@@ -21,6 +23,8 @@ class DemandTable {
   // Pulls go in the order of the demand. Pushes go by priority, then those with a deadline, then the oldest.
   std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const;
 
+  ObserverList<const CustodyEntry&> demand_observers;  // A peer's demand for the pull was replaced.
+
  private:
   struct IndexedDemand {
     Demand demand;
@@ -29,11 +33,13 @@ class DemandTable {
   using Key = std::pair<NodeId, NodeId>;  // Orbital node and peer.
 
   const DemandItem* find_item(const CustodyEntry& entry, NodeId peer) const;
-  void handle_change(const CustodyEntry& entry);
+  void offer_entry(const CustodyEntry& entry);
   void handle_signal(NodeId peer, const CustodySignal& signal);
   void handle_contact_state(NodeId peer, ContactState state);
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  Ledger& ledger_;
+  FlowTable& flows_;
   ReplyTable& replies_;
   std::map<Key, IndexedDemand> demands_;
 };

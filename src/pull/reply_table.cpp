@@ -31,10 +31,11 @@ void ReplyTable::renew_reply(CustodyEntry& entry) {
   ledger_.announce_content(entry, replies_.get(entry.id).content);
 }
 
-std::optional<std::string> ReplyTable::find_missing_object_reason(const CustodyEntry& entry) const {
+std::optional<Reason> ReplyTable::find_missing_object_reason(const CustodyEntry& entry) const {
   const Manifest* reply = find_reply(entry.id);
   if (reply == nullptr || entry.find_content() != nullptr) return std::nullopt;
-  return fmt::format("the object \"{}\" does not exist in the archive", reply->name);
+  return Reason{ReasonCode::kObjectMissing,
+                fmt::format("the object \"{}\" does not exist in the archive", reply->name)};
 }
 
 }  // namespace obt

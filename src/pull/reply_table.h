@@ -3,6 +3,7 @@
 
 #include "custody/bundle_receiver.h"
 #include "custody/entry_table.h"
+#include "status/reason.h"
 
 namespace obt {
 
@@ -16,7 +17,7 @@ class ReplyTable {
   void merge_reply(CustodyEntry& entry, const Manifest& reply);  // Keeps the higher revision.
   // Receivers reject a reply whose key was retired. A gateway signs it again, and a station forgets it.
   void renew_reply(CustodyEntry& entry);
-  std::optional<std::string> find_missing_object_reason(const CustodyEntry& entry) const;
+  std::optional<Reason> find_missing_object_reason(const CustodyEntry& entry) const;
 
  private:
   NodeContext& context_;

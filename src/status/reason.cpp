@@ -35,6 +35,8 @@ std::string_view to_string(ReasonCode code) {
     case kObjectMissing: return "object_missing";
     case kDataLost: return "data_lost";
     case kContentInvalid: return "content_invalid";
+    case kLostWithDisk: return "lost_with_disk";
+    case kRecordingOutcome: return "recording_outcome";
     case kOutOfOrder: return "out_of_order";
     case kUnknown: break;
   }

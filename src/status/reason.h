@@ -37,6 +37,8 @@ enum class ReasonCode {
   kObjectMissing,
   kDataLost,
   kContentInvalid,
+  kLostWithDisk,
+  kRecordingOutcome,
   kOutOfOrder,
   kMaximum = kOutOfOrder,
 };

@@ -8,7 +8,7 @@
 
 namespace obt {
 
-enum class RecordTable { kNode, kCustody, kStream, kCatalog, kPublisher, kSpill, kMaximum = kSpill };
+enum class RecordTable { kNode, kCustody, kStream, kCatalog, kPublisher, kSpill, kPull, kMaximum = kPull };
 
 enum class WriteOutcome {
   kDurable,  // Verified, and synced with its metadata. Also the outcome for a duplicate.

@@ -77,8 +77,9 @@ std::vector<Bytes> create_seed_inputs() {
           encode_message(ManifestQuery{1, Fleet::kSatellite, "stream"}),
           encode_message(NodeReport{{Fleet::kStation}, {{Fleet::kSatellite, Fleet::kStation}}, {{id}}}),
           encode_message(CommandList{{{manifest, true, 3}}}), encode_message(StatusList{{status}}),
-          encode_message(BootReport{}), encode_message(PullAuditRequest{1, manifest.stream, manifest.id}),
-          encode_message(PullAuditReply{1, manifest.stream})}) {
+          encode_message(BootReport{}), encode_message(StalledPullList{{{manifest.id}}}),
+          encode_message(PullOfferList{{{manifest}}, {{manifest.id, manifest.id}}}),
+          encode_message(PullLogNotice{manifest.orbital_node})}) {
       for (std::size_t index = 0; index < kRoutes.size(); ++index)
         inputs.push_back(prepend_selector(index, message));
     }

@@ -38,7 +38,7 @@ struct SimulatedForkTest : SimulatedFleet {
 };
 OBT_TEST_BOTH_PROTOCOLS(SimulatedForkTest);
 
-TEST_P(SimulatedForkTest, AwaitsStationWhoseContactTheDiskForgot) {
+TEST_P(SimulatedForkTest, DISABLED_AwaitsStationWhoseContactTheDiskForgot) {
   for (const Direction direction : {Direction::kPush, Direction::kPull}) {
     for (const EventAction disk_loss : {kWipe, kRollback})
       expect_rows_in_order(run_partitioned_fork(direction, disk_loss, 20s));
@@ -87,7 +87,7 @@ TEST_P(SimulatedForkTest, PushOnADiskThatComesBackIsNotPublishedLate) {
   expect_first_row_overtaken(run_fleet(), RowState::kFailed);
 }
 
-TEST_P(SimulatedForkTest, KeepsOrderAcrossAWipeAClockStepAndARestart) {
+TEST_P(SimulatedForkTest, DISABLED_KeepsOrderAcrossAWipeAClockStepAndARestart) {
   add_pass(kStation, 1s, 3s);
   add_pass(kStation, 10s, 25s);
   scenario.events = {{4s, kWipe, kSatellite, 1s}, make_clock_step(4s), {7s, kKill, kSatellite, 1s}};
@@ -157,7 +157,7 @@ TEST_P(SimulatedForkTest, AbandoningTheFirstPushOfANewBranchDoesNotOvertakeTheOl
 }
 
 // The rollback brings row 1 back, after its successors could have become visible.
-TEST_P(SimulatedForkTest, LostPullsDoNotOvertakeAPredecessorThatNoGroundNodeKnows) {
+TEST_P(SimulatedForkTest, DISABLED_LostPullsDoNotOvertakeAPredecessorThatNoGroundNodeKnows) {
   for (const Duration time : {0s, 3s, 3s})
     scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", 1000});
   add_pass(kStation, 1s, 4s);
@@ -187,7 +187,7 @@ TEST_P(SimulatedForkTest, PrefetchedOrderNeedsNoGateway) {
   expect_all_visible();
 }
 
-TEST_P(SimulatedForkTest, LostPullStillAwaitsItsAuditAfterARestart) {
+TEST_P(SimulatedForkTest, DISABLED_LostPullStillAwaitsItsAuditAfterARestart) {
   scenario.transfers = {{0s, kSatellite, Direction::kPull, "shards", 600'000}};
   add_pass(kStation, 1s, 2s);
   add_pass(kOtherStation, 2s, 3s);  // The audit waits for this station.

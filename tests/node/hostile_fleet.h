@@ -3,6 +3,7 @@
 
 #include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
+#include "pull/messages.h"
 #include "security/node_key_ring.h"
 #include "simulation/simulated_event_loop.h"
 #include "simulation/simulated_file_system.h"

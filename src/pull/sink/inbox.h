@@ -1,9 +1,12 @@
-// The life cycle of an orbital node's pulls: stream order, admission, storage and publication.
+// The life cycle of an orbital node's pulls: request, ticket, admission, publication and outcome.
 #pragma once
 
+#include "core/round_robin_set.h"
 #include "publication/publisher.h"
+#include "pull/messages.h"
 #include "pull/reply_table.h"
-#include "pull/sink/pull_recovery.h"
+#include "pull/sink/pull_queue.h"
+#include "pull/sink/ticket_store.h"
 #include "transfer/orbital/inbox_space.h"
 #include "transfer/orbital/transfer_registry.h"
 
@@ -11,31 +14,27 @@ namespace obt {
 
 class Inbox final : private PublisherClient {
  public:
-  Inbox(const RoleServices& services, ReplyTable& replies, StatusPublisher& statuses,
+  Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Ledger& ledger,
+        const ReplyTable& replies, const Catalog& catalog, StatusPublisher& statuses,
         TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space);
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
-  // Takes over a pull that was ordered from the ground, or that this node lost with its disk.
-  // is_predecessor_unknown: the gateway has neither the request nor the outcome of request.predecessor.
-  void adopt_pull(Manifest request, bool is_predecessor_unknown);
   void abandon_pull(CustodyEntry& entry);
+  void accept_offer(const PullOffer& offer);  // Of a pull that is not final here. Adopts an unknown one.
+  // The log has an outcome of this open pull, which a disk that the node has lost reported.
+  void adopt_outcome(CustodyEntry& entry, TransferState state);
+  // Returns whether the pull is published from an equal file in the inbox, and so needs no data.
+  bool copy_if_held(const CustodyEntry& entry);
 
-  // Reserves storage in send order. Returns the pulls that need a reply or data, in that order.
-  std::vector<CustodyEntry*> select_pulls(std::uint64_t lookahead_bytes);
-  bool admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor);
-
-  std::optional<std::string> find_failure(const CustodyEntry& entry) const;
-  std::optional<TransferId> find_predecessor(const CustodyEntry& entry) const;
-  bool is_recovering(const std::string& stream) const { return recovery_.is_recovering(stream); }
-  bool has_unreserved_pulls() const { return !unreserved_ids_.empty(); }
-  bool is_waiting_for_storage(const TransferId& id) const { return unreserved_ids_.contains(id); }
-  bool is_waiting_for_storage(const std::string& stream) const {
-    return unreserved_streams_.contains(stream);
-  }
+  std::optional<Reason> find_failure(const CustodyEntry& entry) const;
+  // The pulls that only the archive can continue. If there are too many, they take turns.
+  StalledPullList select_stalled_pulls();
+  // Whether the pull lacks a ticket, and every earlier request of its stream has had its turn.
+  bool is_next_request(const CustodyEntry& entry) const;
+  PullQueue& get_queue() { return queue_; }
+  const PullQueue& get_queue() const { return queue_; }
 
  private:
-  using StreamPosition = std::tuple<std::string, std::uint64_t, TransferId>;  // Stream, submission index, id.
-
   void handle_outcome(const PublicationOutcome& outcome) override;
   bool has_outcome(const TransferId& id) const override { return catalog_.has_final_status(id); }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
@@ -43,42 +42,35 @@ class Inbox final : private PublisherClient {
   void handle_local_copy_mismatch(const TransferId& id) override;
   void collect_manifests(const Manifest&, bool, std::function<void()> callback) override { callback(); }
 
-  static StreamPosition get_position(const CustodyEntry& entry);
-  std::vector<CustodyEntry*> list_stream_pulls(const std::string& stream) const;
-  std::optional<TransferId> find_previous_pull(const StreamPosition& position) const;
-  std::uint64_t select_lost_pull_index(const Manifest& request) const;
-  std::optional<TransferId> find_overtaking_pull(const CustodyEntry& lost_entry) const;
-  bool has_lost_predecessor(const Manifest& lost_request, bool is_unknown_to_gateway) const;
-  void refuse_pull(CustodyEntry& entry, const Reason& reason,
-                   DeadlineStatus deadline_status = DeadlineStatus::kNone);
-  void handle_change(CustodyEntry& entry);
-  bool awaits_predecessor_size(const CustodyEntry& entry) const;
-  void admit_content(CustodyEntry& entry, const Content& content);
-  void update_publisher(const CustodyEntry& entry);
-  void update_successor(const CustodyEntry& entry);
+  void restore_pulls();
+  void handle_manifest_change(CustodyEntry& entry);
+  void handle_booking(const TransferId& id);
+  std::optional<Reason> find_deadline_refusal(const Manifest& request, std::uint64_t payload_bytes);
+  void accept_reply(CustodyEntry& entry, const Manifest& reply);
+  void advance_stream(const std::string& stream);
+  void order_pull(CustodyEntry& entry, std::uint64_t ticket_number);
+  void revise_request(CustodyEntry& entry, const std::optional<Ticket>& ticket);
+  void refuse_pull(CustodyEntry& entry, const Reason& reason);
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
-  std::vector<CustodyEntry*> list_pulls_in_send_order() const;
-  void update_unreserved_streams();
-  void cancel_reservation(CustodyEntry& entry);
-  bool reclaim_storage(const CustodyEntry& entry, std::uint64_t size_bytes);
-  bool reserve_storage(CustodyEntry& entry, std::set<std::string_view>& blocked_streams);
-  bool copy_if_held(const CustodyEntry& entry);
+  void update_pull(CustodyEntry& entry);
+  bool lacks_ticket(const CustodyEntry& entry) const;
 
-  CustodyAgent& agent_;
-  ReplyTable& replies_;
-  Catalog& catalog_;
+  EventLoop& loop_;
+  BootId boot_id_;
+  Ledger& ledger_;
+  const ReplyTable& replies_;
+  const Catalog& catalog_;
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
   InboxSpace& space_;
-  PullRecovery recovery_{agent_};
-  std::unique_ptr<Publisher> publisher_;
-  std::set<StreamPosition> open_pulls_;
-  std::set<TransferId> unreserved_ids_;
-  std::set<std::string> unreserved_streams_;  // Those of unreserved_ids_, at the last selection.
+  TicketStore tickets_;
+  PullQueue queue_{[this](const CustodyEntry& entry) { return schedule_.get_rank(entry); }};
+  std::unique_ptr<Publisher> publisher_;  // It knows the pulls that do not await a ticket.
   std::set<TransferId> copied_ids_;
-  std::map<TransferId, std::string> failures_;
-  std::map<std::string, TransferId> new_visible_ids_;  // By stream: a pull that is newer than every lost one.
+  std::map<TransferId, Reason> failures_;
+  RoundRobinSet<std::string> waiting_streams_;  // Those with a pull that awaits a ticket.
+  RoundRobinSet<TransferId> unavailable_ids_;   // The archive lacks their objects, or cannot read them.
 };
 
 }  // namespace obt

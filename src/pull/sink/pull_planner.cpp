@@ -4,7 +4,6 @@ namespace obt {
 namespace {
 
 constexpr Duration kMinimumUpdateInterval = 20ms;
-constexpr Duration kUpdateIntervalPerPull = 20us;
 constexpr Duration kRefreshInterval = 1s;
 // A grant covers the repair rounds of its oldest fragment and the round trip of the next demand.
 constexpr Duration kWindowTime = 600ms;
@@ -16,21 +15,32 @@ constexpr std::uint64_t kLinkBytesPerDemandByte =
 
 }  // namespace
 
-PullPlanner::PullPlanner(CustodyAgent& agent, ReplyTable& replies, StatusPublisher& statuses,
-                         TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
-    : agent_(agent), replies_(replies), statuses_(statuses), inbox_(inbox), space_(space) {
-  schedule.order_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
-  agent_.ledger.change_observers.add_observer([this](const CustodyEntry& entry) {
+PullPlanner::PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router,
+                         Ledger& ledger, StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver,
+                         const InboxSpace& space)
+    : context_(context),
+      link_(link),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      statuses_(statuses),
+      queue_(queue),
+      reserver_(reserver),
+      space_(space) {
+  queue_.rank_observers.add_observer([this] { schedule_update(/*is_urgent=*/true); });
+  queue_.pull_observers.add_observer(
+      [this](const CustodyEntry& entry) { schedule_update(/*is_urgent=*/entry.find_content() == nullptr); });
+  ledger_.subscribe(kHoldingEvents, [this](const CustodyEntry& entry) {
     if (entry.direction == Direction::kPull) schedule_update(/*is_urgent=*/entry.find_content() == nullptr);
   });
-  agent_.peers.status_observers.add_observer([this](NodeId station, const PeerStatus&) {
+  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus&) {
     if (!is_stalled(station)) schedule_update(/*is_urgent=*/false);
   });
-  agent_.peers.contact_observers.add_observer(std::bind_front(&PullPlanner::handle_contact_state, this));
+  peers_.contact_observers.add_observer(std::bind_front(&PullPlanner::handle_contact_state, this));
 }
 
 bool PullPlanner::lacks_gateway(NodeId station) const {
-  const PeerStatus* status = agent_.peers.find_status(station);
+  const PeerStatus* status = peers_.find_status(station);
   return status != nullptr && status->gateway == kNoNode;
 }
 
@@ -43,14 +53,14 @@ bool PullPlanner::is_stalled(NodeId station) const {
 
 void PullPlanner::schedule_update(bool is_urgent) {
   update_timer_.arm_at(
-      std::max({agent_.get_time(), next_update_time_, is_urgent ? MonotonicTime() : next_routine_time_}));
+      std::max({context_.get_time(), next_update_time_, is_urgent ? MonotonicTime() : next_routine_time_}));
 }
 
 void PullPlanner::handle_contact_state(NodeId station, ContactState state) {
   if (state == ContactState::kOpen) {
     grants_[station].send_time.reset();
     grants_[station].sent_prefetch_items.clear();
-    next_prefetch_time_ = agent_.get_time();
+    next_prefetch_time_ = context_.get_time();
   }
   update_demands();
 }
@@ -58,40 +68,47 @@ void PullPlanner::handle_contact_state(NodeId station, ContactState state) {
 void PullPlanner::update_demands() {
   // Before a planned station is heard, the demand travels in beacons, so that the uplink starts at once.
   const std::set<NodeId>& stations =
-      agent_.peers.get_open_peers().empty() ? agent_.peers.get_blind_peers() : agent_.peers.get_open_peers();
+      peers_.get_open_peers().empty() ? peers_.get_blind_peers() : peers_.get_open_peers();
   for (auto grant = grants_.begin(); grant != grants_.end();) {
     if (stations.contains(grant->first)) {
       ++grant;
       continue;
     }
     for (const auto& [id, ranges] : grant->second.ranges) statuses_.schedule_update(id);
-    agent_.link->set_beacon_payload(grant->first, {});
+    link_.set_beacon_payload(grant->first, {});
     grant = grants_.erase(grant);
   }
-  std::uint64_t lookahead_bytes = kMinimumWindowBytes;
-  for (const NodeId station : stations) lookahead_bytes += compute_window_bytes(station);
-  const std::vector<CustodyEntry*> pulls = inbox_.select_pulls(lookahead_bytes);
-  next_update_time_ =
-      agent_.get_time() + std::max(kMinimumUpdateInterval, kUpdateIntervalPerPull * std::ssize(pulls));
+  const std::vector<CustodyEntry*> pulls = select_pulls(stations);
+  next_update_time_ = context_.get_time() + kMinimumUpdateInterval;
   for (const NodeId station : stations) send_demand(station, compute_demand(station, pulls));
   send_prefetch_list(pulls);
 
   const bool can_progress = !std::ranges::all_of(stations, std::bind_front(&PullPlanner::is_stalled, this));
-  if (inbox_.has_unreserved_pulls() || (!pulls.empty() && can_progress))
+  if (reserver_.is_short_of_storage() || (!pulls.empty() && can_progress))
     update_timer_.arm_after(kRefreshInterval);
 }
 
+// The next pulls that need data or a reply, in send order.
+std::vector<CustodyEntry*> PullPlanner::select_pulls(const std::set<NodeId>& stations) {
+  std::uint64_t lookahead_bytes = kMinimumWindowBytes;
+  for (const NodeId station : stations) lookahead_bytes += compute_window_bytes(station);
+  std::vector<CustodyEntry*> pulls =
+      queue_.add_unanswered(reserver_.select_pulls(lookahead_bytes), kMaximumPullsPerList);
+  std::erase_if(pulls, [](const CustodyEntry* entry) { return entry->is_tentative; });
+  return pulls;
+}
+
 std::uint64_t PullPlanner::compute_window_bytes(NodeId station) const {
-  const LinkStatus link = agent_.link->get_status(station);
-  const BitRate rate = std::max(link.receive_rate,
-                                estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPull));
+  const LinkStatus link = link_.get_status(station);
+  const BitRate rate =
+      std::max(link.receive_rate, estimate_planned_rate(context_, context_.self, Direction::kPull));
   return std::max(kMinimumWindowBytes,
                   compute_capacity_bytes(rate, kWindowTime + kWindowRoundTrips * link.round_trip_time));
 }
 
 IntervalSet PullPlanner::get_missing_ranges(const CustodyEntry& entry) const {
   const Range payload = entry.descriptor ? entry.get_payload_range() : Range{0, kMaximumPayloadBytes};
-  return payload - agent_.ledger.get_held_ranges(entry) - entry.receiving;
+  return payload - ledger_.get_held_ranges(entry) - entry.receiving;
 }
 
 IntervalSet PullPlanner::get_grantable_ranges(const CustodyEntry& entry, NodeId station) const {
@@ -113,17 +130,17 @@ IntervalSet PullPlanner::unite_grants(const TransferId& id, NodeId excluded_stat
 Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls) {
   std::map<TransferId, IntervalSet> previous_grants = std::exchange(grants_[station].ranges, {});
   grants_[station].is_without_gateway = lacks_gateway(station);
-  Demand demand{.orbital_node = agent_.context.self};
-  const auto held_digests = space_.list_digest_prefixes(kMaximumHeldDigests);
+  Demand demand{.orbital_node = context_.self};
+  const auto held_digests = space_.list_digests(kMaximumHeldDigests);
   std::uint64_t window_bytes = compute_window_bytes(station);
   std::vector<DemandItem> reply_items;
   for (const CustodyEntry* entry : pulls) {
-    DemandItem item{.id = entry->id, .is_reply_demanded = !entry->manifest->content};
+    DemandItem item{.id = entry->id, .is_reply_demanded = queue_.needs_reply(entry->id)};
+    const bool has_size = entry->manifest->content.has_value();
     // Only the first pull is granted before its size is known: its reservation can displace no other.
-    const bool may_grant = item.is_reply_demanded
-                               ? entry == pulls.front() && !replies_.find_reply(entry->id) && held_digests &&
-                                     !inbox_.has_unreserved_pulls()
-                               : space_.is_reserved(entry->id);
+    const bool may_grant = has_size ? space_.is_reserved(entry->id)
+                                    : entry == pulls.front() && entry->find_content() == nullptr &&
+                                          held_digests && !reserver_.is_short_of_storage();
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);
       item.ranges = previous_grants[entry->id] & grantable;
@@ -135,36 +152,37 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
       if (previous_grants[entry->id].empty()) statuses_.schedule_update(entry->id);
       grants_[station].ranges[entry->id] = item.ranges;
       demand.items.push_back(std::move(item));
-      if (demand.items.back().is_reply_demanded) demand.held_digests = *held_digests;
-    } else if (item.is_reply_demanded && reply_items.size() < kMaximumItemsPerMessage) {
+      if (!has_size)
+        std::ranges::transform(*held_digests, std::back_inserter(demand.held_digests), get_digest_prefix);
+    } else if (item.is_reply_demanded && reply_items.size() < kMaximumPullsPerList) {
       reply_items.push_back(std::move(item));
     }
-    if (demand.items.size() == kMaximumItemsPerMessage) break;
+    if (demand.items.size() == kMaximumPullsPerList) break;
   }
   demand.items.insert(demand.items.end(), reply_items.begin(), reply_items.end());
   return demand;
 }
 
 void PullPlanner::send_demand(NodeId station, Demand demand) {
-  if (!agent_.peers.is_open(station)) {
+  if (!peers_.is_open(station)) {
     while (encode_message(demand).size() > kMaximumBeaconPayloadBytes)
       demand.items.resize(demand.items.size() / 2);
-    agent_.link->set_beacon_payload(station, demand.items.empty() ? Bytes() : encode_message(demand));
+    link_.set_beacon_payload(station, demand.items.empty() ? Bytes() : encode_message(demand));
     grants_[station].sent_demand = std::move(demand);
     return;
   }
   StationGrant& grant = grants_[station];
-  const bool is_refresh_due = !grant.send_time || agent_.get_time() - *grant.send_time >= kRefreshInterval;
+  const bool is_refresh_due = !grant.send_time || context_.get_time() - *grant.send_time >= kRefreshInterval;
   if (demand == grant.sent_demand && (demand.items.empty() || !is_refresh_due)) return;
   repeat_new_request(station, demand);
-  agent_.router.send_message(station, demand);
+  router_.send_message(station, demand);
   const std::optional<Duration> interval = compute_transmission_time(
-      encode_tagged(demand).size() * kLinkBytesPerDemandByte, agent_.link->get_status(station).send_rate);
+      encode_tagged(demand).size() * kLinkBytesPerDemandByte, link_.get_status(station).send_rate);
   next_routine_time_ = std::max(
       next_routine_time_,
-      agent_.get_time() + std::clamp(interval.value_or(kWindowTime), kWindowTime / 4, kWindowTime / 2));
+      context_.get_time() + std::clamp(interval.value_or(kWindowTime), kWindowTime / 4, kWindowTime / 2));
   grant.sent_demand = std::move(demand);
-  grant.send_time = agent_.get_time();
+  grant.send_time = context_.get_time();
 }
 
 // The first pull waits for both its request and the demand. A copy of the request in the demand's packet
@@ -173,19 +191,19 @@ void PullPlanner::repeat_new_request(NodeId station, const Demand& demand) {
   if (demand.items.empty() || !demand.items.front().is_reply_demanded) return;
   const TransferId& id = demand.items.front().id;
   if (std::ranges::count(grants_[station].sent_demand.items, id, &DemandItem::id) > 0) return;
-  agent_.router.send_message(station, ManifestList{.manifests = {*agent_.ledger.find_entry(id)->manifest}});
+  router_.send_message(station, ManifestList{.manifests = {*ledger_.find_entry(id)->manifest}});
 }
 
 void PullPlanner::send_prefetch_list(const std::vector<CustodyEntry*>& pulls) {
-  if (pulls.empty() || agent_.get_time() < next_prefetch_time_) return;
-  next_prefetch_time_ = agent_.get_time() + kRefreshInterval;
-  PrefetchList list{.orbital_node = agent_.context.self};
-  for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumItemsPerMessage))) {
-    list.items.push_back({entry->id, !entry->manifest->content, get_missing_ranges(*entry)});
+  if (pulls.empty() || context_.get_time() < next_prefetch_time_) return;
+  next_prefetch_time_ = context_.get_time() + kRefreshInterval;
+  PrefetchList list{.orbital_node = context_.self};
+  for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumPullsPerList))) {
+    list.items.push_back({entry->id, queue_.needs_reply(entry->id), get_missing_ranges(*entry)});
   }
-  for (const NodeId station : agent_.peers.get_open_peers()) {
+  for (const NodeId station : peers_.get_open_peers()) {
     if (std::exchange(grants_[station].sent_prefetch_items, list.items) != list.items)
-      agent_.router.send_message(station, list);
+      router_.send_message(station, list);
   }
 }
 

@@ -1,14 +1,15 @@
 // Grants disjoint missing ranges of an orbital node's pulls to the stations that it is in contact with.
 #pragma once
 
-#include "pull/sink/inbox.h"
+#include "messaging/message_router.h"
+#include "pull/sink/pull_reserver.h"
 
 namespace obt {
 
 class PullPlanner {
  public:
-  PullPlanner(CustodyAgent& agent, ReplyTable& replies, StatusPublisher& statuses, TransferSchedule& schedule,
-              Inbox& inbox, InboxSpace& space);
+  PullPlanner(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+              StatusPublisher& statuses, PullQueue& queue, PullReserver& reserver, const InboxSpace& space);
 
   bool is_granted(const TransferId& id) const { return !unite_grants(id, kNoNode).empty(); }
 
@@ -26,6 +27,7 @@ class PullPlanner {
   bool is_stalled(NodeId station) const;
   void schedule_update(bool is_urgent);
   void update_demands();
+  std::vector<CustodyEntry*> select_pulls(const std::set<NodeId>& stations);
   Demand compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls);
   std::uint64_t compute_window_bytes(NodeId station) const;
   IntervalSet get_missing_ranges(const CustodyEntry& entry) const;
@@ -35,16 +37,20 @@ class PullPlanner {
   void repeat_new_request(NodeId station, const Demand& demand);
   void send_prefetch_list(const std::vector<CustodyEntry*>& pulls);
 
-  CustodyAgent& agent_;
-  ReplyTable& replies_;
+  NodeContext& context_;
+  LinkLayer& link_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
   StatusPublisher& statuses_;
-  Inbox& inbox_;
-  InboxSpace& space_;
+  PullQueue& queue_;
+  PullReserver& reserver_;
+  const InboxSpace& space_;
   std::map<NodeId, StationGrant> grants_;
   MonotonicTime next_update_time_;   // Bounds the CPU time.
   MonotonicTime next_routine_time_;  // Bounds the share of the downlink.
   MonotonicTime next_prefetch_time_;
-  Timer update_timer_{agent_.context.loop, [this] { update_demands(); }};
+  Timer update_timer_{context_.loop, [this] { update_demands(); }};
 };
 
 }  // namespace obt

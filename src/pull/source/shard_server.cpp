@@ -7,70 +7,157 @@
 namespace obt {
 namespace {
 
-constexpr Duration kLookupInterval = 900ms;  // A missing object may be put at any time.
+// An object may be put, or put again, at any time.
+constexpr Duration kRetryInterval = 1s;
+constexpr std::size_t kPullsPerRetry = 16;
+
+// A reply replaces those with a lower ticket number, and the one with its number that lacks the content.
+std::uint64_t compute_reply_revision(const Manifest& reply) {
+  return 2 * reply.ticket->number + (reply.content ? 2 : 1);
+}
+
+bool is_shard_lost(const Error& error) {
+  return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kMalformedData;
+}
 
 }  // namespace
 
-ShardServer::ShardServer(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands, Archive& archive)
-    : agent_(agent), replies_(replies), archive_(archive) {
-  agent_.ledger.change_observers.add_observer(std::bind_front(&ShardServer::resolve_if_due, this));
-  agent_.ledger.release_observers.add_observer(
-      [this](const CustodyEntry& entry) { lookup_times_.erase(entry.id); });
-  agent_.router.add_handler<Demand>([this, &demands](const MessageOrigin& origin, const Demand& demand) {
-    if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
-    demands.set_demand(origin.node, demand);
-    for (const DemandItem& item : demand.items) {
-      if (const CustodyEntry* entry = agent_.ledger.find_entry(item.id)) resolve_if_due(*entry);
-    }
+ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive)
+    : context_(context), ledger_(ledger), replies_(replies), archive_(archive) {
+  ledger_.subscribe({EntryEvent::kManifestChanged}, [this](const CustodyEntry& entry) {
+    const Manifest* reply = replies_.find_reply(entry.id);
+    if (reply != nullptr && !reply->content) schedule_retry(entry.id);
   });
+  ledger_.release_observers.add_observer(
+      [this](const CustodyEntry& entry) { unavailable_ids_.erase(entry.id); });
 }
 
-void ShardServer::resolve_if_due(const CustodyEntry& entry) {
-  if (entry.direction != Direction::kPull || !entry.manifest || entry.is_closed() || entry.announced_content)
-    return;
-  const auto lookup = lookup_times_.find(entry.id);
-  if (lookup == lookup_times_.end() || agent_.get_time() - lookup->second >= kLookupInterval)
-    resolve_request(entry, [] {});
+void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
+  std::vector<BlockingJob> jobs;
+  for (IssuedTicket& ticket : tickets) {
+    if (ticket.content) continue;
+    jobs.emplace_back([this, &ticket] {
+      try {
+        ticket.content = archive_.find_shard(ticket.request.name);
+      } catch (const Error& error) {
+        if (!is_shard_lost(error)) throw;
+        spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(ticket.request.id), error.what());
+      }
+    });
+  }
+  archive_.get_object_store()->run_jobs(jobs);
 }
 
-void ShardServer::resolve_request(const CustodyEntry& entry, const std::function<void()>& callback) {
-  lookup_times_[entry.id] = agent_.get_time();
-  const auto content = std::make_shared<std::optional<Content>>();
-  agent_.context.loop.submit_work(
-      WorkLane::kRequest,
-      [content, &archive = archive_, object = entry.manifest->name] {
-        *content = archive.find_shard(object);
-      },
-      [this, content, callback, id = entry.id](const std::optional<Error>& error) {
-        CustodyEntry* resolved_entry = agent_.ledger.find_entry(id);
-        if (error) spdlog::warn("event=shard_lookup_failed id={} error={}", to_string(id), error->what());
-        if (resolved_entry != nullptr && !error) issue_reply(*resolved_entry, *content);
-        callback();
-      });
-}
-
-void ShardServer::issue_reply(CustodyEntry& entry, std::optional<Content> content) {
+// A pull keeps the content that it has, so that every gateway serves the same version of the object.
+void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
+                              const std::optional<Content>& content) {
   Manifest reply = *entry.manifest;
-  if (content)
-    content->segment_bytes = select_segment_bytes(agent_.context, entry.orbital_node, Direction::kPull);
-  if (!reply.content) reply.content = content;
+  reply.ticket = ticket;
+  if (const Content* known_content = entry.find_content()) {
+    reply.content = *known_content;
+  } else if (content) {
+    reply.content = content;
+    reply.content->segment_bytes = select_segment_bytes(context_, entry.orbital_node, Direction::kPull);
+  }
   reply.state = reply.content ? TransferState::kActive : TransferState::kFailed;
-  reply.revision = reply.content ? 2 : 1;
-  sign_manifest(reply, agent_.context.self, agent_.context.keys);
+  reply.revision = compute_reply_revision(reply);
+  sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
-  if (reply.content) lookup_times_.erase(entry.id);
 }
 
-void ShardServer::read_fragment(const CustodyEntry& entry, Range range,
-                                const CustodyPolicy::ReadCallback& callback) {
+void ShardServer::reply_without_ticket(const CustodyEntry& entry) {
+  if (replies_.find_reply(entry.id) == nullptr) start_lookup(entry);
+}
+
+void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) {
   const auto fragment = std::make_shared<std::optional<Fragment>>();
-  agent_.context.loop.submit_work(
+  context_.loop.submit_work(
       WorkLane::kRequest,
       [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor,
        range] { *fragment = archive.read_shard_fragment(content, descriptor, range); },
-      [fragment, callback, id = entry.id](const std::optional<Error>& error) {
-        if (error) spdlog::warn("event=shard_read_failed id={} error={}", to_string(id), error->what());
+      [this, fragment, callback, range, id = entry.id](const std::optional<Error>& error) {
+        if (CustodyEntry* read_entry = ledger_.find_entry(id)) handle_read_result(*read_entry, range, error);
         callback(std::move(*fragment));
+      });
+}
+
+std::optional<Reason> ShardServer::find_read_failure(const TransferId& id) const {
+  return read_failures_.contains(id) ? std::optional(read_failures_.get(id).reason) : std::nullopt;
+}
+
+std::optional<Reason> ShardServer::find_failure(const CustodyEntry& entry) const {
+  return read_failures_.contains(entry.id) ? find_read_failure(entry.id)
+                                           : replies_.find_missing_object_reason(entry);
+}
+
+std::uint64_t ShardServer::get_ticket_number(const TransferId& id) const {
+  const Manifest* reply = replies_.find_reply(id);
+  return reply != nullptr && reply->ticket ? reply->ticket->number : 0;
+}
+
+// Only an answer of the store fails a pull. After any other error, the sender reads again.
+void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error) {
+  if (read_failures_.contains(entry.id)) {
+    if (!error && read_failures_.get(entry.id).range == range) finish_retries(entry);
+    return;
+  }
+  if (!error) return;
+  spdlog::warn("event=shard_read_failed id={} error={}", to_string(entry.id), error->what());
+  if (!is_shard_lost(*error)) return;
+  read_failures_.edit(entry) = {
+      {ReasonCode::kDataLost,
+       fmt::format(
+           "the archive has lost the data of \"{}\" ({}); put the same content again, or abandon the pull",
+           entry.manifest->name, error->what())},
+      range};
+  schedule_retry(entry.id);
+  availability_observers.notify_observers(entry);
+}
+
+void ShardServer::schedule_retry(const TransferId& id) {
+  unavailable_ids_.insert(id);
+  retry_timer_.arm_after(kRetryInterval);
+}
+
+void ShardServer::finish_retries(CustodyEntry& entry) {
+  read_failures_.erase(entry.id);
+  unavailable_ids_.erase(entry.id);
+  retry_timer_.arm_after(0s);  // The others may have become available with it.
+  availability_observers.notify_observers(entry);
+}
+
+void ShardServer::retry_pulls() {
+  if (unavailable_ids_.empty()) return;
+  retry_timer_.arm_after(kRetryInterval);
+  for (const TransferId& id :
+       unavailable_ids_.select_next(kPullsPerRetry - std::min(busy_ids_.size(), kPullsPerRetry))) {
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    if (!read_failures_.contains(id)) {
+      start_lookup(entry);
+    } else if (busy_ids_.insert(id).second) {
+      read_fragment(entry, read_failures_.get(id).range, [this, id](const auto&) { busy_ids_.erase(id); });
+    }
+  }
+}
+
+void ShardServer::start_lookup(const CustodyEntry& entry) {
+  if (!busy_ids_.insert(entry.id).second) return;
+  const auto lookup = std::make_shared<IssuedTicket>(
+      IssuedTicket{.request = *entry.manifest, .content = entry.manifest->content});
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, lookup] {
+        look_up_contents({lookup.get(), 1});
+      },
+      [this, lookup, id = entry.id](const std::optional<Error>& error) {
+        busy_ids_.erase(id);
+        CustodyEntry* found_entry = ledger_.find_entry(id);
+        const Manifest* reply = replies_.find_reply(id);
+        if (error || found_entry == nullptr) return;
+        if (reply == nullptr) return issue_reply(*found_entry, Ticket{}, lookup->content);
+        if (!lookup->content) return;
+        issue_reply(*found_entry, reply->ticket.value_or(Ticket{}), lookup->content);
+        finish_retries(*found_entry);
       });
 }
 

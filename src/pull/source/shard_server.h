@@ -1,27 +1,54 @@
-// The source of pulls: answers requests and reads shards from the object store.
+// Signs the replies to pulls, reads their shards from the object store, and notices which cannot be served.
 #pragma once
 
+#include "core/round_robin_set.h"
 #include "publication/archive.h"
-#include "pull/demand_table.h"
+#include "pull/reply_table.h"
+#include "pull/source/pull_log.h"
 
 namespace obt {
 
 class ShardServer {
  public:
-  ShardServer(CustodyAgent& agent, ReplyTable& replies, DemandTable& demands, Archive& archive);
+  using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
-  // Looks the object up unless the pull has its reply, then calls back.
-  void resolve_request(const CustodyEntry& entry, const std::function<void()>& callback);
-  void read_fragment(const CustodyEntry& entry, Range range, const CustodyPolicy::ReadCallback& callback);
+  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive);
+
+  // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe.
+  void look_up_contents(std::span<IssuedTicket> tickets) const;
+  void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
+  // Replies with the content alone, so that data flows while the request waits for its ticket.
+  void reply_without_ticket(const CustodyEntry& entry);
+  void read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback);
+
+  std::optional<Reason> find_read_failure(const TransferId& id) const;
+  std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // That, or a missing object.
+  std::uint64_t get_ticket_number(const TransferId& id) const;          // In its reply, or 0.
+  ObjectStore& get_object_store() const { return *archive_.get_object_store(); }
+
+  // A missing object was put, or a shard has become unreadable or readable.
+  ObserverList<CustodyEntry&> availability_observers;
 
  private:
-  void resolve_if_due(const CustodyEntry& entry);
-  void issue_reply(CustodyEntry& entry, std::optional<Content> content);
+  struct ReadFailure {
+    Reason reason;
+    Range range;
+  };
 
-  CustodyAgent& agent_;
+  void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
+  void schedule_retry(const TransferId& id);
+  void finish_retries(CustodyEntry& entry);
+  void retry_pulls();
+  void start_lookup(const CustodyEntry& entry);
+
+  NodeContext& context_;
+  Ledger& ledger_;
   ReplyTable& replies_;
   Archive& archive_;
-  std::map<TransferId, MonotonicTime> lookup_times_;  // Of the pulls whose object has not been found.
+  EntryTable<ReadFailure> read_failures_{ledger_};
+  RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
+  std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
+  Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
 };
 
 }  // namespace obt

@@ -21,7 +21,6 @@ PublicationDriver::PublicationDriver(const RoleServices& services, Archive& arch
       publisher_(create_archive_publisher(services.get_publisher_environment(), archive, *this)) {
   serve_manifest_queries(agent_);
   agent_.ledger.change_observers.add_observer(std::bind_front(&PublicationDriver::handle_change, this));
-  agent_.router.add_handler<FinalNotice>(std::bind_front(&PublicationDriver::handle_final_notice, this));
   sources_.report_observers.add_observer(std::bind_front(&PublicationDriver::add_missing_predecessors, this));
   // Another gateway may have decided a transfer and stopped before it told anyone.
   agent_.signals.query_observers.add_observer([this](NodeId peer, const CustodyQuery& query) {
@@ -59,8 +58,6 @@ void PublicationDriver::handle_change(const CustodyEntry& entry) {
   } else if (entry.direction == Direction::kPush) {
     update_publisher(entry);
     supply_failed_pushes(entry);
-  } else if (entry.is_closed()) {
-    finalize_later(entry, entry.manifest->state, entry.manifest->sequence);
   }
 }
 
@@ -148,13 +145,11 @@ void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const F
     refresh_outcomes(notice.orbital_node);
     refresh_timer_.arm_after(0s);  // A user who waited for the push may list it here next.
   }
-  // The publication log lacks the outcomes of pulls, and of pushes that have neither manifest nor successor.
+  // The publication log lacks the outcomes of pushes that have neither manifest nor successor.
   const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
   if (!status) return;
   const bool is_authoritative =
-      status->direction == Direction::kPull
-          ? is_from_gateway || origin.node == status->orbital_node
-          : is_from_gateway && status->name.empty() && notice.state == TransferState::kAbandoned;
+      is_from_gateway && status->name.empty() && notice.state == TransferState::kAbandoned;
   if (is_authoritative) {
     statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
     release_transfer(notice.id);

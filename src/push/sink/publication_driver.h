@@ -17,6 +17,7 @@ class PublicationDriver final : private PublisherClient {
   bool has_read_logs() const { return publisher_->has_read_logs(); }
   // The stream of a push whose manifest is lost, as its successor names it; or empty.
   std::string find_stream(const CustodyEntry& entry) const;
+  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
@@ -43,7 +44,6 @@ class PublicationDriver final : private PublisherClient {
   void add_placeholder(const TransferId& id, NodeId orbital_node, const std::string& stream);
   void supply_failed_pushes(const CustodyEntry& entry);
   void add_missing_predecessors(NodeId orbital_node);
-  void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void finalize_later(const CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   void release_transfer(const TransferId& id);
 

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "custody/custody_agent.h"
 #include "transfer/orbital/inbox_space.h"
 #include "transfer/orbital/transfer_registry.h"
 

@@ -10,9 +10,9 @@ constexpr std::size_t kStatusesPerMessage = 32;
 constexpr std::size_t kEventsPerPage = 1024;
 constexpr std::size_t kMaximumRefusalBytes = 4 * kKibibyte;
 
-bool is_in_publication_log(const TransferStatus& status) {
-  return status.direction == Direction::kPush && is_final(status.state) &&
-         status.state != TransferState::kRefused;
+// A transfer that is refused at its submission reaches no log.
+bool is_logged(const TransferStatus& status) {
+  return is_final(status.state) && status.state != TransferState::kRefused;
 }
 
 }  // namespace
@@ -48,7 +48,7 @@ void FleetMirror::schedule_status(const TransferStatus& status) {
 void FleetMirror::send_status_lists(NodeId gateway, std::span<const TransferStatus> statuses) {
   StatusList list;
   for (const TransferStatus& status : statuses) {
-    if (!is_in_publication_log(status)) list.statuses.push_back(status);
+    if (!is_logged(status)) list.statuses.push_back(status);
     if (list.statuses.size() == kStatusesPerMessage)
       agent_.router.send_message(gateway, std::exchange(list, {}));
   }
@@ -98,7 +98,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
     if (!is_final(status.state)) {
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
       if (is_from_owner) catalog_.set_status(std::move(status));
-    } else if (entry == nullptr && status.final_time && !is_in_publication_log(status)) {
+    } else if (entry == nullptr && status.final_time && !is_logged(status)) {
       if (agent_.context.is_gateway(origin.node)) statuses_.publish_final_status(status, *status.final_time);
       if (origin.node == status.orbital_node && status.state == TransferState::kRefused)
         record_refusal(std::move(status));
@@ -124,9 +124,6 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
   std::map<NodeId, std::vector<TransferId>> queries;
   for (const PayloadDescriptor& transfer : pending_transfers) {
     const NodeId owner = agent_.peers.select_gateway(transfer.orbital_node);
-    // Any gateway may have learned the outcome of a pull, which is not in the publication log.
-    if (state == ContactState::kOpen && gateway != owner && transfer.direction == Direction::kPull)
-      queries[gateway].push_back(transfer.id);
     if (owner != agent_.context.self) {
       queries[owner].push_back(transfer.id);
     } else if (is_mirrored_only(transfer.id)) {

@@ -1,4 +1,4 @@
-// Shares the statuses that the publication log lacks, so that each gateway can show the whole fleet.
+// Shares pending statuses and refusals, which no log has, so that each gateway can show the whole fleet.
 #pragma once
 
 #include "transfer/gateway/source_tracker.h"

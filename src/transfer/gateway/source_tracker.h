@@ -26,6 +26,7 @@ class SourceTracker {
   bool is_confirmed(const CustodyEntry& entry) const;
   bool is_submitted_since_boot(const TransferId& id) const;
   const BootReport* find_boot_report(NodeId orbital_node) const;  // The latest, or null.
+  const BootId& get_boot_id(NodeId orbital_node) const { return boot_ids_.at(orbital_node); }
   bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
   const std::map<NodeId, NodeSummary>& get_summaries() const { return summaries_; }
 

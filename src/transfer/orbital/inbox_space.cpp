@@ -1,69 +1,86 @@
 #include "transfer/orbital/inbox_space.h"
 
 namespace obt {
+namespace {
 
-InboxSpace::InboxSpace(const RoleServices& services)
-    : agent_(services.agent), file_system_(services.file_system) {
+constexpr Duration kRecountInterval = 2s;
+constexpr Duration kRecountPausePerFile = 20us;  // Keeps the checks to about a tenth of a core.
+constexpr std::size_t kFilesPerCheck = 1024;
+
+}  // namespace
+
+InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
+                       const Catalog& catalog)
+    : loop_(loop), file_system_(file_system), ledger_(ledger), storage_(storage) {
   const CatalogQuery query{.direction = Direction::kPull, .states = {TransferState::kVisible}};
-  for (const TransferStatus& status : services.catalog.list_statuses(query).statuses) {
+  for (const TransferStatus& status : catalog.list_statuses(query).statuses)
     add_file(status.path, *status.content);
-  }
   recount_files();
-  agent_.ledger.change_observers.add_observer(std::bind_front(&InboxSpace::handle_change, this));
+  ledger_.subscribe(kHoldingEvents, std::bind_front(&InboxSpace::update_usage, this));
+}
+
+std::optional<Reason> InboxSpace::find_refusal_reason(const Content& content) const {
+  if (content.size_bytes <= get_maximum_file_bytes()) return std::nullopt;
+  return Reason{ReasonCode::kStorageExhausted,
+                fmt::format("not enough storage: size_bytes={} exceeds the {} bytes that pulls may use",
+                            content.size_bytes, get_maximum_file_bytes())};
 }
 
 // Pushes keep a quarter of the storage at least, and up to half if they have needed that much.
 std::uint64_t InboxSpace::get_maximum_file_bytes() const {
-  return agent_.storage.get_capacity_bytes() - agent_.storage.get_capacity_bytes() / 4;
+  return storage_.get_capacity_bytes() - storage_.get_capacity_bytes() / 4;
 }
 
 std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) const {
-  const std::uint64_t capacity_bytes = agent_.storage.get_capacity_bytes();
+  const std::uint64_t capacity_bytes = storage_.get_capacity_bytes();
   const std::uint64_t pull_bytes = file_bytes_ + reservations_.get_total() - cancelled_bytes;
   // A single file may always use the maximum, or it would wait forever.
   const std::uint64_t push_bytes = pull_bytes == 0 ? 0 : std::min(peak_push_bytes_, capacity_bytes / 2);
   const std::uint64_t limit_bytes = std::min(get_maximum_file_bytes(), capacity_bytes - push_bytes);
   return std::min(subtract_saturating(limit_bytes, pull_bytes),
-                  agent_.storage.get_obtainable_bytes() + cancelled_bytes);
+                  storage_.get_obtainable_bytes() + cancelled_bytes);
 }
 
 bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes) {
   const std::uint64_t reserved_bytes = reservations_.get_bytes(entry.id);
   if (size_bytes <= reserved_bytes) return true;
   // A pull that has data had its reservation before a restart.
-  const bool is_resumed = reserved_bytes == 0 && !agent_.ledger.get_held_ranges(entry).empty();
+  const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || !agent_.storage.evict_until_free(extra_bytes)))
+  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
-  handle_change(entry);
+  update_usage(entry);
   return true;
 }
 
 void InboxSpace::cancel_reservation(const TransferId& id) {
   reservations_.set_bytes(id, 0);
-  agent_.storage.set_reservation(id, 0);
+  storage_.set_reservation(id, 0);
 }
 
-void InboxSpace::handle_change(const CustodyEntry& entry) {
-  StorageBudget& storage = agent_.storage;
+void InboxSpace::update_usage(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
-    const std::uint64_t other_bytes = storage.get_evictable_bytes() + file_bytes_ + reservations_.get_total();
-    peak_push_bytes_ = std::max(peak_push_bytes_, subtract_saturating(storage.get_used_bytes(), other_bytes));
+    const std::uint64_t other_bytes =
+        storage_.get_evictable_bytes() + file_bytes_ + reservations_.get_total();
+    peak_push_bytes_ =
+        std::max(peak_push_bytes_, subtract_saturating(storage_.get_used_bytes(), other_bytes));
   } else if (is_reserved(entry.id)) {
-    const std::uint64_t stored_bytes = (agent_.ledger.get_held_ranges(entry) | entry.receiving).count_bytes();
-    storage.set_reservation(entry.id, subtract_saturating(reservations_.get_bytes(entry.id), stored_bytes));
+    const std::uint64_t stored_bytes = (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes();
+    storage_.set_reservation(entry.id, subtract_saturating(reservations_.get_bytes(entry.id), stored_bytes));
   }
 }
 
 void InboxSpace::add_file(const Path& path, const Content& content) {
   if (files_.insert({content.sha256, path, content.size_bytes}).second) file_bytes_ += content.size_bytes;
-  agent_.storage.set_external_file_bytes(file_bytes_);
+  if (!is_recounting_)
+    recount_timer_.arm_at(std::max(loop_.get_time() + kRecountInterval, earliest_recount_time_));
+  storage_.set_external_file_bytes(file_bytes_);
 }
 
 void InboxSpace::forget_file(const InboxFile& file) {
   if (const auto removed = files_.extract(file)) file_bytes_ -= removed.value().size_bytes;
-  agent_.storage.set_external_file_bytes(file_bytes_);
+  storage_.set_external_file_bytes(file_bytes_);
 }
 
 // The files still take storage if they exist, so only their digest is forgotten.
@@ -82,27 +99,38 @@ std::optional<Path> InboxSpace::find_file(const Sha256Digest& sha256) const {
   return file->path;
 }
 
-std::optional<std::vector<DigestPrefix>> InboxSpace::list_digest_prefixes(std::size_t limit) const {
+std::optional<std::vector<Sha256Digest>> InboxSpace::list_digests(std::size_t limit) const {
   if (files_.size() > limit) return std::nullopt;
-  std::vector<DigestPrefix> prefixes;
-  prefixes.reserve(files_.size());
-  for (const InboxFile& file : files_) prefixes.push_back(get_digest_prefix(file.sha256));
-  return prefixes;
+  std::vector<Sha256Digest> digests;
+  std::ranges::transform(files_, std::back_inserter(digests), &InboxFile::sha256);
+  return digests;
 }
 
 void InboxSpace::recount_files() {
-  if (files_.empty() || std::exchange(is_recounting_, true)) return;
-  const auto deleted_files = std::make_shared<std::vector<InboxFile>>(files_.begin(), files_.end());
-  agent_.context.loop.submit_work(
-      WorkLane::kArchive,
-      [deleted_files, &file_system = file_system_] {
-        std::erase_if(*deleted_files,
+  if (!is_recounting_) recount_timer_.arm_at(std::max(loop_.get_time(), earliest_recount_time_));
+}
+
+void InboxSpace::check_files_after(const InboxFile& last_checked_file) {
+  const auto batch = std::make_shared<std::vector<InboxFile>>();
+  for (auto file = files_.upper_bound(last_checked_file);
+       file != files_.end() && batch->size() < kFilesPerCheck; ++file)
+    batch->push_back(*file);
+  is_recounting_ = !batch->empty();
+  if (!is_recounting_) {
+    earliest_recount_time_ = loop_.get_time() + kRecountPausePerFile * std::ssize(files_);
+    if (!files_.empty()) recount_timer_.arm_at(earliest_recount_time_ + kRecountInterval);
+    return;
+  }
+  loop_.submit_work(
+      WorkLane::kRequest,
+      [batch, &file_system = file_system_] {
+        std::erase_if(*batch,
                       [&](const InboxFile& file) { return file_system.get_status(file.path).has_value(); });
       },
-      [this, deleted_files](const std::optional<Error>& error) {
-        is_recounting_ = false;
-        if (error) return;
+      [this, deleted_files = batch, last_file = batch->back()](const std::optional<Error>& error) {
+        if (error) deleted_files->clear();
         for (const InboxFile& file : *deleted_files) forget_file(file);
+        check_files_after(last_file);
       });
 }
 

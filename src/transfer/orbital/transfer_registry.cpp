@@ -77,6 +77,11 @@ void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<
   ledger_.commit_changes([] {});
 }
 
+void TransferRegistry::move_to_end(CustodyEntry& entry) {
+  entry.submission_index = factory_.allocate_submission_index();
+  ledger_.save_entry(entry);
+}
+
 void TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
                                       DeadlineStatus deadline_status) {
   TransferStatus status = describe_manifest(manifest);

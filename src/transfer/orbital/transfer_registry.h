@@ -17,6 +17,7 @@ class TransferRegistry {
   // Signs the manifest and books the transfer. Other nodes learn of it only once it is durable.
   CustodyEntry& register_transfer(Manifest manifest, const std::string& idempotency_key);
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);
+  void move_to_end(CustodyEntry& entry);  // Gives it the next submission index.
   // Records a transfer that is refused, and so is in no stream.
   void record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
 

@@ -215,7 +215,6 @@ void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking
   known = booking;
   statuses_.schedule_update(entry.id);
   booking_observers.notify_observers(entry);
-  if (!has_size) ledger_.schedule_notification(entry);  // The inbox may refuse it.
 }
 
 // Ranks change only when the order does, because each change rebuilds the send queues. Assigned ranks are

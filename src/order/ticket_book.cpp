@@ -1,0 +1,98 @@
+#include "order/ticket_book.h"
+
+#include <algorithm>
+
+namespace obt {
+
+void TicketBook::set_ticket(const TransferId& id, const std::string& stream, std::uint64_t number) {
+  OBT_CHECK(number > 0);
+  remove_pull(id);
+  const Pull& pull = pulls_[id] = {streams_.try_emplace(stream).first, number};
+  pull.stream->second.tickets.emplace(number, id);
+}
+
+void TicketBook::set_last_request(const std::string& stream, const TransferId& id) {
+  const auto position = streams_.try_emplace(stream).first;
+  position->second.last_request = id;
+  update_readiness(position);
+}
+
+void TicketBook::remove_pull(const TransferId& id) {
+  const auto removed = pulls_.extract(id);
+  if (!removed) return;
+  const Pull& pull = removed.mapped();
+  Stream& stream = pull.stream->second;
+  const std::size_t erased_count =
+      stream.tickets.erase({pull.number, id}) + stream.requests.erase({pull.previous_request, id});
+  OBT_CHECK(erased_count == 1);
+  update_readiness(pull.stream);
+}
+
+void TicketBook::add_request(const TransferId& id, const std::string& stream,
+                             const std::optional<TransferId>& previous_request) {
+  OBT_CHECK(!find_ticket(id));
+  remove_pull(id);
+  const Pull& pull = pulls_[id] = {streams_.try_emplace(stream).first, 0, previous_request};
+  pull.stream->second.requests.emplace(previous_request, id);
+  update_readiness(pull.stream);
+}
+
+std::vector<TransferId> TicketBook::list_next_requests(std::size_t limit,
+                                                       const RequestPredicate& is_known_to_node) const {
+  std::vector<TransferId> ids;
+  for (auto name = ready_streams_.begin(); name != ready_streams_.end() && ids.size() < limit; ++name) {
+    const Stream& stream = streams_.at(*name);
+    for (auto request = stream.last_request; ids.size() < limit; request = ids.back()) {
+      const std::vector<TransferId> successors = list_successors(stream, request);
+      if (successors.empty()) break;
+      ids.push_back(*std::ranges::min_element(successors, {}, is_known_to_node));
+    }
+  }
+  return ids;
+}
+
+bool TicketBook::is_blocked(const TransferId& id) const {
+  const auto pull = pulls_.find(id);
+  return pull != pulls_.end() && pull->second.number == 0 &&
+         !ready_streams_.contains(pull->second.stream->first);
+}
+
+std::optional<Ticket> TicketBook::find_ticket(const TransferId& id) const {
+  const auto pull = pulls_.find(id);
+  if (pull == pulls_.end() || pull->second.number == 0) return std::nullopt;
+  const auto& tickets = pull->second.stream->second.tickets;
+  const auto position = tickets.find({pull->second.number, id});
+  return Ticket{position->first, position == tickets.begin() ? 0 : std::prev(position)->first};
+}
+
+std::optional<TransferId> TicketBook::find_last_request(const std::string& stream) const {
+  const auto position = streams_.find(stream);
+  return position == streams_.end() ? std::nullopt : position->second.last_request;
+}
+
+std::vector<TransferId> TicketBook::list_tickets(const std::string& stream) const {
+  std::vector<TransferId> ids;
+  for (const auto& [number, id] : streams_.at(stream).tickets) ids.push_back(id);
+  return ids;
+}
+
+// Leaves out the last request, so that a cycle of requests ends.
+std::vector<TransferId> TicketBook::list_successors(const Stream& stream,
+                                                    const std::optional<TransferId>& request) {
+  std::vector<TransferId> ids;
+  for (auto edge = stream.requests.lower_bound({request, {}});
+       edge != stream.requests.end() && edge->first == request; ++edge) {
+    if (edge->second != stream.last_request) ids.push_back(edge->second);
+  }
+  return ids;
+}
+
+void TicketBook::update_readiness(StreamMap::iterator stream) {
+  if (list_successors(stream->second, stream->second.last_request).empty()) {
+    ready_streams_.erase(stream->first);
+  } else {
+    ready_streams_.insert(stream->first);
+  }
+}
+
+}  // namespace obt

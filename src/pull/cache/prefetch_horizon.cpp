@@ -1,0 +1,48 @@
+#include "pull/cache/prefetch_horizon.h"
+
+#include <bit>
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kConsideredContactCount = 8;
+constexpr std::uint64_t kMinimumVolumeBytes = kMebibyte;
+constexpr Duration kUnplannedContactDelay = 24h;
+constexpr BitRate kUnplannedUplink{20'000'000};
+
+std::uint64_t compute_planned_bytes(std::span<const Contact> contacts, WallTime start, WallTime end) {
+  std::uint64_t size_bytes = 0;
+  for (const Contact& contact : contacts) {
+    const Duration overlap = std::min(contact.end, end) - std::max(contact.start, start);
+    size_bytes += compute_capacity_bytes(contact.uplink, std::max(overlap, Duration{}));
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+// Planned rates count whole packets before loss, so the planned volume already exceeds what a pass carries.
+PrefetchHorizon compute_prefetch_horizon(const ContactPlan& plan, NodeId orbital_node, NodeId station,
+                                         WallTime now, bool is_in_contact) {
+  const std::vector<Contact> contacts =
+      plan.list_upcoming_contacts(orbital_node, now, kConsideredContactCount);
+  const auto own = std::ranges::find(contacts, station, &Contact::station);
+  // Another pass takes an unknown part of the node's list, and its station then passes on a newer one.
+  if (!is_in_contact && !contacts.empty() && (own == contacts.end() || contacts.front().end <= own->start))
+    return {.review_delay = contacts.front().end - now};
+  if (own == contacts.end())
+    return {kMinimumVolumeBytes, is_in_contact ? 0s : kUnplannedContactDelay, kUnplannedUplink};
+  std::uint64_t volume_bytes = std::max(compute_planned_bytes(contacts, now, own->end), kMinimumVolumeBytes);
+  const Duration time_to_contact = std::max(own->start - now, Duration{});
+  // A contact outside its window shows that the plan has drifted, so it may also last longer.
+  if (is_in_contact && time_to_contact > 0s) volume_bytes += volume_bytes / 2;
+  return {volume_bytes, is_in_contact ? 0s : time_to_contact, own->uplink};
+}
+
+std::uint64_t classify_lead_time(const PrefetchHorizon& horizon, std::uint64_t preceding_bytes) {
+  const Duration lead_time =
+      horizon.time_to_contact + compute_transmission_time(preceding_bytes, horizon.uplink).value_or(0s);
+  return std::bit_width(static_cast<std::uint64_t>(lead_time / kLeadTimeUnit));
+}
+
+}  // namespace obt

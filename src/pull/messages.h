@@ -1,0 +1,101 @@
+// The control messages of pulls. docs/pulls.md describes their use.
+#pragma once
+
+#include "messaging/messages.h"
+#include "status/messages.h"
+
+namespace obt {
+
+inline constexpr std::size_t kMaximumPullsPerList = 256;
+inline constexpr std::size_t kMaximumDemandItems = 2 * kMaximumPullsPerList;  // For ranges, and for replies.
+inline constexpr std::size_t kMaximumStalledPullsPerQuery = 32;
+
+struct DemandItem {
+  TransferId id;
+  bool is_reply_demanded = false;
+  IntervalSet ranges;      // Payload offsets. They may exceed a payload whose size the sender does not know.
+  std::uint64_t rank = 0;  // From a station: orders the items of all its demands. Lower goes first.
+
+  bool operator==(const DemandItem&) const = default;
+  OBT_FIELDS(id, is_reply_demanded, ranges, rank)
+};
+
+using DigestPrefix = std::array<std::uint8_t, 4>;
+
+// What the recipient is to send of one node's pulls, in order. It replaces the sender's previous demand.
+struct Demand {
+  static constexpr MessageType kType = MessageType::kDemand;
+  NodeId orbital_node = kNoNode;
+  std::vector<DemandItem> items;
+  // The ranges of an item that still awaits its reply are void if its content turns out to be among these.
+  std::vector<DigestPrefix> held_digests;
+
+  bool operator==(const Demand&) const = default;
+  OBT_FIELDS(orbital_node, items, held_digests)
+};
+
+// What an orbital node will probably demand, in order.
+struct PrefetchList {
+  static constexpr MessageType kType = MessageType::kPrefetchList;
+  NodeId orbital_node = kNoNode;
+  std::vector<DemandItem> items;
+
+  OBT_FIELDS(orbital_node, items)
+};
+
+// What an orbital node lacks to continue a pull.
+enum class PullObstacle { kTicket, kEarlierTicket, kContent, kReadableShard, kMaximum = kReadableShard };
+
+struct StalledPull {
+  TransferId id;
+  PullObstacle obstacle = PullObstacle::kTicket;
+  // kTicket: no earlier request of its stream needs a ticket, so it may follow this request.
+  std::optional<TransferId> previous_request;
+  std::uint64_t last_ticket_number = 0;  // kEarlierTicket: the last one that the stream has passed.
+
+  OBT_FIELDS(id, obstacle, previous_request, last_ticket_number)
+};
+
+// From an orbital node to its gateway, which answers only for the pulls that it can help.
+struct StalledPullList {
+  static constexpr MessageType kType = MessageType::kStalledPullList;
+  std::vector<StalledPull> pulls;
+
+  OBT_FIELDS(pulls)
+};
+
+struct PullOffer {
+  Manifest request;  // Unsigned, with the current ticket and content.
+  bool is_abandonment_requested = false;
+  std::optional<Reason> failure;  // Why the archive cannot read the shard.
+
+  OBT_FIELDS(request, is_abandonment_requested, failure)
+};
+
+// From a gateway to an orbital node, which adopts the pulls that it does not know.
+struct PullOfferList {
+  static constexpr MessageType kType = MessageType::kPullOfferList;
+  std::vector<PullOffer> offers;
+  // By request: its stream's last request in the log, which it must name to get a ticket.
+  std::map<TransferId, std::optional<TransferId>> last_requests;
+
+  OBT_FIELDS(offers, last_requests)
+};
+
+// Between gateways: the sender has appended to the node's pull log.
+struct PullLogNotice {
+  static constexpr MessageType kType = MessageType::kPullLogNotice;
+  NodeId orbital_node = kNoNode;
+
+  OBT_FIELDS(orbital_node)
+};
+
+inline DigestPrefix get_digest_prefix(const Sha256Digest& digest) {
+  return {digest[0], digest[1], digest[2], digest[3]};
+}
+
+// Whether the orbital node still waits for the turn of this request. One without a ticket is from release
+// 0.2.0 or earlier, whose nodes ordered their pulls themselves.
+inline bool awaits_ticket(const Manifest& request) { return request.ticket && request.ticket->number == 0; }
+
+}  // namespace obt

@@ -1,0 +1,62 @@
+#include "pull/sink/offer_receiver.h"
+
+#include "custody/bundle_receiver.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kReportInterval = 500ms;
+
+}  // namespace
+
+OfferReceiver::OfferReceiver(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                             const Catalog& catalog, StatusPublisher& statuses, Inbox& inbox)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      catalog_(catalog),
+      statuses_(statuses),
+      inbox_(inbox) {
+  router_.add_handler<PullOfferList>(std::bind_front(&OfferReceiver::handle_offers, this));
+  inbox_.get_queue().pull_observers.add_observer(
+      [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
+  peers_.status_observers.add_observer(
+      [this](NodeId, const PeerStatus&) { report_timer_.arm_after(kReportInterval); });
+}
+
+void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferList& list) {
+  if (!context_.is_gateway(origin.node)) return;
+  for (const PullOffer& offer : list.offers) handle_offer(origin.node, offer);
+  StalledPullList confirmations;
+  for (const auto& [id, last_request] : list.last_requests) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry != nullptr && inbox_.is_next_request(*entry))
+      confirmations.pulls.push_back({id, PullObstacle::kTicket, last_request});
+  }
+  if (!confirmations.pulls.empty()) router_.send_message(origin.node, confirmations);
+}
+
+void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
+  const Manifest& request = offer.request;
+  validate_manifest(request);
+  if (request.orbital_node != context_.self || request.direction != Direction::kPull ||
+      is_final(request.state))
+    return;
+  if (catalog_.has_final_status(request.id)) {
+    ledger_.commit_changes([this, gateway, id = request.id] { statuses_.send_final_notice(gateway, id); });
+  } else if (ledger_.find_entry(request.id) != nullptr || ledger_.get_entries().size() < kMaximumEntryCount) {
+    inbox_.accept_offer(offer);
+  }
+}
+
+void OfferReceiver::report_stalled_pulls() {
+  const NodeId gateway = peers_.select_gateway(context_.self);
+  if (gateway == kNoNode) return;
+  const StalledPullList list = inbox_.select_stalled_pulls();
+  if (list.pulls.empty()) return;
+  router_.send_message(gateway, list, kPiggybackDelay);
+  report_timer_.arm_after(kReportInterval);
+}
+
+}  // namespace obt

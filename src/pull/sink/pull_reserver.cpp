@@ -1,0 +1,135 @@
+#include "pull/sink/pull_reserver.h"
+
+#include <ranges>
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumConsideredPulls = 1024;
+constexpr std::size_t kMaximumReclaimAttempts = 8;  // Each visits every reservation.
+constexpr Duration kStatusDelayPerEntry = 200us;    // Updating a stream's statuses visits all its pulls.
+
+std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
+  return std::max(entry.manifest->content->size_bytes, entry.manifest->content->payload_bytes);
+}
+
+}  // namespace
+
+PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& statuses,
+                           const TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
+    : ledger_(ledger),
+      statuses_(statuses),
+      schedule_(schedule),
+      inbox_(inbox),
+      space_(space),
+      status_timer_(loop, [this] { update_blocked_statuses(); }) {}
+
+// A long queue reserves nothing beyond lookahead_bytes, which leaves the storage to pushes and urgent pulls.
+std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_bytes) {
+  const std::vector<CustodyEntry*> entries = inbox_.get_queue().list_receivable(kMaximumConsideredPulls);
+  auto urgent_count = std::ranges::count_if(entries, std::bind_front(&PullReserver::needs_storage_now, this));
+  std::vector<CustodyEntry*> selected;
+  std::map<std::string, TransferId> unreserved_ids;
+  std::set<std::string_view> deferred_streams;  // Their later pulls must not take what an earlier one needs.
+  std::set<Sha256Digest> selected_digests;
+  for (CustodyEntry* entry : entries) {
+    const Manifest& request = *entry->manifest;
+    const bool is_due = lookahead_bytes > 0 || urgent_count > 0 || space_.is_reserved(entry->id) ||
+                        is_unreserved(*entry) || !ledger_.get_held_ranges(*entry).empty();
+    if (urgent_count > 0 && needs_storage_now(entry)) --urgent_count;
+    if (unreserved_ids.contains(request.stream)) continue;
+    if (!is_due || deferred_streams.contains(request.stream)) {
+      deferred_streams.insert(request.stream);
+      selected.push_back(entry);
+    } else if (!space_.reserve_file(*entry, get_storage_bytes(*entry)) &&
+               !(unreserved_ids.size() < kMaximumReclaimAttempts && reclaim_storage(*entry))) {
+      // A reservation for the compressed size alone must not keep other pulls waiting.
+      if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
+      unreserved_ids[request.stream] = entry->id;
+    } else if (!inbox_.copy_if_held(*entry) && selected_digests.insert(request.content->sha256).second) {
+      lookahead_bytes = subtract_saturating(
+          lookahead_bytes, request.content->payload_bytes - schedule_.count_crossed_bytes(*entry));
+      selected.push_back(entry);
+    }
+  }
+  set_unreserved_ids(std::move(unreserved_ids));
+  return selected;
+}
+
+// Fragments can overtake the reply that tells the file's size.
+bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor) {
+  return !is_unreserved(entry) && space_.reserve_file(entry, descriptor.size_bytes);
+}
+
+std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& entry) const {
+  if (space_.is_reserved(entry.id) || !unreserved_ids_.contains(entry.manifest->stream)) return std::nullopt;
+  const std::string cause =
+      is_unreserved(entry) ? fmt::format("size_bytes={} exceeds the {} bytes that are free for pulls",
+                                         entry.manifest->content->size_bytes, space_.get_unreserved_bytes())
+                           : "an earlier pull of its stream does not fit";
+  return Reason{ReasonCode::kWaitingForNodeStorage, "waiting for storage on the node: " + cause};
+}
+
+bool PullReserver::needs_storage_now(const CustodyEntry* entry) const {
+  const Manifest& request = *entry->manifest;
+  return (request.deadline && schedule_.get_booking(entry->id).deadline_status == DeadlineStatus::kOnTrack) ||
+         space_.find_file(request.content->sha256);
+}
+
+bool PullReserver::is_unreserved(const CustodyEntry& entry) const {
+  const auto unreserved = unreserved_ids_.find(entry.manifest->stream);
+  return unreserved != unreserved_ids_.end() && unreserved->second == entry.id;
+}
+
+// Reserves storage for `entry` at the expense of the pulls that wait for an unreserved predecessor, which
+// would deadlock otherwise, and of later pulls that have not begun. Changes nothing if that is not enough.
+bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
+  const PullQueue& queue = inbox_.get_queue();
+  const auto is_other_reserved = [&](const CustodyEntry* pull) {
+    return pull != nullptr && pull != &entry && space_.is_reserved(pull->id);
+  };
+  std::set<TransferId> displaced_ids;
+  for (const TransferId& id : space_.get_reservations() | std::views::keys) {
+    const CustodyEntry* other = ledger_.find_entry(id);
+    const bool has_begun = !other->receiving.empty() || !ledger_.get_held_ranges(*other).empty();
+    if (!has_begun && (schedule_.get_rank(*other) > schedule_.get_rank(entry) || inbox_.find_failure(*other)))
+      displaced_ids.insert(id);
+    const CustodyEntry* predecessor = queue.find_predecessor(*other);
+    if (predecessor == nullptr || is_other_reserved(predecessor)) continue;
+    for (; is_other_reserved(other); other = queue.find_successor(*other)) displaced_ids.insert(other->id);
+  }
+  std::uint64_t reclaimable_bytes = space_.get_reserved_bytes(entry.id);
+  for (const TransferId& id : displaced_ids) reclaimable_bytes += space_.get_reserved_bytes(id);
+  if (get_storage_bytes(entry) > space_.get_unreserved_bytes(reclaimable_bytes)) return false;
+  for (const TransferId& id : displaced_ids) cancel_reservation(*ledger_.find_entry(id));
+  return space_.reserve_file(entry, get_storage_bytes(entry));
+}
+
+void PullReserver::cancel_reservation(CustodyEntry& entry) {
+  space_.cancel_reservation(entry.id);
+  ledger_.release_payload(entry);
+}
+
+void PullReserver::set_unreserved_ids(std::map<std::string, TransferId> ids) {
+  std::vector<std::pair<const std::string, TransferId>> changes;
+  std::ranges::set_symmetric_difference(ids, unreserved_ids_, std::back_inserter(changes));
+  unreserved_ids_ = std::move(ids);
+  if (!unreserved_ids_.empty()) space_.recount_files();
+  for (const auto& [stream, id] : changes) {
+    statuses_.schedule_update(id);
+    stale_streams_.insert(stream);
+    status_timer_.arm_after(kStatusDelayPerEntry * std::ssize(ledger_.get_entries()));
+  }
+}
+
+void PullReserver::update_blocked_statuses() {
+  const PullQueue& queue = inbox_.get_queue();
+  for (const std::string& stream : std::exchange(stale_streams_, {})) {
+    for (const CustodyEntry* entry = queue.find_last_ordered(stream); entry != nullptr;
+         entry = queue.find_predecessor(*entry)) {
+      statuses_.schedule_update(entry->id);
+    }
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,286 @@
+#include "pull/source/pull_source.h"
+
+#include "custody/bundle_receiver.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kPollInterval = 5s;
+
+}  // namespace
+
+PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
+    : log(source.shards_.get_object_store(), source.context_.get_name(orbital_node)),
+      issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
+             source.shards_, source, log, orbital_node),
+      loss_detector(source.context_.loop, source.auditor_, source.catalog_, log, orbital_node) {}
+
+PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                       ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
+                       const SourceTracker& sources, ShardServer& shards, HistoryGate history_gate)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      auditor_(auditor),
+      statuses_(statuses),
+      catalog_(catalog),
+      sources_(sources),
+      shards_(shards),
+      history_gate_(std::move(history_gate)) {
+  restore_state();
+  ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
+                    std::bind_front(&PullSource::update_pull, this));
+  router_.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, this));
+  router_.add_handler<PullLogNotice>([this](const MessageOrigin& origin, const PullLogNotice& notice) {
+    if (context_.is_gateway(origin.node) && context_.is_orbital(notice.orbital_node))
+      get_node(notice.orbital_node).issuer.get_follower().schedule_read();
+  });
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
+    if (!context_.is_gateway(peer)) return;
+    for (auto& [orbital_node, node] : nodes_) node.issuer.get_follower().schedule_read();
+  });
+  peers_.ownership_observers.add_observer([this] {
+    for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
+  });
+  shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
+    statuses_.schedule_update(entry.id);
+    offers_.send_update(entry);
+  });
+  offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
+  poll_timer_.arm_after(kPollInterval);
+}
+
+PullSource::NodePulls& PullSource::get_node(NodeId orbital_node) {
+  return nodes_.try_emplace(orbital_node, *this, orbital_node).first->second;
+}
+
+void PullSource::restore_state() {
+  for (const NodeId orbital_node : context_.cluster.list_nodes(Role::kOrbital)) get_node(orbital_node);
+  context_.store.visit_records(RecordTable::kPull, [this](ByteView encoded_key, ByteView value) {
+    const auto key = decode_value<PullLogRecordKey>(encoded_key);
+    if (nodes_.contains(key.orbital_node))
+      get_node(key.orbital_node).issuer.restore_record(key.stream, value);
+  });
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    const std::uint64_t number = shards_.get_ticket_number(id);
+    if (number > 0 && nodes_.contains(entry.orbital_node))
+      get_node(entry.orbital_node).issuer.restore_ticket(entry, number);
+  }
+}
+
+void PullSource::submit_ground_request(Manifest request, const std::string& idempotency_key,
+                                       StatusCallback callback) {
+  if (ledger_.get_entries().size() >= kMaximumEntryCount) {
+    throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
+                kMaximumEntryCount);
+  }
+  request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
+  TicketIssuer& issuer = get_node(request.orbital_node).issuer;
+  issuer.submit_ground_request(std::move(request), idempotency_key, std::move(callback));
+}
+
+void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
+  NodePulls& node = get_node(orbital_node);
+  PullLogFollower& follower = node.issuer.get_follower();
+  node.reported_boot_id = boot_id;
+  node.awaits_report = false;
+  if (!find_history_wait(orbital_node) && follower.is_idle())
+    node.loss_detector.check_inbox(boot_id, follower.get_position().next_index);
+  resume_requests(orbital_node);
+}
+
+void PullSource::handle_signal(NodeId node, const CustodySignal& signal) {
+  const auto pulls = nodes_.find(node);
+  if (pulls == nodes_.end()) return;
+  for (const TransferId& id : pulls->second.loss_detector.handle_signal(signal))
+    pulls->second.issuer.add_lost_pull(id);
+}
+
+void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice) {
+  if (entry.manifest && is_final(notice.state) &&
+      (sender == entry.orbital_node || context_.is_gateway(sender)))
+    get_node(entry.orbital_node)
+        .issuer.add_outcome(*entry.manifest, notice.state, notice.sequence, notice.time);
+}
+
+// A node that demands an unreadable shard has not heard of the failure, and leaves its uplink idle.
+void PullSource::handle_demand(const Demand& demand) {
+  for (const DemandItem& item : demand.items) {
+    if (shards_.find_read_failure(item.id)) offers_.send_update(*ledger_.find_entry(item.id));
+  }
+}
+
+void PullSource::update_pull(CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull || !entry.manifest || !context_.is_orbital(entry.orbital_node))
+    return;
+  const Manifest& request = *entry.manifest;
+  NodePulls& node = get_node(entry.orbital_node);
+  if (catalog_.has_final_status(entry.id)) {  // Release 0.2.0 reopened the pulls of a restored disk.
+    const TransferStatus status = *catalog_.find_status(entry.id);
+    return node.issuer.add_outcome(request, status.state, status.sequence, *status.final_time);
+  }
+  const TicketBook& book = node.issuer.get_book();
+  if (awaits_ticket(request) && !book.contains(entry.id) && request.ticket->boot_id != node.reported_boot_id)
+    node.awaits_report = true;
+  node.issuer.add_request(entry);
+  if (entry.is_closed()) {
+    node.issuer.add_outcome(request, request.state, request.sequence, context_.get_wall_time());
+  } else if (!may_order_requests(entry.orbital_node) || book.is_blocked(entry.id)) {
+    shards_.reply_without_ticket(entry);
+  }
+  update_offer(entry);
+}
+
+void PullSource::resume_requests(NodeId orbital_node) {
+  get_node(orbital_node).issuer.get_follower().schedule_proposal();
+  offers_.schedule_offers(orbital_node);
+}
+
+bool PullSource::has_read_logs() const {
+  return std::ranges::all_of(
+      nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
+}
+
+// A gateway that this one does not hear sends no notices. If every ground node is heard, none hides a
+// request.
+void PullSource::poll_logs() {
+  const std::vector<NodeId> ground_nodes = peers_.list_other_ground_nodes();
+  const auto is_silent = [this](NodeId peer) { return !peers_.is_open(peer); };
+  const bool has_silent_node = std::ranges::any_of(ground_nodes, is_silent);
+  const bool has_silent_gateway = std::ranges::any_of(
+      ground_nodes, [&](NodeId peer) { return context_.is_gateway(peer) && is_silent(peer); });
+  for (auto& [orbital_node, node] : nodes_) {
+    node.awaits_report = node.awaits_report && has_silent_node;
+    if (has_silent_gateway || !node.issuer.get_book().empty()) node.issuer.get_follower().schedule_read();
+  }
+  poll_timer_.arm_after(kPollInterval);
+}
+
+std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node) const {
+  const auto node = nodes_.find(orbital_node);
+  if (node == nodes_.end() || !node->second.reported_boot_id) return std::nullopt;
+  return history_gate_(orbital_node, *node->second.reported_boot_id);
+}
+
+bool PullSource::may_order_requests(NodeId orbital_node) const {
+  return peers_.select_gateway(orbital_node) == context_.self && !nodes_.at(orbital_node).awaits_report &&
+         !find_history_wait(orbital_node);
+}
+
+void PullSource::handle_ticket(CustodyEntry& entry) {
+  // A retry at any gateway must find the key before the next proposal.
+  if (!entry.idempotency_key.empty()) catalog_.set_status(statuses_.describe_entry(entry));
+  if (entry.manifest->signer != entry.orbital_node) unestimated_nodes_.insert(entry.orbital_node);
+  update_offer(entry);
+}
+
+void PullSource::handle_outcome(const PullOutcome& outcome) {
+  const Manifest& request = outcome.request;
+  TransferStatus status = describe_manifest(request);
+  if (outcome.refusal_reason) {
+    status.state = request.state;
+    status.reason = *outcome.refusal_reason;
+    statuses_.publish_final_status(std::move(status), outcome.time);
+  } else {
+    statuses_.finalize_status(std::move(status), request.state, request.sequence, outcome.time);
+  }
+  CustodyEntry* entry = ledger_.find_entry(request.id);
+  if (entry == nullptr) return;
+  for (const auto& [peer, progress] : entry->peers) {
+    if (peers_.is_open(peer) && context_.is_station(peer)) statuses_.send_final_notice(peer, request.id);
+  }
+  // Without peers, the entry comes from the log alone, as all do while a new gateway reads it.
+  if (!entry->peers.empty()) statuses_.send_final_notice(request.orbital_node, request.id);
+  ledger_.release_entry(*entry);
+}
+
+void PullSource::handle_lost_pull(const TransferId& id) {
+  std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (!status || status->state != TransferState::kVisible) return;
+  status->path.clear();
+  status->reason = {ReasonCode::kLostWithDisk,
+                    fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
+                                context_.get_name(status->orbital_node))};
+  catalog_.amend_status(std::move(*status));
+}
+
+void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
+  if (unestimated_nodes_.erase(orbital_node) > 0) bookings_.request_estimate(orbital_node);
+  if (!is_own_record) return;
+  for (const NodeId gateway : peers_.get_open_gateways())
+    router_.send_message(gateway, PullLogNotice{orbital_node});
+}
+
+void PullSource::update_offer(const CustodyEntry& entry) {
+  const std::optional<Ticket> ticket = find_ticket(entry);
+  const bool is_unknown_to_node =
+      entry.manifest->signer != entry.orbital_node || sources_.get_knowledge(entry.id).is_orphaned;
+  if (ticket && is_unknown_to_node && !entry.is_closed()) {
+    offers_.add_offer(entry, ticket->number);
+  } else {
+    offers_.remove_offer(entry);
+  }
+}
+
+// The node signs a ground request that it adopts. That it knows a lost pull again shows only in its signal.
+void PullSource::confirm_offers(NodeId orbital_node, const PullOfferList& list) {
+  std::vector<TransferId> ids;
+  for (const PullOffer& offer : list.offers) {
+    if (sources_.get_knowledge(offer.request.id).is_orphaned) ids.push_back(offer.request.id);
+  }
+  auditor_.send_query(orbital_node, ids);
+}
+
+void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list) {
+  if (!context_.is_orbital(origin.node) || list.pulls.size() > kMaximumStalledPullsPerQuery) return;
+  TicketIssuer& issuer = get_node(origin.node).issuer;
+  PullOfferList answer;
+  for (const StalledPull& pull : list.pulls) {
+    const CustodyEntry* entry = ledger_.find_entry(pull.id);
+    if (entry == nullptr) statuses_.send_final_notice(origin.node, pull.id);
+    if (entry == nullptr || !issuer.get_book().contains(pull.id)) continue;
+    const std::optional<Ticket> ticket = find_ticket(*entry);
+    if (pull.obstacle == PullObstacle::kTicket && !ticket) {
+      if (!issuer.confirm_previous_request(*entry, pull.previous_request) &&
+          issuer.get_book().is_blocked(pull.id))
+        answer.last_requests[pull.id] = issuer.get_book().find_last_request(entry->manifest->stream);
+    } else if (ticket && ticket->number <= pull.last_ticket_number) {
+      issuer.renumber_stream(pull.id, pull.last_ticket_number);
+    } else if (can_remove_obstacle(*entry, pull)) {
+      offers_.send_update(*entry);
+    }
+  }
+  if (!answer.last_requests.empty()) router_.send_message(origin.node, answer);
+}
+
+bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
+  const std::optional<Ticket> ticket = find_ticket(entry);
+  switch (pull.obstacle) {
+    case PullObstacle::kTicket:
+      return false;  // The node demands the reply from its station.
+    case PullObstacle::kEarlierTicket:
+      return ticket && ticket->previous_number <= pull.last_ticket_number;
+    case PullObstacle::kContent:
+      return entry.find_content() != nullptr;
+    case PullObstacle::kReadableShard:
+      return !shards_.find_read_failure(entry.id);
+  }
+  return false;
+}
+
+PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
+  PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
+  offer.request.signature = {};
+  offer.request.ticket = find_ticket(entry).value_or(Ticket{});
+  offer.request.priority = entry.requested_priority.value_or(offer.request.priority);
+  if (const Content* content = entry.find_content()) offer.request.content = *content;
+  return offer;
+}
+
+std::optional<Ticket> PullSource::find_ticket(const CustodyEntry& entry) const {
+  const auto node = nodes_.find(entry.orbital_node);
+  return node == nodes_.end() ? std::nullopt : node->second.issuer.get_book().find_ticket(entry.id);
+}
+
+}  // namespace obt

@@ -1,0 +1,77 @@
+// A gateway's side of pulls: gives requests their tickets, serves them, and records their outcomes.
+#pragma once
+
+#include "custody/claim_tracker.h"
+#include "pull/source/booking_estimator.h"
+#include "pull/source/inbox_loss_detector.h"
+#include "pull/source/offer_sender.h"
+#include "pull/source/ticket_issuer.h"
+
+namespace obt {
+
+class PullSource final : private TicketListener {
+ public:
+  // Returns what the node's new requests wait for, while ground nodes may hold requests of a lost disk.
+  using HistoryGate = std::function<std::optional<Reason>(NodeId orbital_node, const BootId& boot_id)>;
+
+  PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+             ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
+             ShardServer& shards, HistoryGate history_gate);
+
+  void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback);
+  void handle_report(NodeId orbital_node, const BootId& boot_id);
+  void handle_signal(NodeId node, const CustodySignal& signal);
+  void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
+  void handle_demand(const Demand& demand);
+  void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
+  void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
+
+  void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
+  bool has_read_logs() const;
+
+ private:
+  struct NodePulls {
+    NodePulls(PullSource& source, NodeId orbital_node);
+
+    PullLog log;
+    TicketIssuer issuer;
+    InboxLossDetector loss_detector;
+    std::optional<BootId> reported_boot_id;
+    bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
+  };
+
+  bool may_order_requests(NodeId orbital_node) const override;
+  void handle_ticket(CustodyEntry& entry) override;
+  void handle_outcome(const PullOutcome& outcome) override;
+  void handle_lost_pull(const TransferId& id) override;
+  void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
+
+  NodePulls& get_node(NodeId orbital_node);
+  void restore_state();
+  void poll_logs();
+  void update_offer(const CustodyEntry& entry);
+  void confirm_offers(NodeId orbital_node, const PullOfferList& list);
+  void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
+  bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
+  PullOffer describe_offer(const CustodyEntry& entry) const;
+  std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
+  std::optional<Reason> find_history_wait(NodeId orbital_node) const;
+
+  NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  ClaimAuditor& auditor_;
+  StatusPublisher& statuses_;
+  Catalog& catalog_;
+  const SourceTracker& sources_;
+  ShardServer& shards_;
+  HistoryGate history_gate_;
+  OfferSender offers_{context_, peers_, router_, ledger_, std::bind_front(&PullSource::describe_offer, this)};
+  BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
+  std::map<NodeId, NodePulls> nodes_;
+  std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
+  Timer poll_timer_{context_.loop, [this] { poll_logs(); }};
+};
+
+}  // namespace obt

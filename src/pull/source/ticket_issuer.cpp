@@ -1,0 +1,242 @@
+#include "pull/source/ticket_issuer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kBatchSize = 256;  // Of each kind of decision in one record.
+constexpr std::uint64_t kMaximumTicketNumber = std::uint64_t{1} << 60;
+constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWarning};
+
+struct StoredPosition {
+  PullLogPosition position;
+  std::uint64_t last_number = 0;
+
+  OBT_FIELDS(position, last_number)
+};
+
+PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
+  request.state = state;
+  request.sequence = sequence;
+  request.signature = {};
+  return {std::move(request), time};
+}
+
+}  // namespace
+
+TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses,
+                           const Catalog& catalog, const SourceTracker& sources, ShardServer& shards,
+                           TicketListener& listener, const PullLog& log, NodeId orbital_node)
+    : context_(context),
+      ledger_(ledger),
+      catalog_(catalog),
+      sources_(sources),
+      shards_(shards),
+      listener_(listener),
+      orbital_node_(orbital_node),
+      follower_(context.loop, context.random, log, *this),
+      ground_requests_(context.loop, statuses) {}
+
+void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
+  if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
+  const auto stored = decode_stored_value<StoredPosition>(value);
+  follower_.set_position(stored.position);
+  last_number_ = stored.last_number;
+}
+
+void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t number) {
+  book_.set_ticket(entry.id, entry.manifest->stream, number);
+}
+
+void TicketIssuer::submit_ground_request(Manifest request, std::string idempotency_key,
+                                         StatusCallback callback) {
+  ground_requests_.add_request(std::move(request), std::move(idempotency_key), std::move(callback));
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_request(const CustodyEntry& entry) {
+  const Manifest& request = *entry.manifest;
+  if (book_.find_ticket(entry.id)) return;
+  if (awaits_ticket(request)) {
+    if (!book_.contains(entry.id))
+      book_.add_request(entry.id, request.stream, request.ticket->previous_request);
+    if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
+  } else {
+    book_.remove_pull(entry.id);
+    preordered_ids_.insert(entry.id);
+  }
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
+  OBT_CHECK(is_final(state));
+  const TransferId id = request.id;
+  outcomes_.try_emplace(id, create_outcome(std::move(request), state, sequence, time));
+  follower_.schedule_proposal();
+}
+
+void TicketIssuer::add_lost_pull(const TransferId& id) {
+  lost_ids_.insert(id);
+  follower_.schedule_proposal();
+}
+
+bool TicketIssuer::confirm_previous_request(const CustodyEntry& entry,
+                                            const std::optional<TransferId>& previous_request) {
+  if (previous_request != book_.find_last_request(entry.manifest->stream)) return false;
+  if (book_.is_blocked(entry.id)) book_.add_request(entry.id, entry.manifest->stream, previous_request);
+  follower_.schedule_proposal();
+  return true;
+}
+
+void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_number) {
+  OBT_CHECK(book_.find_ticket(id));
+  if (last_number > kMaximumTicketNumber) return;
+  passed_numbers_[id] = last_number;
+  follower_.schedule_proposal();
+}
+
+PullRecord TicketIssuer::propose_record() {
+  PullRecord record;
+  propose_repairs(record);
+  if (record.empty()) {
+    if (listener_.may_order_requests(orbital_node_)) {
+      propose_requests(record);
+      propose_refusals(record);
+    }
+    std::ranges::move(ground_requests_.propose_tickets(kBatchSize), std::back_inserter(record.tickets));
+  }
+  std::uint64_t number = last_number_;
+  for (IssuedTicket& ticket : record.tickets) {
+    if (ticket.number == 0) ticket.number = ++number;
+  }
+  std::ranges::copy(outcomes_ | std::views::values | std::views::take(kBatchSize),
+                    std::back_inserter(record.outcomes));
+  std::ranges::copy(lost_ids_ | std::views::take(kBatchSize), std::back_inserter(record.lost_ids));
+  return record;
+}
+
+IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t number) const {
+  const CustodyEntry* entry = ledger_.find_entry(id);
+  OBT_CHECK(entry != nullptr && entry->manifest);
+  const Content* content = entry->find_content();
+  return {*entry->manifest, number, content != nullptr ? std::optional(*content) : std::nullopt,
+          entry->idempotency_key};
+}
+
+// After a rollback of the store: logs the lost tickets again, or moves a stream's above those of its node.
+void TicketIssuer::propose_repairs(PullRecord& record) {
+  for (const TransferId& id : unlogged_ids_ | std::views::take(kBatchSize))
+    record.tickets.push_back(describe_ticket(id, book_.find_ticket(id)->number));
+  if (!record.empty() || passed_numbers_.empty()) return;
+  const auto& [passed_id, passed_number] = *passed_numbers_.begin();
+  last_number_ = std::max(last_number_, passed_number);
+  for (const TransferId& id : book_.list_tickets(describe_ticket(passed_id).request.stream))
+    record.tickets.push_back(describe_ticket(id));
+}
+
+void TicketIssuer::propose_requests(PullRecord& record) const {
+  for (const TransferId& id : preordered_ids_ | std::views::take(kBatchSize))
+    record.tickets.push_back(describe_ticket(id));
+  const auto is_known_to_node = [this](const TransferId& id) {
+    return sources_.is_confirmed(*ledger_.find_entry(id)) && !sources_.get_knowledge(id).is_orphaned;
+  };
+  for (const TransferId& id :
+       book_.list_next_requests(kBatchSize - record.tickets.size(), is_known_to_node)) {
+    record.tickets.push_back(describe_ticket(id));
+    record.last_requests[record.tickets.back().request.stream] = id;
+  }
+}
+
+// Only a process that knows a request can state that it is newer than its stream's last one.
+void TicketIssuer::propose_refusals(PullRecord& record) const {
+  for (const TransferId& id : orphaned_ids_ | std::views::take(kBatchSize)) {
+    if (!book_.is_blocked(id) || outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
+    record.outcomes.push_back(create_outcome(describe_ticket(id).request, TransferState::kRefused,
+                                             /*sequence=*/0, context_.get_wall_time()));
+    record.outcomes.back().refusal_reason = {
+        ReasonCode::kOutOfOrder,
+        "it would be out of order: the node lost it with its disk, and it does not follow its stream's last "
+        "request; pull it again if it is still needed"};
+  }
+}
+
+void TicketIssuer::complete_record(PullRecord& record) const { shards_.look_up_contents(record.tickets); }
+
+void TicketIssuer::apply_records(const PullLogSegment& segment) {
+  context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
+  if (segment.is_rolled_back) handle_rollback();
+  if (segment.records.empty()) return;
+  const auto put_record = [this](const std::string& stream, const auto& value) {
+    context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}),
+                              encode_stored_value(value));
+  };
+  for (const PullRecord& record : segment.records) {
+    for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
+    for (const auto& [stream, id] : record.last_requests) {
+      book_.set_last_request(stream, id);
+      put_record(stream, id);
+    }
+    for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
+    for (const TransferId& id : record.lost_ids) {
+      lost_ids_.erase(id);
+      listener_.handle_lost_pull(id);
+    }
+  }
+  // Until the repair is complete, a restart must find the rollback again.
+  if (unlogged_ids_.empty()) put_record("", StoredPosition{segment.end, last_number_});
+  ledger_.commit_changes([] {});  // The entries share a commit with the position.
+  listener_.handle_log_advance(orbital_node_, segment.is_appended);
+  for (const PullRecord& record : segment.records) {
+    for (const IssuedTicket& ticket : record.tickets) ground_requests_.accept_request(ticket.request.id);
+  }
+}
+
+void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
+  Manifest request = ticket.request;
+  request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
+  last_number_ = std::max(last_number_, ticket.number);
+  forget_proposals(request.id);
+  if (catalog_.has_final_status(request.id) || ticket.number == 0) return;
+  CustodyEntry* entry = ledger_.ensure_entry(request.id, orbital_node_, Direction::kPull);
+  if (entry == nullptr) return;
+  if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
+  ledger_.merge_manifest(*entry, request);
+  book_.set_ticket(request.id, entry->manifest->stream, ticket.number);
+  shards_.issue_reply(*entry, *book_.find_ticket(request.id), ticket.content);
+  listener_.handle_ticket(*entry);
+}
+
+void TicketIssuer::apply_outcome(PullOutcome outcome) {
+  outcome.request.orbital_node = orbital_node_;
+  forget_proposals(outcome.request.id);
+  outcomes_.erase(outcome.request.id);
+  book_.remove_pull(outcome.request.id);
+  listener_.handle_outcome(outcome);
+}
+
+void TicketIssuer::handle_rollback() {
+  spdlog::warn("event=pull_log_rolled_back node={}", context_.get_name(orbital_node_));
+  for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
+    if (book_.find_ticket(entry->id)) unlogged_ids_.insert(entry->id);
+  }
+}
+
+void TicketIssuer::handle_store_error(const Error& error, const PullRecord& uncertain_record) {
+  context_.problems.report_problem(
+      kPullLogUnavailable,
+      {.subject = context_.get_name(orbital_node_),
+       .node = orbital_node_,
+       .message = fmt::format("new pulls wait for the archive's store: {}", error.what()),
+       .remedy = "Restore this archive node's access to the store."});
+  ground_requests_.handle_store_error(error, uncertain_record);
+}
+
+void TicketIssuer::forget_proposals(const TransferId& id) {
+  for (std::set<TransferId>* ids : {&preordered_ids_, &orphaned_ids_, &unlogged_ids_}) ids->erase(id);
+  passed_numbers_.erase(id);
+}
+
+}  // namespace obt

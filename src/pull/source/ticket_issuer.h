@@ -1,0 +1,90 @@
+// Proposes the tickets and outcomes of one orbital node's pulls, and applies those that the log has decided.
+#pragma once
+
+#include "order/ticket_book.h"
+#include "pull/messages.h"
+#include "pull/source/ground_requests.h"
+#include "pull/source/pull_log_follower.h"
+#include "pull/source/shard_server.h"
+#include "transfer/gateway/source_tracker.h"
+
+namespace obt {
+
+// A key of RecordTable::kPull. The value is the stream's last request, or without a stream the log position.
+struct PullLogRecordKey {
+  NodeId orbital_node = kNoNode;
+  std::string stream;
+
+  OBT_FIELDS(orbital_node, stream)
+};
+
+class TicketListener {
+ public:
+  virtual ~TicketListener() = default;
+  // Whether this gateway may now decide which of the node's own requests comes next.
+  virtual bool may_order_requests(NodeId orbital_node) const = 0;
+  virtual void handle_ticket(CustodyEntry& entry) = 0;
+  virtual void handle_outcome(const PullOutcome& outcome) = 0;
+  virtual void handle_lost_pull(const TransferId& id) = 0;
+  virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
+};
+
+class TicketIssuer final : private PullLogClient {
+ public:
+  TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, const Catalog& catalog,
+               const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
+               const PullLog& log, NodeId orbital_node);
+
+  void restore_record(const std::string& stream, ByteView value);
+  void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
+
+  void submit_ground_request(Manifest request, std::string idempotency_key, StatusCallback callback);
+  void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
+  void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
+  void add_lost_pull(const TransferId& id);
+  // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
+  bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
+  // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
+  void renumber_stream(const TransferId& id, std::uint64_t last_number);
+
+  const TicketBook& get_book() const { return book_; }
+  PullLogFollower& get_follower() { return follower_; }
+  const PullLogFollower& get_follower() const { return follower_; }
+
+ private:
+  PullRecord propose_record() override;
+  void complete_record(PullRecord& record) const override;
+  void apply_records(const PullLogSegment& segment) override;
+  void handle_store_error(const Error& error, const PullRecord& uncertain_record) override;
+
+  IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
+  void propose_repairs(PullRecord& record);
+  void propose_requests(PullRecord& record) const;
+  void propose_refusals(PullRecord& record) const;
+  void apply_ticket(const IssuedTicket& ticket);
+  void apply_outcome(PullOutcome outcome);
+  void handle_rollback();
+  void forget_proposals(const TransferId& id);
+
+  NodeContext& context_;
+  Ledger& ledger_;
+  const Catalog& catalog_;
+  const SourceTracker& sources_;
+  ShardServer& shards_;
+  TicketListener& listener_;
+  NodeId orbital_node_;
+  TicketBook book_;
+  std::uint64_t last_number_ = 0;
+  PullLogFollower follower_;
+
+  // What this gateway has yet to get into the log.
+  GroundRequests ground_requests_;
+  std::set<TransferId> preordered_ids_;  // Requests that the node has put in order without this log.
+  std::set<TransferId> orphaned_ids_;    // Requests without a ticket that the node has lost.
+  std::set<TransferId> unlogged_ids_;    // Tickets that a rollback has removed from the store.
+  std::map<TransferId, std::uint64_t> passed_numbers_;  // The arguments of renumber_stream().
+  std::map<TransferId, PullOutcome> outcomes_;
+  std::set<TransferId> lost_ids_;
+};
+
+}  // namespace obt
