@@ -8,6 +8,9 @@ namespace {
 // Beyond the credit that the node grants, so that only blind or misbehaving senders reach it.
 constexpr std::uint64_t kPendingBytesLimit = 512 * kMebibyte;
 constexpr std::size_t kMaximumUnverifiedManifests = 65'536;
+// These bound what peers can make a ground node allocate, while no orbital node can exclude another.
+constexpr std::size_t kSharedEntryCount = 2 * kMaximumEntryCount;
+constexpr std::size_t kGuaranteedEntryCount = 4096;
 
 }  // namespace
 
@@ -44,6 +47,11 @@ std::size_t BundleReceiver::count_active_senders(NodeId peer) const {
          });
 }
 
+bool BundleReceiver::has_room_for_entry(NodeId orbital_node) const {
+  return ledger_.get_entries().size() < kSharedEntryCount ||
+         ledger_.count_entries(orbital_node) < kGuaranteedEntryCount;
+}
+
 // An orbital node sends only its own transfers, toward the archive, and receives only its own.
 bool BundleReceiver::is_valid_hop(NodeId peer, NodeId orbital_node, bool is_toward_orbit) const {
   if (context_.is_orbital(peer)) return peer == orbital_node && !is_toward_orbit;
@@ -74,7 +82,7 @@ void BundleReceiver::handle_fragment(NodeId peer, Fragment fragment) {
     return;
   }
   const bool is_acceptable =
-      entry == nullptr ? ledger_.get_entries().size() < kMaximumEntryCount
+      entry == nullptr ? has_room_for_entry(descriptor.orbital_node)
                        : !entry->is_closed() && entry->descriptor.value_or(descriptor) == descriptor;
   const bool is_admitted = is_acceptable && context_.store.get_pending_bytes() < kPendingBytesLimit &&
                            context_.policy->admit_fragment(peer, descriptor, range);
@@ -133,9 +141,9 @@ bool BundleReceiver::is_authorized_manifest(const Manifest& manifest) const {
 
 void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manifests,
                                        std::function<void()> callback) {
-  if (unverified_manifest_count_ + manifests.size() > kMaximumUnverifiedManifests) return;
+  if (unverified_manifest_counts_[peer] + manifests.size() > kMaximumUnverifiedManifests) return;
   const std::size_t manifest_count = manifests.size();
-  unverified_manifest_count_ += manifest_count;
+  unverified_manifest_counts_[peer] += manifest_count;
   std::erase_if(manifests, [&](const Manifest& manifest) {
     return !is_authorized_manifest(manifest) ||
            !is_valid_hop(peer, manifest.orbital_node, is_pull_reply(manifest));
@@ -149,7 +157,7 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
       },
       [this, peer, valid, manifest_count, callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) valid->clear();
-        unverified_manifest_count_ -= manifest_count;
+        unverified_manifest_counts_[peer] -= manifest_count;
         context_.counters.invalid_messages += manifest_count - valid->size();
         for (const Manifest& manifest : *valid) accept_manifest(peer, manifest);
         callback();
@@ -159,8 +167,7 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {
   if (!is_pull_reply(manifest)) signals_.schedule_signal(peer, manifest.id);
   if (ledger_.find_entry(manifest.id) == nullptr) {
-    if (context_.policy->is_released(manifest.id)) return;
-    if (ledger_.get_entries().size() >= kMaximumEntryCount) return;
+    if (context_.policy->is_released(manifest.id) || !has_room_for_entry(manifest.orbital_node)) return;
   }
   if (!context_.policy->admit_manifest(manifest)) return;
   CustodyEntry* entry = ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);

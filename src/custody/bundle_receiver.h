@@ -25,6 +25,7 @@ class BundleReceiver {
  private:
   // Checks the fields, and that the signer may issue this manifest; not the signature.
   bool is_authorized_manifest(const Manifest& manifest) const;
+  bool has_room_for_entry(NodeId orbital_node) const;
   bool is_valid_hop(NodeId peer, NodeId orbital_node, bool is_toward_orbit) const;
   void handle_document(NodeId peer, const Document& document);
   void handle_fragment(NodeId peer, Fragment fragment);
@@ -38,10 +39,10 @@ class BundleReceiver {
   Ledger& ledger_;
   SignalSender& signals_;
   std::map<NodeId, MonotonicTime> last_fragment_times_;
-  std::size_t unverified_manifest_count_ = 0;
+  std::map<NodeId, std::size_t> unverified_manifest_counts_;  // By peer.
 };
 
-// The limit on transfers that are not final, at each node. It bounds what a peer can make a node allocate.
+// The limit on an orbital node's transfers that are not final.
 inline constexpr std::size_t kMaximumEntryCount = 500'000;
 
 }  // namespace obt

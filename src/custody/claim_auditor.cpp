@@ -8,10 +8,13 @@ constexpr Duration kMinimumRoutineInterval = 500ms;
 constexpr Duration kMaximumRoutineInterval = 60s;
 constexpr Duration kUplinkIdleTime = 1s;
 constexpr Duration kMaximumQueryGap = 5s;
+constexpr Duration kReplyTimeout = 3s;  // It doubles while no reply comes.
+constexpr int kMaximumTimeoutCount = 5;
 constexpr int kIdleTimePerInterval = 4;
 // Each routine round covers the oldest entries, which block their streams, and a rotating selection.
 constexpr std::size_t kOldestEntryCount = 4;
-constexpr std::size_t kRotatingEntryCount = 64;
+constexpr std::size_t kMinimumRotatingCount = 64;
+constexpr std::size_t kMaximumExaminedCount = 4096;
 constexpr std::size_t kRoundsPerRotation = 16;
 
 Duration compute_routine_interval(Duration idle_time) {
@@ -20,21 +23,44 @@ Duration compute_routine_interval(Duration idle_time) {
 
 }  // namespace
 
-ClaimAuditor::ClaimAuditor(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger)
+ClaimAuditor::ClaimAuditor(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                           ClaimTracker& claims)
     : context_(context), peers_(peers), router_(router), ledger_(ledger) {
-  ledger_.subscribe({EntryEvent::kAuditDue}, std::bind_front(&ClaimAuditor::schedule_due_audit, this));
+  ledger_.subscribe({EntryEvent::kAuditDue}, [this](const CustodyEntry& entry) {
+    due_ids_.insert(entry.id);
+    schedule_due_audits();
+  });
+  if (context_.is_orbital(context_.self))
+    ledger_.subscribe({EntryEvent::kRangesStored},
+                      [this](const CustodyEntry&) { uplink_data_time_ = context_.get_time(); });
   ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated, EntryEvent::kAuditDue},
                     [this](const CustodyEntry&) {
                       if (can_reach_custodians()) routine_timer_.arm_after(kMinimumRoutineInterval);
                     });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    // Audits themselves open contacts between stations, so those must not accelerate them.
-    if (state != ContactState::kOpen || (context_.is_station(context_.self) && !context_.is_gateway(peer)))
-      return;
-    due_timer_.arm_after(0s);
-    contact_time_ = context_.loop.get_time();
-    routine_timer_.arm_after(kDueAuditInterval);
+    if (state == ContactState::kOpen) handle_contact_open(peer);
   });
+  claims.signal_observers.add_observer(std::bind_front(&ClaimAuditor::handle_reply, this));
+}
+
+void ClaimAuditor::handle_contact_open(NodeId peer) {
+  for (auto& [custodian, queue] : queues_) {
+    if (custodian == peer || context_.is_orbital(context_.self)) queue.unanswered_count = 0;
+  }
+  // Audits themselves open contacts between stations, so those must not accelerate them.
+  if (context_.is_station(context_.self) && !context_.is_gateway(peer)) return;
+  due_timer_.arm_after(0s);
+  contact_time_ = context_.get_time();
+  routine_timer_.arm_after(kDueAuditInterval);
+}
+
+void ClaimAuditor::handle_reply(NodeId custodian, const CustodySignal& signal) {
+  if (signal.query_nonce == 0) return;
+  released_count_ += std::ranges::count_if(signal.holdings, &Holding::is_released);
+  AuditQueue& queue = queues_[custodian];
+  queue.unanswered_count -= std::min(queue.unanswered_count, signal.holdings.size());
+  queue.timeout_count = 0;
+  if (!queue.ids.empty()) schedule_due_audits();
 }
 
 bool ClaimAuditor::can_reach_custodians() const {
@@ -46,73 +72,94 @@ void ClaimAuditor::request_audit(CustodyEntry& entry, NodeId custodian) {
   ledger_.raise_event(entry, EntryEvent::kAuditDue);
 }
 
-void ClaimAuditor::schedule_due_audit(const CustodyEntry& entry) {
-  if (std::ranges::any_of(entry.peers, [](const auto& item) { return item.second.is_audit_due; })) {
-    due_ids_.insert(entry.id);
-    if (can_reach_custodians()) due_timer_.arm_at(std::max(next_due_audit_time_, context_.loop.get_time()));
-  }
+void ClaimAuditor::schedule_due_audits() {
+  if (can_reach_custodians()) due_timer_.arm_at(std::max(next_due_audit_time_, context_.get_time()));
 }
 
 void ClaimAuditor::audit_due_entries() {
   if (!can_reach_custodians()) return;
-  QueryPlan plan;
-  for (const TransferId& id : std::exchange(due_ids_, {})) {
-    if (const CustodyEntry* entry = ledger_.find_entry(id)) plan_queries(*entry, std::nullopt, plan);
+  const std::uint64_t previous_nonce = last_nonce_;
+  for (std::size_t count = 0; count < kMaximumExaminedCount && !due_ids_.empty(); ++count) {
+    if (const CustodyEntry* entry = ledger_.find_entry(due_ids_.extract(due_ids_.begin()).value()))
+      queue_audits(*entry, std::nullopt);
   }
-  if (!plan.empty()) next_due_audit_time_ = context_.loop.get_time() + kDueAuditInterval;
-  send_queries(plan);
+  for (auto& [custodian, queue] : queues_) send_queued_audits(custodian, queue);
+  if (last_nonce_ != previous_nonce) next_due_audit_time_ = context_.get_time() + kDueAuditInterval;
+  if (!due_ids_.empty()) schedule_due_audits();
 }
 
 void ClaimAuditor::audit_idle_entries() {
-  auto& entries = ledger_.get_entries();
+  const auto& entries = ledger_.get_entries();
   if (!can_reach_custodians() || entries.empty()) return;
-  const MonotonicTime now = context_.loop.get_time();
-  const std::size_t rotating_limit = std::max(kRotatingEntryCount, entries.size() / kRoundsPerRotation);
-  MonotonicTime activity_time = contact_time_;
-  std::size_t idle_count = 0;
-  std::size_t rotating_count = 0;
-  QueryPlan plan;
-  const bool is_uplink_busy =
-      context_.is_orbital(context_.self) && std::ranges::any_of(entries, [&](const auto& item) {
-        return item.second.direction == Direction::kPull && now - item.second.activity_time < kUplinkIdleTime;
-      });
-  for (auto& [id, entry] : entries) {
-    activity_time = std::max(activity_time, entry.activity_time);
-    // Replies about queued pulls would take uplink time from the pull that is under way.
-    if (is_uplink_busy && entry.direction == Direction::kPull && entry.find_content() && !entry.is_closed())
-      continue;
-    const Duration idle_time = now - entry.activity_time;
-    const bool is_idle = idle_time >= kMinimumRoutineInterval;
-    // No custodian holds any of a push that still waits for its turn on the link.
-    const bool is_waiting = entry.orbital_node == context_.self && entry.direction == Direction::kPush &&
-                            !ledger_.get_held_ranges(entry).empty() &&
-                            std::ranges::all_of(entry.peers, [](const auto& item) {
-                              return item.second.claim.ranges.empty() && item.second.unconfirmed.empty();
-                            });
-    const bool is_rotated = is_idle && !is_waiting && id > cursor_ && rotating_count < rotating_limit;
-    // Each entry backs off by its own idle time, so one active transfer causes no audit of a whole backlog.
-    std::optional<MonotonicTime> stale_time;
-    if (is_rotated) stale_time = now + kMinimumRoutineInterval - compute_routine_interval(idle_time);
-    if (is_idle && idle_count++ < kOldestEntryCount) stale_time = MonotonicTime::max();
-    if (plan_queries(entry, stale_time, plan) && is_rotated) {
-      cursor_ = id;
-      ++rotating_count;
-    }
-  }
-  if (rotating_count < rotating_limit) cursor_ = {};
-  send_queries(plan);
-  routine_timer_.arm_after(compute_routine_interval(now - activity_time));
+  queue_oldest_entries();
+  const MonotonicTime activity_time = std::max(contact_time_, queue_rotating_entries());
+  for (auto& [custodian, queue] : queues_) send_queued_audits(custodian, queue);
+  // A long ledger takes many rounds, which must not make each rotation longer.
+  const Duration longest_interval = kMaximumRoutineInterval * kMaximumExaminedCount / entries.size();
+  routine_timer_.arm_after(std::min(compute_routine_interval(context_.get_time() - activity_time),
+                                    std::max(longest_interval, kMinimumRoutineInterval)));
 }
 
-bool ClaimAuditor::plan_queries(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time,
-                                QueryPlan& plan) const {
+void ClaimAuditor::queue_oldest_entries() {
+  std::size_t examined_count = 0;
+  std::size_t queued_count = 0;
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    if (queued_count == kOldestEntryCount || ++examined_count > kMaximumExaminedCount) return;
+    if (!is_idle(entry)) continue;
+    queue_audits(entry, MonotonicTime::max());
+    ++queued_count;
+  }
+}
+
+MonotonicTime ClaimAuditor::queue_rotating_entries() {
+  const auto& entries = ledger_.get_entries();
+  const MonotonicTime now = context_.get_time();
+  // Rounds grow while they find transfers that have become final.
+  std::size_t remaining_count =
+      std::clamp(entries.size() / kRoundsPerRotation, kMinimumRotatingCount, kMaximumIdsPerMessage) +
+      std::exchange(released_count_, 0);
+  MonotonicTime activity_time;
+  auto position = entries.upper_bound(cursor_);
+  for (std::size_t count = std::min(entries.size(), kMaximumExaminedCount); count > 0; --count, ++position) {
+    if (position == entries.end()) position = entries.begin();
+    const CustodyEntry& entry = position->second;
+    activity_time = std::max(activity_time, entry.activity_time);
+    if (remaining_count == 0) continue;
+    cursor_ = entry.id;
+    // Each entry backs off by its own idle time, so one active transfer causes no audit of a whole backlog.
+    std::optional<MonotonicTime> stale_time;
+    if (is_idle(entry) && !is_unsent_push(entry))
+      stale_time = now + kMinimumRoutineInterval - compute_routine_interval(now - entry.activity_time);
+    if (queue_audits(entry, stale_time)) --remaining_count;
+  }
+  return activity_time;
+}
+
+bool ClaimAuditor::is_idle(const CustodyEntry& entry) const {
+  const MonotonicTime now = context_.get_time();
+  // Replies about queued pulls would take uplink time from the pull that is under way.
+  const bool awaits_uplink = uplink_data_time_ > now - kUplinkIdleTime &&
+                             entry.direction == Direction::kPull && entry.find_content() != nullptr &&
+                             !entry.is_closed();
+  return !awaits_uplink && now - entry.activity_time >= kMinimumRoutineInterval;
+}
+
+// No custodian holds any of a push that still waits for its turn on the link.
+bool ClaimAuditor::is_unsent_push(const CustodyEntry& entry) const {
+  return entry.orbital_node == context_.self && entry.direction == Direction::kPush &&
+         !ledger_.get_held_ranges(entry).empty() && std::ranges::all_of(entry.peers, [](const auto& item) {
+           return item.second.claim.ranges.empty() && item.second.unconfirmed.empty();
+         });
+}
+
+bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time) {
   const NodeId gateway = stale_time ? peers_.select_gateway(entry.orbital_node) : kNoNode;
   bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
     const bool is_due =
         progress.is_audit_due || (progress.audit_reply_time < stale_time && progress.is_custodian());
     if (peer == gateway || !is_due || !router_.has_path(peer)) continue;
-    plan[peer].push_back(entry.id);
+    queues_[peer].ids.insert(entry.id);
     has_query = true;
   }
   if (gateway == kNoNode || gateway == context_.self) return has_query;
@@ -120,20 +167,30 @@ bool ClaimAuditor::plan_queries(const CustodyEntry& entry, std::optional<Monoton
   const PeerProgress& progress = entry.get_progress(gateway);
   const bool is_due = progress.is_audit_due || progress.audit_reply_time < stale_time ||
                       (has_query && context_.is_orbital(context_.self));
-  if (is_due) plan[gateway].push_back(entry.id);
+  if (is_due) queues_[gateway].ids.insert(entry.id);
   return has_query || is_due;
 }
 
-void ClaimAuditor::send_queries(const QueryPlan& plan) {
-  for (const auto& [custodian, ids] : plan) {
-    send_query(custodian, ids);
-    for (const TransferId& id : ids) {
-      PeerProgress& progress = ledger_.find_entry(id)->peers[custodian];
-      if (!progress.audited.empty()) continue;
-      progress.audited = progress.unconfirmed;
-      progress.audit_nonce = progress.audited.empty() ? 0 : last_nonce_;
-    }
+void ClaimAuditor::send_queued_audits(NodeId custodian, AuditQueue& queue) {
+  if (queue.unanswered_count > 0 &&
+      context_.get_time() - queue.last_send_time > kReplyTimeout * (1 << queue.timeout_count)) {
+    queue.unanswered_count = 0;
+    queue.timeout_count = std::min(queue.timeout_count + 1, kMaximumTimeoutCount);
   }
+  std::vector<TransferId> ids;
+  while (!queue.ids.empty() && queue.unanswered_count < kMaximumUnansweredCount) {
+    CustodyEntry* entry = ledger_.find_entry(queue.ids.extract(queue.ids.begin()).value());
+    if (entry == nullptr) continue;
+    ids.push_back(entry->id);
+    ++queue.unanswered_count;
+    PeerProgress& progress = entry->peers[custodian];
+    if (!progress.audited.empty()) continue;
+    progress.audited = progress.unconfirmed;
+    progress.audit_nonce = progress.audited.empty() ? 0 : last_nonce_ + 1;
+  }
+  if (ids.empty()) return;
+  queue.last_send_time = context_.get_time();
+  send_query(custodian, ids);
 }
 
 bool ClaimAuditor::is_query_recent(std::uint64_t nonce) const {

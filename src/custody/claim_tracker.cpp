@@ -14,7 +14,8 @@ Claim convert_to_claim(const CustodyEntry& entry, const Holding& holding) {
   return {.manifest_revision = holding.manifest_revision,
           .ranges = convert_to_ranges(holding.segments, *entry.descriptor),
           .replicated = convert_to_ranges(holding.replicated_segments, *entry.descriptor),
-          .standby = convert_to_ranges(holding.standby_segments, *entry.descriptor)};
+          .standby = convert_to_ranges(holding.standby_segments, *entry.descriptor),
+          .evicted = convert_to_ranges(holding.evicted_segments, *entry.descriptor)};
 }
 
 }  // namespace
@@ -27,14 +28,26 @@ void ClaimTracker::handle_signal(const MessageOrigin& origin, const CustodySigna
 
 void ClaimTracker::observe_boot_id(NodeId custodian, const BootId& boot_id) {
   if (std::exchange(boot_ids_[custodian], boot_id) == boot_id) return;
-  for (auto& [id, entry] : ledger_.get_entries()) {
-    const Claim& claim = entry.get_progress(custodian).claim;
-    if (claim.is_empty() || claim.boot_id == boot_id) continue;
-    entry.peers[custodian].is_audit_due = true;
-    entry.peers[custodian].is_claim_outdated = true;
-    ledger_.raise_event(entry, EntryEvent::kAuditDue);
-    ledger_.raise_event(entry, EntryEvent::kClaimChanged);
+  bool has_outdated_claim = false;
+  const std::vector<NodeId> nodes =
+      context_.is_orbital(custodian) ? std::vector{custodian} : ledger_.list_orbital_nodes();
+  for (const NodeId node : nodes) {
+    for (CustodyEntry* entry : ledger_.list_entries(node)) {
+      const Claim& claim = entry->get_progress(custodian).claim;
+      if (claim.is_empty() || claim.boot_id == boot_id) continue;
+      PeerProgress& progress = entry->peers[custodian];
+      progress.is_audit_due = progress.is_claim_outdated = has_outdated_claim = true;
+      progress.implied.clear();
+    }
   }
+  if (has_outdated_claim) outdated_claim_scan_.start();
+}
+
+void ClaimTracker::announce_outdated_claims(const CustodyEntry& entry) {
+  if (std::ranges::none_of(entry.peers, [](const auto& item) { return item.second.is_claim_outdated; }))
+    return;
+  ledger_.raise_event(entry, EntryEvent::kAuditDue);
+  ledger_.raise_event(entry, EntryEvent::kClaimChanged);
 }
 
 // Boot ids have no order, so a posted signal, which may be hours old, never overrides another boot's.
@@ -58,6 +71,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     Claim claim = convert_to_claim(*entry, holding);
     claim.boot_id = origin.boot_id;
     claim.version = signal.version;
+    progress.implied -= claim.ranges | claim.evicted;
     claim.ranges |= get_recently_implied_ranges(*entry, origin);
     // A posted signal may date from a gateway outage that has ended, so only an audit may confirm a loss.
     if (origin.path == MessagePath::kPosted && !(progress.claim.ranges - claim.ranges).empty()) {
@@ -83,7 +97,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
 IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, Claim claim) {
   PeerProgress& progress = entry.peers[custodian];
   const IntervalSet acknowledged = claim.ranges - progress.claim.ranges;
-  const IntervalSet lost = progress.claim.ranges - claim.ranges;
+  const IntervalSet lost = progress.claim.ranges - claim.ranges - claim.evicted;
   progress.claim.version = claim.version;
   if (std::exchange(progress.is_claim_outdated, false) || claim != progress.claim) {
     ledger_.save_entry(entry);
@@ -111,6 +125,8 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
 
 void ClaimTracker::add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range) {
   PeerProgress& progress = entry.peers[custodian];
+  if (const auto boot = boot_ids_.find(custodian); boot != boot_ids_.end() && progress.claim.version == 0)
+    progress.claim.boot_id = boot->second;
   progress.claim.ranges.add_range(range);
   progress.implied.add_range(range);
   ledger_.save_entry(entry);
@@ -125,16 +141,19 @@ void ClaimTracker::revoke_claim(CustodyEntry& entry, NodeId custodian) {
   ledger_.raise_event(entry, EntryEvent::kSendAborted);
 }
 
-// A station that lost ranges has usually forwarded most of them, so the source asks before it resends.
+// A station that lost ranges has usually forwarded most of them, so the source asks before it resends. They
+// may be at any gateway, also at one that is silent for now.
 void ClaimTracker::await_gateway_audit(CustodyEntry& entry, NodeId custodian,
                                        const IntervalSet& lost_ranges) {
   if (lost_ranges.empty() || entry.orbital_node != context_.self || entry.direction != Direction::kPush)
     return;
-  const NodeId gateway = peers_.select_gateway(entry.orbital_node);
-  if (gateway == kNoNode || gateway == custodian) return;
-  PeerProgress& progress = entry.peers[gateway];
-  progress.unconfirmed |= lost_ranges - entry.get_claimed_ranges();
-  progress.is_audit_due = true;
+  if (!context_.is_station(custodian) || peers_.select_gateway(entry.orbital_node) == kNoNode) return;
+  const IntervalSet unclaimed = lost_ranges - entry.get_claimed_ranges();
+  if (unclaimed.empty()) return;
+  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
+    entry.peers[gateway].unconfirmed |= unclaimed;
+    entry.peers[gateway].is_audit_due = true;
+  }
   ledger_.raise_event(entry, EntryEvent::kAuditDue);
 }
 

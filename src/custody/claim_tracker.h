@@ -1,7 +1,7 @@
 // Applies other custodians' signals to the ledger.
 #pragma once
 
-#include "custody/ledger.h"
+#include "custody/ledger_scan.h"
 #include "messaging/message_router.h"
 
 namespace obt {
@@ -24,6 +24,7 @@ class ClaimTracker {
   ObserverList<NodeId, const CustodyEntry&, const IntervalSet&> acknowledgment_observers;
 
  private:
+  void announce_outdated_claims(const CustodyEntry& entry);
   bool is_outdated(const MessageOrigin& origin, std::uint64_t version, const Claim& known) const;
   void apply_holding(const MessageOrigin& origin, const CustodySignal& signal, const Holding& holding);
   // Returns the ranges that the custodian no longer claims.
@@ -35,6 +36,8 @@ class ClaimTracker {
   const PeerTable& peers_;
   Ledger& ledger_;
   std::map<NodeId, BootId> boot_ids_;
+  LedgerScan outdated_claim_scan_{context_.loop, ledger_,
+                                  std::bind_front(&ClaimTracker::announce_outdated_claims, this)};
 };
 
 }  // namespace obt

@@ -3,6 +3,10 @@
 namespace obt {
 
 CustodyAgent::CustodyAgent(NodeContext node_context) : context(std::move(node_context)) {
+  receiver.stored_observers.add_observer([this](NodeId peer, CustodyEntry& entry, Range range) {
+    if (entry.direction == Direction::kPush && !context.is_orbital(peer))
+      claims.add_implied_claim(entry, peer, range);
+  });
   router.add_handler<PeerStatus>([this](const MessageOrigin& origin, const PeerStatus& status) {
     if (origin.path != MessagePath::kDirect) return;
     flows.get_flow(origin.node).set_credit(status.credit_units);

@@ -27,13 +27,16 @@ class CustodyAgent final : private LinkClient {
   SignalSender signals{context, *link, peers, router, ledger};
   BundleReceiver receiver{context, router, ledger, signals};
   ClaimTracker claims{context, peers, ledger};
-  ClaimAuditor auditor{context, peers, router, ledger};
+  ClaimAuditor auditor{context, peers, router, ledger, claims};
   FlowTable flows{context, *link, router, ledger};
 
  private:
   void handle_contact_state(NodeId peer, ContactState state) override;
   std::optional<OutboundBundle> take_bundle(NodeId peer) override {
     return flows.get_flow(peer).take_bundle();
+  }
+  std::weak_ordering compare_next_rank(NodeId peer) override {
+    return flows.get_flow(peer).compare_next_rank();
   }
   void handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) override {
     flows.get_flow(peer).handle_outcome(token, outcome);

@@ -19,6 +19,15 @@ const Content* CustodyEntry::find_content() const {
   return announced_content ? &*announced_content : nullptr;
 }
 
+IntervalSet CustodyEntry::get_single_copy_ranges(IntervalSet held_ranges) const {
+  IntervalSet duplicated;
+  for (const auto& [peer, progress] : peers) {
+    duplicated |= (held_ranges & progress.claim.ranges) | progress.claim.replicated;
+    held_ranges |= progress.claim.ranges;
+  }
+  return held_ranges - duplicated;
+}
+
 IntervalSet CustodyEntry::get_claimed_ranges() const {
   return unite_ranges([](NodeId, const PeerProgress& progress) -> auto& { return progress.claim.ranges; });
 }

@@ -13,10 +13,12 @@ struct Claim {
   IntervalSet ranges;
   IntervalSet replicated;
   IntervalSet standby;
+  IntervalSet evicted;  // By a station, and never signalled as replicated, so the source still has them.
 
   bool is_empty() const { return manifest_revision == 0 && ranges.empty(); }
   bool operator==(const Claim&) const = default;
-  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby)
+  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby, evicted)
+  OBT_VERSION_1_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby)
 };
 
 // The exchange of one transfer with one peer. Only `claim` is stored.
@@ -85,6 +87,8 @@ struct CustodyEntry {
     return ranges;
   }
   IntervalSet get_claimed_ranges() const;
+  // The ranges of which exactly one copy is known, given those that this node holds.
+  IntervalSet get_single_copy_ranges(IntervalSet held_ranges) const;
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
              submission_index, is_abandonment_requested, requested_priority)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/custody_entry.h"
+#include "manifest/send_rank.h"
 #include "messaging/messages.h"
 
 namespace obt {
@@ -28,7 +29,7 @@ class CustodyPolicy {
   virtual IntervalSet select_fallback_ranges(const CustodyEntry& /*entry*/, NodeId /*peer*/) const {
     return {};
   }
-  virtual std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const = 0;  // Lowest goes first.
+  virtual SendRank get_rank(const CustodyEntry& entry, NodeId peer) const = 0;  // Lowest goes first.
   // The node that will announce that the node's transfers are final, or kNoNode if none is reachable.
   virtual NodeId get_gateway(NodeId orbital_node) const = 0;
 

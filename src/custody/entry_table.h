@@ -11,7 +11,7 @@ template <typename Value>
 class EntryTable {
  public:
   explicit EntryTable(Ledger& ledger) {
-    ledger.release_observers.add_observer([this](const CustodyEntry& entry) { erase(entry.id); });
+    ledger.erase_observers.add_observer([this](const CustodyEntry& entry) { erase(entry.id); });
   }
   EntryTable(const EntryTable&) = delete;
   EntryTable& operator=(const EntryTable&) = delete;

@@ -32,8 +32,8 @@ Ledger::Ledger(NodeContext& context) : context_(context) {
 }
 
 CustodyEntry* Ledger::find_entry(const TransferId& id) {
-  const auto entry = entries_.find(id);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  const auto entry = entry_index_.find(id);
+  return entry == entry_index_.end() ? nullptr : entry->second;
 }
 
 CustodyEntry* Ledger::ensure_entry(const TransferId& id, NodeId orbital_node, Direction direction) {
@@ -44,6 +44,7 @@ CustodyEntry* Ledger::ensure_entry(const TransferId& id, NodeId orbital_node, Di
                                         .orbital_node = orbital_node,
                                         .direction = direction,
                                         .activity_time = context_.loop.get_time()};
+  entry_index_.emplace(id, &entry);
   node_entries_[orbital_node].emplace(id, &entry);
   raise_event(entry, EntryEvent::kCreated);
   return &entry;
@@ -142,14 +143,14 @@ void Ledger::record_release(CustodyEntry& entry, const IntervalSet& ranges, Trac
   (cause == TraceEventType::kEvicted ? counters.evicted_bytes : counters.corrupt_bytes) +=
       ranges.count_bytes();
   record_trace(cause, entry, kNoNode, ranges);
-  drop_observers.notify_observers(entry, ranges);
+  drop_observers.notify_observers(entry, ranges, cause);
   save_entry(entry);
   raise_event(entry, EntryEvent::kRangesDropped);
 }
 
 void Ledger::release_payload(CustodyEntry& entry) {
   record_trace(TraceEventType::kReleased, entry, kNoNode, get_held_ranges(entry));
-  drop_observers.notify_observers(entry, entry.get_payload_range());
+  drop_observers.notify_observers(entry, entry.get_payload_range(), TraceEventType::kReleased);
   context_.store.remove_payload(entry.id);
   raise_event(entry, EntryEvent::kRangesDropped);
 }
@@ -158,12 +159,14 @@ void Ledger::release_entry(CustodyEntry& entry) {
   const TransferId id = entry.id;
   release_observers.notify_observers(entry);
   release_payload(entry);
+  erase_observers.notify_observers(entry);
   context_.store.erase_record(RecordTable::kCustody, encode_value(id));
   const auto node = node_entries_.find(entry.orbital_node);
   node->second.erase(id);
   if (node->second.empty()) node_entries_.erase(node);
   if (delivered_entry_ == &entry) delivered_entry_ = nullptr;
   pending_events_.erase(id);
+  entry_index_.erase(id);
   entries_.erase(id);
 }
 

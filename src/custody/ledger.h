@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "core/observer_list.h"
 #include "custody/custody_entry.h"
@@ -53,9 +54,12 @@ class Ledger {
   void raise_event(const CustodyEntry& entry, EntryEvent event) { raise_events(entry, {event}); }
   void call_after_events(std::function<void()> callback);  // After those that have been raised so far.
 
-  ObserverList<const CustodyEntry&, const IntervalSet&> drop_observers;  // The ranges are leaving the store.
+  // The ranges are leaving the store, for the given cause.
+  ObserverList<const CustodyEntry&, const IntervalSet&, TraceEventType> drop_observers;
   ObserverList<CustodyEntry&> checkpoint_observers;  // The entry's record is about to be written.
   ObserverList<const CustodyEntry&> release_observers;
+  ObserverList<const CustodyEntry&>
+      erase_observers;  // For EntryTable, which release_observers may still read.
 
   // Superseded by subscribe(), raise_event() and save_entry().
   ObserverList<CustodyEntry&> change_observers;
@@ -78,6 +82,7 @@ class Ledger {
 
   NodeContext& context_;
   std::map<TransferId, CustodyEntry> entries_;
+  std::unordered_map<TransferId, CustodyEntry*> entry_index_;
   std::map<NodeId, std::map<TransferId, CustodyEntry*>> node_entries_;
   std::set<TransferId> unsaved_ids_;
   std::vector<Subscription> subscriptions_;

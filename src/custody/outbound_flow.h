@@ -13,11 +13,12 @@ class OutboundFlow {
   OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger,
                const SentObservers& sent_observers, NodeId peer);
 
-  void offer_entry(const CustodyEntry& entry);
+  void offer_entry(const CustodyEntry& entry);  // Offers last until the contact closes.
   void update_ranks() { queue_.update_ranks(); }
   void discard_read_ahead() { queue_.discard_chunks(); }
   void send_document(Document document);  // Goes before any transfer, and replaces one that still waits.
   void set_credit(std::uint64_t credit_units);
+  std::weak_ordering compare_next_rank() { return queue_.compare_next_rank(); }
   bool is_sending() const { return queue_.has_payload_candidates(); }
   bool is_peer_full() const { return is_peer_full_; }
 

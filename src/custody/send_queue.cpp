@@ -13,7 +13,7 @@ constexpr std::size_t kMaximumChunkCount = 1024;
 constexpr Duration kDeferralTime = 200ms;
 constexpr std::size_t kManifestsPerBundle = 16;
 constexpr std::uint64_t kPayloadBytesPerManifestBundle = 128 * kKibibyte;
-constexpr std::int64_t kFallbackRank = INT64_MAX;
+constexpr SendRank kFallbackRank{INT64_MAX};
 
 // Covers a read that waits behind other processes' syncs. Above 1.3 Gbit/s, memory limits the duration.
 std::uint64_t compute_read_ahead_bytes(BitRate rate) {
@@ -41,19 +41,14 @@ void SendQueue::defer_entry(const TransferId& id) {
   }
 }
 
-void SendQueue::resume_deferred_entries() { abort_sends(std::exchange(deferred_ids_, {})); }
-
-void SendQueue::abort_sends(const std::set<TransferId>& ids) {
-  for (const TransferId& id : ids) {
+void SendQueue::resume_deferred_entries() {
+  for (const TransferId& id : std::exchange(deferred_ids_, {})) {
     if (const CustodyEntry* entry = ledger_.find_entry(id))
       ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
 }
 
 void SendQueue::update_ranks() {
-  for (const auto& [rank, id] : std::exchange(candidates_, {})) {
-    if (const CustodyEntry* entry = ledger_.find_entry(id)) offer_entry(*entry);
-  }
   for (ChunkMap previous = std::exchange(chunks_, {}); !previous.empty();) {
     auto chunk = previous.extract(previous.begin());
     const CustodyEntry* entry = ledger_.find_entry(chunk.key().id);
@@ -64,13 +59,10 @@ void SendQueue::update_ranks() {
   }
 }
 
-// The contact may open again before a role notices that it closed, so the roles must see these entries again.
 void SendQueue::clear_candidates() {
-  std::set<TransferId> ids = std::exchange(manifest_candidates_, {});
-  for (auto* candidates : {&candidates_, &fallback_candidates_}) {
-    for (const auto& [rank, id] : std::exchange(*candidates, {})) ids.insert(id);
-  }
-  abort_sends(ids);
+  candidates_.clear();
+  fallback_candidates_.clear();
+  manifest_candidates_.clear();
 }
 
 void SendQueue::discard_chunks() {
@@ -98,19 +90,27 @@ void SendQueue::start_reads(std::uint64_t credit_bytes) {
       std::min(kMaximumChunkBytes, round_up_to_multiple(target_bytes / kChunksPerReadAhead, fragment_bytes));
   // A transfer that outranks everything that has been read ahead does not wait for that to be sent.
   while (!candidates_.empty() && !chunks_.empty() &&
-         candidates_.begin()->first < chunks_.begin()->first.rank &&
-         !start_read(*candidates_.begin(), /*is_fallback=*/false, chunk_bytes)) {
-    fallback_candidates_.insert(candidates_.extract(candidates_.begin()));
+         candidates_.begin()->first < chunks_.begin()->first.rank && !start_first_candidate(chunk_bytes)) {
   }
   while (chunk_bytes_ < std::min(target_bytes, credit_bytes) && chunks_.size() < kMaximumChunkCount &&
          start_next_read(std::min(chunk_bytes, credit_bytes - chunk_bytes_))) {
   }
 }
 
+bool SendQueue::start_first_candidate(std::uint64_t chunk_bytes) {
+  const CustodyEntry* entry = ledger_.find_entry(candidates_.begin()->second);
+  const SendRank rank = entry == nullptr ? kFallbackRank : context_.policy->get_rank(*entry, peer_);
+  const bool is_current = rank == candidates_.begin()->first;
+  if (is_current && start_read(*candidates_.begin(), /*is_fallback=*/false, chunk_bytes)) return true;
+  auto candidate = candidates_.extract(candidates_.begin());
+  candidate.value().first = rank;
+  if (entry != nullptr) (is_current ? fallback_candidates_ : candidates_).insert(std::move(candidate));
+  return false;
+}
+
 bool SendQueue::start_next_read(std::uint64_t chunk_bytes) {
   while (!candidates_.empty()) {
-    if (start_read(*candidates_.begin(), /*is_fallback=*/false, chunk_bytes)) return true;
-    fallback_candidates_.insert(candidates_.extract(candidates_.begin()));
+    if (start_first_candidate(chunk_bytes)) return true;
   }
   while (!fallback_candidates_.empty()) {
     if (start_read({kFallbackRank, fallback_candidates_.begin()->second}, /*is_fallback=*/true,
@@ -178,6 +178,7 @@ void SendQueue::finish_read(std::uint64_t serial_number, const TransferId& id, R
 }
 
 void SendQueue::consume_chunk(Chunk& chunk, std::uint64_t end_offset) {
+  OBT_CHECK(chunk.remaining.begin <= end_offset && end_offset <= chunk.remaining.end);
   chunk_bytes_ -= end_offset - chunk.remaining.begin;
   chunk.remaining.begin = end_offset;
 }
@@ -203,6 +204,12 @@ SendQueue::ChunkMap::iterator SendQueue::find_ready_chunk() {
   return chunks_.end();
 }
 
+std::weak_ordering SendQueue::compare_next_rank() {
+  const auto chunk = find_ready_chunk();
+  if (chunk == chunks_.end() || !last_taken_rank_) return std::weak_ordering::equivalent;
+  return chunk->first.rank <=> *last_taken_rank_;
+}
+
 std::optional<Fragment> SendQueue::take_fragment(std::uint64_t credit_bytes) {
   const auto position = find_ready_chunk();
   if (position == chunks_.end()) return std::nullopt;
@@ -215,6 +222,7 @@ std::optional<Fragment> SendQueue::take_fragment(std::uint64_t credit_bytes) {
   range.end = std::min(range.end, range.begin + std::max<std::uint64_t>(segment_count, 1) * segment_bytes);
   if (range.size() > credit_bytes) return std::nullopt;
 
+  last_taken_rank_ = position->first.rank;
   Fragment fragment = slice_fragment(*chunk.fragment, range);
   consume_chunk(chunk, range.end);
   if (chunk.remaining.empty()) discard_chunk(position);

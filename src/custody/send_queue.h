@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/ledger.h"
+#include "manifest/send_rank.h"
 
 namespace obt {
 
@@ -14,6 +15,7 @@ class SendQueue {
   void offer_entry(const CustodyEntry& entry);  // Call it whenever the policy may select more of `entry`.
   void forget_entry(const TransferId& id);
   void defer_entry(const TransferId& id);  // Pauses the transfer briefly, after a rejection or a failed read.
+  // Call it after ranks have changed, and offer each entry whose rank has fallen.
   void update_ranks();
   void clear_candidates();
   void discard_chunks();  // Makes the ranges that were read ahead available to other peers.
@@ -29,12 +31,14 @@ class SendQueue {
   }
   bool has_manifest_candidates() const { return !manifest_candidates_.empty(); }
 
+  std::weak_ordering compare_next_rank();  // With that of the last fragment taken.
+
   ObserverList<> ready_observers;
 
  private:
-  using Candidate = std::pair<std::int64_t, TransferId>;  // Rank and id.
+  using Candidate = std::pair<SendRank, TransferId>;
   struct ChunkKey {
-    std::int64_t rank = 0;
+    SendRank rank;
     TransferId id;
     std::uint64_t offset = 0;
     std::uint64_t serial_number = 0;
@@ -46,6 +50,7 @@ class SendQueue {
   };
   using ChunkMap = std::map<ChunkKey, Chunk>;
 
+  bool start_first_candidate(std::uint64_t chunk_bytes);  // Otherwise removes that candidate.
   bool start_next_read(std::uint64_t chunk_bytes);
   bool start_read(const Candidate& candidate, bool is_fallback, std::uint64_t chunk_bytes);
   void finish_read(std::uint64_t serial_number, const TransferId& id, Range range,
@@ -55,7 +60,6 @@ class SendQueue {
   void consume_chunk(Chunk& chunk, std::uint64_t end_offset);
   const Manifest* find_unsent_manifest(const CustodyEntry& entry) const;
   void resume_deferred_entries();
-  void abort_sends(const std::set<TransferId>& ids);
 
   NodeContext& context_;
   LinkLayer& link_;
@@ -66,6 +70,7 @@ class SendQueue {
   std::set<TransferId> manifest_candidates_;
   std::set<TransferId> deferred_ids_;
   ChunkMap chunks_;
+  std::optional<SendRank> last_taken_rank_;
   std::uint64_t chunk_bytes_ = 0;
   std::uint64_t last_serial_number_ = 0;
   std::uint64_t payload_bytes_since_manifests_ = 0;

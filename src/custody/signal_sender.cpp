@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMinimumSignalInterval = 30ms;
 constexpr Duration kMaximumSignalInterval = 250ms;
 constexpr std::uint64_t kLinkBytesPerSignalByte = 1600;  // Signals take 0.06% of the link.
+constexpr std::uint64_t kLinkBytesPerBacklogByte = 2;    // A backlog of signals may take half of it.
 // Bounds the memory for fragments when the disk is slower than the links.
 constexpr std::uint64_t kMaximumPendingBytes = 256 * kMebibyte;
 constexpr std::size_t kMaximumPendingQueries = 32;
@@ -21,7 +22,11 @@ SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& pee
   router_.add_handler<CustodyQuery>(std::bind_front(&SignalSender::handle_query, this));
   router_.add_handler<StatusRequest>(
       [this](const MessageOrigin& origin, const StatusRequest&) { send_status(origin.node); });
-  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) { send_status(peer); });
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
+    if (const auto pending = pending_signals_.find(peer); pending != pending_signals_.end())
+      pending->second.ids.clear();
+    send_status(peer);
+  });
   peers_.publishing_observers.add_observer([this] { broadcast_status(); });
 }
 
@@ -69,6 +74,7 @@ Holding SignalSender::describe_holding(NodeId recipient, const TransferId& id) {
   holding.segments = convert_to_segments(claim.ranges, *entry->descriptor);
   holding.replicated_segments = convert_to_segments(claim.replicated, *entry->descriptor);
   holding.standby_segments = convert_to_segments(claim.standby, *entry->descriptor);
+  holding.evicted_segments = convert_to_segments(claim.evicted, *entry->descriptor);
   return holding;
 }
 
@@ -105,11 +111,12 @@ void SignalSender::send_pending_signal(NodeId peer, PendingSignal& pending) {
     const bool is_space_link = context_.is_orbital(peer) || context_.is_orbital(context_.self);
     if (peers_.is_open(peer)) router_.send_message(peer, signal, is_space_link ? kPiggybackDelay : 0s);
     const std::optional<Duration> interval = compute_transmission_time(
-        encode_tagged(signal).size() * kLinkBytesPerSignalByte, link_.get_status(peer).send_rate);
-    if (!is_truncated) {
-      pending.earliest_time += std::clamp(is_space_link ? interval.value_or(kMaximumSignalInterval) : 0s,
-                                          kMinimumSignalInterval, kMaximumSignalInterval);
-    }
+        encode_tagged(signal).size() * (is_truncated ? kLinkBytesPerBacklogByte : kLinkBytesPerSignalByte),
+        link_.get_status(peer).send_rate);
+    pending.earliest_time += is_truncated
+                                 ? interval.value_or(kMaximumSignalInterval)
+                                 : std::clamp(is_space_link ? interval.value_or(kMaximumSignalInterval) : 0s,
+                                              kMinimumSignalInterval, kMaximumSignalInterval);
     pending.is_committing = false;
     flush_timer_.arm_at(std::max(pending.earliest_time, context_.loop.get_time()));
   });

@@ -17,13 +17,14 @@ StorageBudget::StorageBudget(NodeContext& context, Ledger& ledger)
       configured_bytes_(context.cluster.get_node(context.self).storage_bytes.value_or(UINT64_MAX)) {
   ledger_.subscribe(kHoldingEvents, std::bind_front(&StorageBudget::update_evictable_bytes, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    evictable_.set_bytes(entry.id, 0);
+    get_evictable_total(entry.direction).set_bytes(entry.id, 0);
     reserved_.set_bytes(entry.id, 0);
   });
 }
 
 void StorageBudget::update_evictable_bytes(const CustodyEntry& entry) {
-  evictable_.set_bytes(entry.id, context_.policy->select_evictable_ranges(entry).count_bytes());
+  get_evictable_total(entry.direction)
+      .set_bytes(entry.id, context_.policy->select_evictable_ranges(entry).count_bytes());
 }
 
 void StorageBudget::set_upload_bytes(const TransferId& id, std::uint64_t size_bytes) {
@@ -65,15 +66,15 @@ bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
   std::uint64_t evicted_bytes = 0;
   // Shard copies go first: the archive can always supply them again.
   for (const Direction direction : {Direction::kPull, Direction::kPush}) {
-    const auto& parts = evictable_.get_parts();
+    const auto& parts = get_evictable_total(direction).get_parts();
     for (auto part = parts.begin(); part != parts.end() && evicted_bytes < target_bytes;) {
       CustodyEntry& entry = *ledger_.find_entry((part++)->first);
-      if (entry.direction != direction) continue;
       const IntervalSet evictable = context_.policy->select_evictable_ranges(entry);
       OBT_CHECK((evictable - ledger_.get_held_ranges(entry)).empty());
       const IntervalSet ranges = evictable.get_prefix(round_up_to_segments(target_bytes - evicted_bytes));
       ledger_.release_ranges(entry, ranges, TraceEventType::kEvicted);
-      evictable_.set_bytes(entry.id, evictable.count_bytes() - ranges.count_bytes());
+      get_evictable_total(entry.direction)
+          .set_bytes(entry.id, evictable.count_bytes() - ranges.count_bytes());
       evicted_bytes += ranges.count_bytes();
     }
   }

@@ -14,7 +14,9 @@ class StorageBudget {
   std::uint64_t get_capacity_bytes() const;  // The lesser of storage_bytes and what the disk allows.
   std::uint64_t get_used_bytes() const;
   std::uint64_t get_free_bytes() const;
-  std::uint64_t get_evictable_bytes() const { return evictable_.get_total(); }
+  std::uint64_t get_evictable_bytes() const {
+    return evictable_pulls_.get_total() + evictable_pushes_.get_total();
+  }
   std::uint64_t get_obtainable_bytes() const;  // Free after evicting everything that may be evicted.
   // Call it when the policy's selection changes for a reason other than kHoldingEvents.
   void update_evictable_bytes(const CustodyEntry& entry);
@@ -32,6 +34,9 @@ class StorageBudget {
   std::uint64_t get_upload_bytes(const TransferId& id) const { return uploads_.get_bytes(id); }
 
  private:
+  ByteTotal& get_evictable_total(Direction direction) {
+    return direction == Direction::kPull ? evictable_pulls_ : evictable_pushes_;
+  }
   std::uint64_t get_disk_capacity_bytes() const;
 
   NodeContext& context_;
@@ -41,7 +46,8 @@ class StorageBudget {
   ByteTotal reserved_;
   ByteTotal uploads_;
   std::uint64_t disk_capacity_before_uploads_ = 0;
-  ByteTotal evictable_;
+  ByteTotal evictable_pulls_;
+  ByteTotal evictable_pushes_;
 };
 
 constexpr std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {

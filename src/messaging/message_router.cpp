@@ -7,6 +7,8 @@ constexpr Duration kPathTimeout = 3s;
 constexpr std::size_t kMaximumBacklogMessages = 64;
 constexpr std::size_t kMaximumMailboxBytes = 32 * kMebibyte;
 constexpr std::size_t kEnvelopeBatchBytes = 16 * kKibibyte;
+constexpr Duration kMaximumRelayDelay = 2s;
+constexpr std::size_t kLinkBytesPerRelayedByte = 2;  // Relayed messages may take half of an uplink.
 constexpr std::size_t kNextContactCount = 8;
 constexpr std::size_t kNextStationCount = 4;
 
@@ -141,7 +143,8 @@ void MessageRouter::open_envelope(NodeId station, Envelope envelope) {
 
 void MessageRouter::relay_envelope(const Envelope& envelope) {
   if (peers_.is_open(envelope.destination) || !context_.is_orbital(envelope.destination)) {
-    send_message(envelope.destination, envelope);
+    if (!context_.is_orbital(envelope.destination) || book_uplink_time(envelope))
+      send_message(envelope.destination, envelope);
   } else if (envelope.is_posted && mailbox_bytes_ < kMaximumMailboxBytes) {
     Bytes& slot = mailbox_[{envelope.destination, envelope.origin, envelope.message.front()}];
     mailbox_bytes_ -= slot.size();
@@ -150,7 +153,20 @@ void MessageRouter::relay_envelope(const Envelope& envelope) {
   }
 }
 
+// Ground nodes can produce messages faster than an uplink carries them. The excess is dropped here.
+bool MessageRouter::book_uplink_time(const Envelope& envelope) {
+  MonotonicTime& end_time = relay_end_times_[envelope.destination];
+  const MonotonicTime now = context_.get_time();
+  if (end_time > now + kMaximumRelayDelay) return false;
+  const BitRate rate = link_.get_status(envelope.destination).send_rate;
+  end_time = std::max(end_time, now) +
+             compute_transmission_time(envelope.message.size() * kLinkBytesPerRelayedByte, rate)
+                 .value_or(kMaximumRelayDelay);
+  return true;
+}
+
 void MessageRouter::handle_contact_open(NodeId peer) {
+  relay_end_times_.erase(peer);
   if (auto backlog = backlogs_.extract(peer)) {
     for (Bytes& message : backlog.mapped().messages) send_encoded(peer, std::move(message), 0s);
   }

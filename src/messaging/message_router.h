@@ -65,6 +65,7 @@ class MessageRouter {
   void handle_envelope(const MessageOrigin& sender, const Envelope& envelope);
   void open_envelope(NodeId station, Envelope envelope);
   void relay_envelope(const Envelope& envelope);
+  bool book_uplink_time(const Envelope& envelope);
   void handle_contact_open(NodeId peer);
 
   NodeContext& context_;
@@ -72,6 +73,8 @@ class MessageRouter {
   PeerTable& peers_;
   std::map<MessageType, std::function<void(const MessageOrigin&, ByteView)>> handlers_;
   std::map<NodeId, Relay> relays_;  // The station through which each orbital node was last heard.
+  std::map<NodeId, MonotonicTime>
+      relay_end_times_;  // When the envelopes relayed to each orbital node will have left.
   std::map<NodeId, Backlog> backlogs_;
   std::map<NodeId, Bytes> unsealed_messages_;  // Those of one loop iteration share an envelope.
   std::map<MailboxKey, Bytes> mailbox_;

@@ -80,9 +80,11 @@ struct Holding {
   IntervalSet segments;
   IntervalSet replicated_segments;
   IntervalSet standby_segments;
+  IntervalSet evicted_segments;
 
   bool is_known() const { return is_released || manifest_revision != 0; }
-  OBT_FIELDS(id, is_released, manifest_revision, segments, replicated_segments, standby_segments)
+  OBT_FIELDS(id, is_released, manifest_revision, segments, replicated_segments, standby_segments,
+             evicted_segments)
 };
 
 struct CustodySignal {

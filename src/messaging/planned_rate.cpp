@@ -1,9 +1,12 @@
 #include "messaging/planned_rate.h"
 
+#include "plan/pass.h"
+
 namespace obt {
 namespace {
 
 constexpr std::size_t kSampledContactCount = 4;
+constexpr std::size_t kSampledRowCount = 64;  // A pass whose rate changes has many rows.
 constexpr BitRate kTypicalDownlink = BitRate::from_mbps(300);
 constexpr BitRate kTypicalUplink = BitRate::from_mbps(20);
 
@@ -17,6 +20,14 @@ BitRate estimate_planned_rate(const NodeContext& context, NodeId node, Direction
     if (rate > BitRate{}) lowest_rate = std::min(rate, lowest_rate.value_or(rate));
   }
   return lowest_rate.value_or(direction == Direction::kPush ? kTypicalDownlink : kTypicalUplink);
+}
+
+Duration estimate_pass_duration(const NodeContext& context, NodeId node) {
+  const std::vector<Pass> passes = group_passes(
+      ContactPlan(0, context.plan->list_upcoming_contacts(node, context.get_wall_time(), kSampledRowCount)));
+  Duration total_duration{};
+  for (const Pass& pass : passes) total_duration += pass.end - pass.start;
+  return passes.empty() ? 0s : total_duration / std::ssize(passes);
 }
 
 }  // namespace obt

@@ -20,8 +20,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger, failures_),
       mirror_(services, statuses_, sources_) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
-  agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState) {
-    if (!agent_.context.is_gateway(peer)) return;
+  topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
+  agent_.peers.ownership_observers.add_observer([this] {
     for (auto& [id, entry] : agent_.ledger.get_entries()) agent_.ledger.schedule_notification(entry);
   });
   sources_.report_observers.add_observer(std::bind_front(&CommandDispatcher::send_commands, &commands_));
@@ -114,6 +114,8 @@ void GatewayRole::handle_change(const CustodyEntry& entry) {
 }
 
 const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId peer) const {
+  if (entry.direction == Direction::kPush && agent_.context.is_station(peer))
+    return replicator_.select_manifest(entry, peer);
   if (peer != get_gateway(entry.orbital_node)) return demands_.select_reply(entry, peer);
   // The owner reads ground requests from the log. Only those of release 0.2.0 are signed, and may lack a
   // ticket.
@@ -128,6 +130,7 @@ IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) c
     return is_served ? demands_.get_demanded_ranges(entry, peer) - entry.get_progress(peer).claim.ranges
                      : IntervalSet();
   }
+  if (agent_.context.is_station(peer)) return rebuilder_.select_ranges(entry, peer);
   if (peer != get_gateway(entry.orbital_node)) return {};
   return agent_.ledger.get_held_ranges(entry) - entry.get_progress(peer).claim.ranges;
 }

@@ -3,6 +3,7 @@
 
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
+#include "push/relay/copy_rebuilder.h"
 #include "push/sink/publication_driver.h"
 #include "transfer/gateway/command_dispatcher.h"
 #include "transfer/gateway/fleet_mirror.h"
@@ -27,10 +28,14 @@ class GatewayRole final : public TransferEndpoint {
   std::uint64_t get_credit_bytes(NodeId) const override {
     return agent_.context.store.get_available_disk_bytes();
   }
+  void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
+    rebuilder_.complete_claim(entry, recipient, claim);
+  }
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
-  std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const override {
-    return demands_.get_rank(entry, peer);
+  SendRank get_rank(const CustodyEntry& entry, NodeId peer) const override {
+    // A pull may be needed in a pass, whereas a push has already reached a gateway.
+    return {entry.direction == Direction::kPull ? demands_.get_rank(entry, peer) : INT64_MAX - 1};
   }
   NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
   bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
@@ -53,6 +58,11 @@ class GatewayRole final : public TransferEndpoint {
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,
                             catalog_,       std::bind_front(&GatewayRole::describe_transfer, this)};
+  GroundTopology topology_{agent_.context, *agent_.link, agent_.peers, agent_.ledger};
+  Replicator replicator_{agent_.context, *agent_.link,  agent_.peers,
+                         agent_.router,  agent_.ledger, agent_.flows};
+  CopyRebuilder rebuilder_{agent_.context, agent_.peers, agent_.ledger,
+                           agent_.auditor, topology_,    replicator_};
   TransferFactory factory_{agent_.context};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardServer shards_;

@@ -46,7 +46,8 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   const std::uint64_t held_bytes = agent_.ledger.get_held_ranges(entry).count_bytes();
   const std::uint64_t size_bytes = entry.get_payload_range().size();
   status.custody_bytes = std::max(status.custody_bytes, held_bytes);
-  status.single_copy_bytes = std::min(status.single_copy_bytes, size_bytes - held_bytes);
+  status.single_copy_bytes = std::min(status.single_copy_bytes, size_bytes - held_bytes) +
+                             rebuilder_.get_single_copy_ranges(entry).count_bytes();
   status.blocking_predecessor = publication_.find_blocker(entry.id);
   if (const std::optional<std::string> failure = failures_.find_failure(entry.id)) {
     status.state = TransferState::kFailed;

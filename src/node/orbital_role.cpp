@@ -21,9 +21,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   });
   agent_.claims.signal_observers.add_observer(
       [this](NodeId, const CustodySignal&) { last_signal_time_ = agent_.get_wall_time(); });
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) {
-    for (const auto& [id, entry] : agent_.ledger.get_entries()) statuses_.schedule_update(id);
-  });
+  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) { statuses_.schedule_updates(); });
 }
 
 void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {
@@ -82,9 +80,12 @@ bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Ra
 
 IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
   if (entry.direction != Direction::kPush) return {};
-  return agent_.ledger.get_held_ranges(entry) & entry.unite_ranges([](NodeId, const PeerProgress& progress) {
-    return progress.is_claim_outdated ? IntervalSet() : progress.claim.replicated;
-  });
+  return agent_.ledger.get_held_ranges(entry) &
+         entry.unite_ranges([this](NodeId peer, const PeerProgress& progress) {
+           // Only a station pins what it signals as replicated.
+           return progress.is_claim_outdated || !agent_.context.is_station(peer) ? IntervalSet()
+                                                                                 : progress.claim.replicated;
+         });
 }
 
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {

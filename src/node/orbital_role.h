@@ -3,6 +3,7 @@
 
 #include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
+#include "push/source/claim_revoker.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
 #include "status/ground_reporter.h"
@@ -36,9 +37,7 @@ class OrbitalRole final : public TransferEndpoint {
   IntervalSet select_fallback_ranges(const CustodyEntry& entry, NodeId peer) const override {
     return downlink_.select_fallback_ranges(entry, peer);
   }
-  std::int64_t get_rank(const CustodyEntry& entry, NodeId) const override {
-    return schedule_.get_rank(entry);
-  }
+  SendRank get_rank(const CustodyEntry& entry, NodeId) const override { return schedule_.get_rank(entry); }
   NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
 
   void abandon_push(CustodyEntry& entry);
@@ -63,8 +62,10 @@ class OrbitalRole final : public TransferEndpoint {
   InboxSpace inbox_space_;
   Inbox inbox_;
   PushIntake intake_{agent_, statuses_, schedule_, registry_, inbox_space_};
-  DownlinkSelector downlink_{agent_.context, *agent_.link,   agent_.peers, agent_.router, agent_.ledger,
-                             agent_.claims,  agent_.auditor, agent_.flows, schedule_};
+  DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
+                             agent_.claims,  agent_.flows, schedule_};
+  ClaimRevoker revoker_{agent_.context, *agent_.link,  agent_.peers,
+                        agent_.ledger,  agent_.claims, agent_.auditor};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};

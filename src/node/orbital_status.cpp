@@ -20,7 +20,11 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
 
 void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {
   const std::uint64_t remaining_bytes = entry.get_payload_range().size() - status.custody_bytes;
-  status.single_copy_bytes = remaining_bytes;
+  status.single_copy_bytes =
+      entry
+          .get_single_copy_ranges(entry.is_tentative ? entry.get_payload_range()
+                                                     : agent_.ledger.get_held_ranges(entry))
+          .count_bytes();
   if (entry.is_tentative) set_custodian(status, agent_.context.self, entry.get_payload_range());
   const std::optional<TransferId>& predecessor = entry.manifest->predecessor;
   if (predecessor && agent_.ledger.find_entry(*predecessor) != nullptr && !is_released(*predecessor)) {

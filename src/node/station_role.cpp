@@ -22,8 +22,9 @@ StationRole::StationRole(const RoleServices& services)
       std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));
   agent_.router.add_handler<FinalNotice>(std::bind_front(&StationRole::handle_final_notice, this));
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
-  agent_.ledger.change_observers.add_observer(
-      [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
+  agent_.peers.ownership_observers.add_observer([this] { statuses_.schedule_updates(); });
+  agent_.ledger.subscribe(kHoldingEvents,
+                          [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
   agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
     catalog_.erase_status(entry.id);
     report_timer_.arm_after(kReportInterval);
@@ -40,20 +41,22 @@ std::vector<NodeSummary> StationRole::list_summaries() const {
   return {summary};
 }
 
-std::uint64_t StationRole::get_acceptable_bytes(NodeId peer) const {
-  if (forwarder_.is_draining() && !agent_.context.is_gateway(peer)) return 0;
+std::uint64_t StationRole::get_acceptable_bytes(NodeId peer, Direction direction) const {
+  if (forwarder_.is_draining() && direction == Direction::kPush) return 0;
   const std::uint64_t obtainable_bytes = agent_.storage.get_obtainable_bytes();
-  if (!agent_.context.is_station(peer)) return obtainable_bytes;
+  if (direction == Direction::kPull || agent_.context.is_orbital(peer)) return obtainable_bytes;
   return std::min(obtainable_bytes, subtract_saturating(forwarder_.get_pinnable_bytes(),
                                                         agent_.context.store.get_pending_bytes()));
 }
 
-bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor&, Range range) {
-  return range.size() <= get_acceptable_bytes(peer) && agent_.storage.evict_until_free(range.size());
+bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) {
+  return range.size() <= get_acceptable_bytes(peer, descriptor.direction) &&
+         agent_.storage.evict_until_free(range.size());
 }
 
 std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
-  const std::uint64_t acceptable_bytes = get_acceptable_bytes(peer);
+  const std::uint64_t acceptable_bytes =
+      get_acceptable_bytes(peer, agent_.context.is_gateway(peer) ? Direction::kPull : Direction::kPush);
   return std::max(acceptable_bytes / agent_.receiver.count_active_senders(peer),
                   std::min<std::uint64_t>(acceptable_bytes, kMaximumSegmentBytes));
 }
@@ -61,7 +64,7 @@ std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
 void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.gateway = get_gateway(peer);
   status.backlog_units = forwarder_.get_backlog_bytes() / kLoadUnitBytes;
-  status.free_units = get_acceptable_bytes(peer) / kLoadUnitBytes;
+  status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
   BitRate rate;
   for (const NodeId gateway : agent_.peers.get_open_gateways()) {
     if (agent_.get_flow(gateway).is_sending())

@@ -27,12 +27,13 @@ class StationRole final : public NodeRole {
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const override;
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
-  std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const override {
-    return demands_.get_rank(entry, peer);
+  SendRank get_rank(const CustodyEntry& entry, NodeId peer) const override {
+    return entry.direction == Direction::kPush ? forwarder_.get_rank(entry)
+                                               : SendRank{demands_.get_rank(entry, peer)};
   }
   NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
 
-  std::uint64_t get_acceptable_bytes(NodeId peer) const;
+  std::uint64_t get_acceptable_bytes(NodeId peer, Direction direction) const;
   void release_empty_pushes(NodeId peer, const CustodySignal& signal);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
@@ -46,7 +47,11 @@ class StationRole final : public NodeRole {
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,
                             catalog_,       std::bind_front(&StationRole::describe_transfer, this)};
-  PushForwarder forwarder_{agent_};
+  GroundTopology topology_{agent_.context, *agent_.link, agent_.peers, agent_.ledger};
+  Replicator replicator_{agent_.context, *agent_.link,  agent_.peers,
+                         agent_.router,  agent_.ledger, agent_.flows};
+  PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
+                           agent_.receiver, agent_.flows, topology_,     replicator_};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardCache shard_cache_{agent_.context, agent_.peers,   agent_.router, agent_.ledger,
                           agent_.storage, agent_.signals, replies_,      demands_};

@@ -70,9 +70,6 @@ IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId p
 }
 
 std::int64_t DemandTable::get_rank(const CustodyEntry& entry, NodeId peer) const {
-  if (entry.direction == Direction::kPush && entry.manifest) {
-    return -2 * std::int64_t{entry.manifest->priority} - (entry.manifest->deadline ? 1 : 0);
-  }
   const DemandItem* item = find_item(entry, peer);
   if (item == nullptr) return 0;
   const std::size_t index = demands_.at({entry.orbital_node, peer}).indices.at(entry.id);

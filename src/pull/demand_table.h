@@ -20,7 +20,7 @@ class DemandTable {
   // The CustodyPolicy answers for a pull.
   const Manifest* select_reply(const CustodyEntry& entry, NodeId peer) const;
   IntervalSet get_demanded_ranges(const CustodyEntry& entry, NodeId peer) const;  // Whole segments.
-  // Pulls go in the order of the demand. Pushes go by priority, then those with a deadline, then the oldest.
+  // Pulls go in the order of the demand.
   std::int64_t get_rank(const CustodyEntry& entry, NodeId peer) const;
 
   ObserverList<const CustodyEntry&> demand_observers;  // A peer's demand for the pull was replaced.

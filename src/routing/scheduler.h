@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manifest/manifest.h"
+#include "manifest/send_rank.h"
 #include "plan/contact_plan.h"
 
 namespace obt {
@@ -23,6 +24,17 @@ struct Booking {
   std::size_t demand_index = 0;
   std::optional<WallTime> eta;  // Of visibility; nullopt if the plan ends first.
   DeadlineStatus deadline_status = DeadlineStatus::kNone;
+  SendRank rank;
+};
+
+struct RankChange {
+  TransferId id;
+  SendRank rank;
+};
+
+struct Insertion {
+  Booking booking;
+  std::vector<RankChange> moved_predecessors;
 };
 
 struct Schedule {
@@ -59,6 +71,13 @@ class Scheduler {
   // kInfeasible if meeting its deadline would break an admitted one of equal or higher priority.
   virtual Schedule compute_schedule(WallTime now, Direction direction,
                                     std::span<const TransferDemand> demands) = 0;
+
+  // These extend the direction's latest schedule, in time that hardly depends on its length. The effect on
+  // the ETAs and admissions of other demands appears in the next schedule.
+  virtual Booking predict_booking(WallTime now, Direction direction, const TransferDemand& demand) = 0;
+  virtual Insertion insert_demand(WallTime now, Direction direction, const TransferDemand& demand) = 0;
+  virtual void record_progress(Direction direction, const TransferDemand& demand) = 0;
+  virtual void remove_demand(Direction direction, const TransferId& id) = 0;
 };
 
 // `cluster` must outlive the scheduler.

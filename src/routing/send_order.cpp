@@ -1,5 +1,6 @@
 #include "routing/send_order.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "routing/contact_graph.h"
@@ -24,7 +25,7 @@ class PartialOrder {
   }
 
   double get_end_offset() const { return end_offset_; }
-  const std::vector<std::size_t>& get_indexes() const { return indexes_; }
+  const std::vector<RankedEntry>& get_entries() const { return ranked_entries_; }
 
   // The bytes that append_entry(index) would add.
   double get_missing_bytes(std::size_t index) const {
@@ -32,17 +33,18 @@ class PartialOrder {
   }
 
   // Appends the entry and its predecessors, except those that the order already has.
-  void append_entry(std::size_t index) {
+  void append_entry(std::size_t index, SendRank rank = {}) {
     const double missing_bytes = get_missing_bytes(index);
     end_offset_ += missing_bytes;
     appended_stream_bytes_[states_[index].stream_index] += missing_bytes;
-    const std::size_t previous_count = indexes_.size();
+    const std::size_t previous_count = ranked_entries_.size();
     for (; index != kNoPredecessor && !states_[index].is_appended;
          index = entries_[index].predecessor_index) {
       states_[index].is_appended = true;
-      indexes_.push_back(index);
+      rank.finish_tag = entries_[index].finish_tag;
+      ranked_entries_.push_back({index, rank});
     }
-    std::reverse(indexes_.begin() + previous_count, indexes_.end());
+    std::reverse(ranked_entries_.begin() + previous_count, ranked_entries_.end());
   }
 
  private:
@@ -55,7 +57,7 @@ class PartialOrder {
   std::span<const QueueEntry> entries_;
   std::vector<EntryState> states_;
   std::vector<double> appended_stream_bytes_;
-  std::vector<std::size_t> indexes_;
+  std::vector<RankedEntry> ranked_entries_;
   double end_offset_ = 0;
 };
 
@@ -64,10 +66,10 @@ class OrderBuilder {
   explicit OrderBuilder(std::span<const QueueEntry> entries)
       : entries_(entries), order_(entries), admitted_order_(order_) {}
 
-  const std::vector<std::size_t>& get_indexes() const { return order_.get_indexes(); }
+  const std::vector<RankedEntry>& get_entries() const { return order_.get_entries(); }
 
   // `indexes` are the entries of one priority, in fair-share order.
-  void append_priority_class(std::span<const std::size_t> indexes) {
+  void append_priority_class(std::int64_t priority, std::span<const std::size_t> indexes) {
     std::vector<Candidate> candidates;
     for (const std::size_t index : indexes) {
       if (entries_[index].budget) candidates.push_back({index, &*entries_[index].budget});
@@ -75,9 +77,9 @@ class OrderBuilder {
     std::ranges::stable_sort(candidates, {},
                              [](const Candidate& candidate) { return candidate.budget->arrival_deadline; });
     reserve_admitted(candidates);
-    append_feasible(candidates);
+    append_feasible(priority, candidates);
     for (const std::size_t index : indexes) {
-      order_.append_entry(index);
+      order_.append_entry(index, {-priority});
       admitted_order_.append_entry(index);
     }
   }
@@ -106,7 +108,8 @@ class OrderBuilder {
     }
   }
 
-  void append_feasible(const std::vector<Candidate>& candidates) {
+  void append_feasible(std::int64_t priority, const std::vector<Candidate>& candidates) {
+    SendRank rank{-priority, WallTime::min()};
     double inserted_bytes = 0;
     for (const Candidate& candidate : candidates) {
       if (!candidate.is_reserved) {
@@ -117,7 +120,11 @@ class OrderBuilder {
         }
         inserted_bytes += missing_bytes;
       }
-      order_.append_entry(candidate.index);
+      // Predecessors have low finish tags, but must not pass an earlier candidate with the same deadline.
+      if (order_.get_missing_bytes(candidate.index) > entries_[candidate.index].remaining_bytes)
+        rank.deadline += 1ns;
+      rank.deadline = std::max(rank.deadline, candidate.budget->arrival_deadline);
+      order_.append_entry(candidate.index, rank);
     }
   }
 
@@ -128,7 +135,7 @@ class OrderBuilder {
 
 }  // namespace
 
-std::vector<std::size_t> compute_send_order(std::span<const QueueEntry> entries) {
+std::vector<RankedEntry> compute_send_order(std::span<const QueueEntry> entries) {
   std::vector<std::int64_t> priorities(entries.size(), INT32_MIN);
   for (std::size_t index = entries.size(); index-- > 0;) {
     priorities[index] = std::max<std::int64_t>(priorities[index], entries[index].priority);
@@ -145,10 +152,10 @@ std::vector<std::size_t> compute_send_order(std::span<const QueueEntry> entries)
   for (auto first = indexes.begin(); first != indexes.end();) {
     const auto last = std::find_if(
         first, indexes.end(), [&](std::size_t index) { return priorities[index] != priorities[*first]; });
-    builder.append_priority_class({first, last});
+    builder.append_priority_class(priorities[*first], {first, last});
     first = last;
   }
-  return builder.get_indexes();
+  return builder.get_entries();
 }
 
 }  // namespace obt

@@ -47,7 +47,7 @@ void GroundReporter::record_contact_end() {
 void GroundReporter::handle_gateway_change() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   if (std::exchange(gateway_, gateway) == gateway || gateway == kNoNode) return;
-  for (const auto& [id, entry] : ledger_.get_entries()) unreported_ids_.insert(id);
+  scan_.start();
   report_timer_.arm_after(0s);
 }
 

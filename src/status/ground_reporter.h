@@ -32,6 +32,8 @@ class GroundReporter {
   NodeId gateway_ = kNoNode;
   std::set<TransferId> unreported_ids_;
   TransferId cursor_;
+  LedgerScan scan_{context_.loop, ledger_,
+                   [this](const CustodyEntry& entry) { unreported_ids_.insert(entry.id); }};
   Timer report_timer_{context_.loop, [this] { send_report(); }};
 };
 

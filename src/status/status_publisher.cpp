@@ -52,13 +52,18 @@ StatusPublisher::StatusPublisher(NodeContext& context, MessageRouter& router, Le
     status.idempotency_key = entry.idempotency_key;
     status.reason = {ReasonCode::kNodeStarting, "waiting for the node to finish starting"};
     catalog_.set_status(std::move(status));
-    stale_ids_.insert(id);
+    background_ids_.insert(id);
   }
   update_timer_.arm_after(0s);
 }
 
 void StatusPublisher::schedule_update(const TransferId& id) {
   stale_ids_.insert(id);
+  update_timer_.arm_after(kUpdateDelay);
+}
+
+void StatusPublisher::schedule_background_update(const TransferId& id) {
+  background_ids_.insert(id);
   update_timer_.arm_after(kUpdateDelay);
 }
 
@@ -86,6 +91,9 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
     status.custody_bytes = pending->custody_bytes;
   }
   status.final_time = final_time;
+  stale_ids_.erase(status.id);
+  background_ids_.erase(status.id);
+  if (status.deadline) deadlines_.erase({*status.deadline, status.id});
   track_failure(status);
   if (status.state == TransferState::kVisible) {
     if (status.content) status.custody_bytes = status.content->payload_bytes;
@@ -171,6 +179,8 @@ bool StatusPublisher::is_behind_failure(const TransferStatus& status) const {
 }
 
 void StatusPublisher::publish_status(const TransferId& id) {
+  stale_ids_.erase(id);
+  background_ids_.erase(id);
   const CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr || catalog_.has_final_status(id)) return;
   TransferStatus status = describe_entry(*entry);
@@ -184,10 +194,12 @@ void StatusPublisher::publish_status(const TransferId& id) {
 }
 
 void StatusPublisher::publish_updates() {
-  for (std::size_t count = 0; count < kUpdatesPerCallback && !stale_ids_.empty(); ++count) {
-    publish_status(stale_ids_.extract(stale_ids_.begin()).value());
+  for (std::size_t count = 0; count < kUpdatesPerCallback; ++count) {
+    if (stale_ids_.empty() && background_ids_.empty()) return;
+    const TransferId id = *(stale_ids_.empty() ? background_ids_ : stale_ids_).begin();
+    publish_status(id);
   }
-  if (!stale_ids_.empty()) update_timer_.arm_after(kBacklogUpdateInterval);
+  update_timer_.arm_after(kBacklogUpdateInterval);
 }
 
 void StatusPublisher::handle_deadlines() {

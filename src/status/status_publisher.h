@@ -21,6 +21,8 @@ class StatusPublisher {
                   Catalog& catalog, Describer describer);
 
   void schedule_update(const TransferId& id);
+  // These yield to schedule_update(), so that a long queue does not delay the statuses of active transfers.
+  void schedule_background_update(const TransferId& id);
   void schedule_updates() { scan_.start(); }
   void schedule_updates(NodeId orbital_node) { scan_.start(orbital_node); }
   TransferStatus describe_entry(const CustodyEntry& entry) const;
@@ -55,10 +57,12 @@ class StatusPublisher {
   Catalog& catalog_;
   Describer describer_;
   std::set<TransferId> stale_ids_;
+  std::set<TransferId> background_ids_;
   std::set<std::pair<StreamKey, TransferId>> failed_transfers_;
   std::multimap<TransferId, StatusCallback> waiting_callers_;
   std::set<std::pair<WallTime, TransferId>> deadlines_;
-  LedgerScan scan_{context_.loop, ledger_, [this](const CustodyEntry& entry) { schedule_update(entry.id); }};
+  LedgerScan scan_{context_.loop, ledger_,
+                   [this](const CustodyEntry& entry) { schedule_background_update(entry.id); }};
   Timer update_timer_{context_.loop, [this] { publish_updates(); }};
   Timer deadline_timer_{context_.loop, [this] { handle_deadlines(); }};
 };

@@ -49,6 +49,18 @@ class SchedulerTest : public testing::Test {
     return get_booking(demands.size() - 1);
   }
 
+  Booking insert_file(std::string_view stream, std::uint64_t size_bytes, std::optional<double> deadline = {},
+                      std::int32_t priority = 0) {
+    TransferDemand& demand = demands.emplace_back(
+        TransferDemand{{1, ++submission_count}, stream, size_bytes, size_bytes, priority});
+    if (deadline) demand.deadline = to_time(*deadline);
+    const Insertion insertion = scheduler->insert_demand(to_time(now), direction, demand);
+    demand.is_admitted = insertion.booking.deadline_status == DeadlineStatus::kOnTrack;
+    inserted_ranks[demand.id] = insertion.booking.rank;
+    for (const auto& [id, rank] : insertion.moved_predecessors) inserted_ranks[id] = rank;
+    return insertion.booking;
+  }
+
   Schedule compute_schedule() {
     Schedule schedule = scheduler->compute_schedule(to_time(now), direction, demands);
     for (const Booking& booking : schedule.bookings) {
@@ -76,6 +88,7 @@ class SchedulerTest : public testing::Test {
                 {.id = kOrbital}}};
   std::unique_ptr<Scheduler> scheduler = create_scheduler(cluster, kOrbital);
   std::vector<TransferDemand> demands;
+  std::map<TransferId, SendRank> inserted_ranks;
   Direction direction = Direction::kPush;
   std::uint64_t submission_count = 0;
   double now = 0;
@@ -138,6 +151,41 @@ TEST_F(SchedulerTest, ProtectsAnAdmissionFromEqualButNotHigherPriority) {
   EXPECT_EQ(get_booking(0).deadline_status, DeadlineStatus::kOnTrack);
   EXPECT_EQ(submit_file("d", 50, 10, 1).deadline_status, DeadlineStatus::kOnTrack);
   EXPECT_EQ(get_booking(0).deadline_status, DeadlineStatus::kInfeasible);
+}
+
+TEST_F(SchedulerTest, InsertionProtectsAnAdmissionFromEqualButNotHigherPriority) {
+  set_plan({{kStation, 0, 100}});
+  EXPECT_EQ(submit_file("a", 150, 20).deadline_status, DeadlineStatus::kOnTrack);
+  EXPECT_EQ(insert_file("b", 50 * kMegabyte, 10).deadline_status, DeadlineStatus::kInfeasible);
+  EXPECT_EQ(insert_file("c", 5 * kMegabyte, 5).deadline_status, DeadlineStatus::kOnTrack);
+  EXPECT_EQ(insert_file("d", 50 * kMegabyte, 10, 1).deadline_status, DeadlineStatus::kOnTrack);
+}
+
+TEST_F(SchedulerTest, InsertionUsesTheSlackBeyondTheEndOfTheQueue) {
+  set_plan({{kStation, 0, 100}});
+  submit_file("small", 1, 90);
+  EXPECT_EQ(insert_file("large", 400 * kMegabyte, 60).deadline_status, DeadlineStatus::kOnTrack);
+}
+
+TEST_F(SchedulerTest, WholeScheduleConfirmsEveryInsertedAdmission) {
+  constexpr std::string_view kStreamNames = "abcdefghijklmnopqrstuvwxyz";
+  set_plan({{kStation, 0, 100}});
+  for (std::uint64_t index = 0; index < 5000; ++index) {
+    const std::uint64_t bits = compute_split_mix(7, index);
+    insert_file(kStreamNames.substr(bits % 26, 1 + (bits >> 8) % 20), (bits >> 16) % 400'000,
+                (bits >> 40) % 100);
+  }
+  const std::vector<TransferDemand> inserted = demands;
+  EXPECT_GT(std::ranges::count_if(inserted, &TransferDemand::is_admitted), 2000);
+  std::map<std::string_view, SendRank> last_ranks;
+  for (const TransferDemand& demand : inserted) {
+    const SendRank rank = inserted_ranks.at(demand.id);
+    const auto [last, is_first] = last_ranks.emplace(demand.stream, rank);
+    ASSERT_TRUE(is_first || std::exchange(last->second, rank) < rank);
+  }
+  compute_schedule();
+  for (std::size_t index = 0; index < demands.size(); ++index)
+    ASSERT_GE(demands[index].is_admitted, inserted[index].is_admitted) << "index=" << index;
 }
 
 TEST_F(SchedulerTest, ReevaluatesADeadlineWhenItsPassIsMissed) {

@@ -32,7 +32,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
     if (is_open_pull(entry) && !entry.manifest->content)
       loop_.schedule_callback(loop_.get_time(), [this, id = entry.id] { handle_booking(id); });
   });
-  schedule_.order_observers.add_observer([this] { queue_.update_ranks(); });
+  schedule_.rank_observers.add_observer([this](const CustodyEntry& entry) { queue_.update_rank(entry.id); });
 }
 
 void Inbox::restore_pulls() {

@@ -9,15 +9,8 @@ namespace obt {
 void PullQueue::RankIndex::set_membership(CustodyEntry& entry, bool is_member) {
   if (const auto rank = ranks_.extract(entry.id)) entries_.erase({rank.mapped(), entry.id});
   if (!is_member) return;
-  const std::int64_t rank = ranks_[entry.id] = get_rank_(entry);
+  const SendRank rank = ranks_[entry.id] = get_rank_(entry);
   entries_[{rank, entry.id}] = &entry;
-}
-
-const PullQueue::RankMap& PullQueue::RankIndex::get_entries() {
-  if (std::exchange(are_ranks_stale_, false)) {
-    for (const auto& [key, entry] : std::exchange(entries_, {})) set_membership(*entry, true);
-  }
-  return entries_;
 }
 
 void PullQueue::update_pull(CustodyEntry& entry, PullNeeds needs) {
@@ -41,9 +34,10 @@ void PullQueue::remove_pull(const CustodyEntry& entry) {
   pull_observers.notify_observers(entry);
 }
 
-void PullQueue::update_ranks() {
-  heads_.invalidate_ranks();
-  unanswered_.invalidate_ranks();
+void PullQueue::update_rank(const TransferId& id) {
+  const auto pull = pulls_.find(id);
+  if (pull == pulls_.end()) return;
+  for (RankIndex* index : {&heads_, &unanswered_}) index->update_rank(*pull->second->second.entry);
   rank_observers.notify_observers();
 }
 

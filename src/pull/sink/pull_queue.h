@@ -7,6 +7,7 @@
 
 #include "core/observer_list.h"
 #include "custody/custody_entry.h"
+#include "manifest/send_rank.h"
 
 namespace obt {
 
@@ -17,7 +18,7 @@ struct PullNeeds {
 
 class PullQueue {
  public:
-  using RankFunction = std::function<std::int64_t(const CustodyEntry&)>;
+  using RankFunction = std::function<SendRank(const CustodyEntry&)>;
 
   explicit PullQueue(const RankFunction& get_rank)
       : get_rank_(get_rank), heads_(get_rank), unanswered_(get_rank) {}
@@ -25,7 +26,7 @@ class PullQueue {
   // Adds or moves the pull. Those that await a ticket follow the others; then submission_index decides.
   void update_pull(CustodyEntry& entry, PullNeeds needs);
   void remove_pull(const CustodyEntry& entry);
-  void update_ranks();  // Call it when the results of get_rank have changed.
+  void update_rank(const TransferId& id);  // Call it when the result of get_rank has changed.
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry) const;
   CustodyEntry* find_successor(const CustodyEntry& entry) const;
@@ -41,21 +42,20 @@ class PullQueue {
   ObserverList<> rank_observers;
 
  private:
-  using RankKey = std::pair<std::int64_t, TransferId>;
+  using RankKey = std::pair<SendRank, TransferId>;
   using RankMap = std::map<RankKey, CustodyEntry*>;
 
   class RankIndex {
    public:
     explicit RankIndex(RankFunction get_rank) : get_rank_(std::move(get_rank)) {}
     void set_membership(CustodyEntry& entry, bool is_member);
-    void invalidate_ranks() { are_ranks_stale_ = true; }
-    const RankMap& get_entries();
+    void update_rank(CustodyEntry& entry) { set_membership(entry, ranks_.contains(entry.id)); }
+    const RankMap& get_entries() const { return entries_; }
 
    private:
     RankFunction get_rank_;
     RankMap entries_;
-    std::unordered_map<TransferId, std::int64_t> ranks_;
-    bool are_ranks_stale_ = false;
+    std::unordered_map<TransferId, SendRank> ranks_;
   };
 
   struct Position {

@@ -1,47 +1,53 @@
-// A station's view of the ground network: whose copies count, and where second copies go.
+// A ground node's view of the other ground custodians: whose copies count, and who forwards its own.
 #pragma once
 
-#include "custody/custody_agent.h"
+#include <unordered_set>
+
+#include "custody/ledger.h"
+#include "messaging/peer_table.h"
 
 namespace obt {
 
 class GroundTopology {
  public:
-  explicit GroundTopology(CustodyAgent& agent);
+  GroundTopology(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger);
 
+  // Both are for gateways, and for stations that have a claim.
   // In contact, or silent so briefly that its copies are not replaced yet.
-  bool is_live(NodeId peer) const { return view_.live_peers.contains(peer); }
-  // Whether the station can be expected to forward its own ranges to a gateway.
-  bool is_forwarding(NodeId station) const { return view_.forwarding_stations.contains(station); }
-  bool has_gateway() const { return !view_.open_gateways.empty(); }
-  NodeId get_replica_station() const { return view_.replica_station; }  // kNoNode while there is none.
-  void set_replica_station_required(bool is_required);
+  bool is_live(NodeId peer) const { return !context_.is_orbital(peer) && !view_.silent_peers.contains(peer); }
+  // Whether `peer` is a station that can be expected to forward its own ranges to a gateway.
+  bool is_forwarding(NodeId peer) const {
+    return context_.is_station(peer) && is_live(peer) && !view_.isolated_stations.contains(peer);
+  }
+
+  // One of those answers has changed, or the contact with such a peer, or the owner of an orbital node.
+  ObserverList<> reachability_observers;
 
  private:
+  // It lists exceptions only, so it stays the same while healthy custodians come and go.
   struct View {
-    std::set<NodeId> open_gateways;
-    std::set<NodeId> open_peers;
-    std::set<NodeId> live_peers;
-    std::set<NodeId> forwarding_stations;
-    NodeId replica_station = kNoNode;
+    std::set<NodeId> closed_peers;
+    std::set<NodeId> silent_peers;
+    std::set<NodeId> isolated_stations;  // They reach no gateway, although this node does.
+
     bool operator==(const View&) const = default;
   };
 
-  void track_shared_transfer(const CustodyEntry& entry, bool is_released);
+  void track_claims(const CustodyEntry& entry, bool is_released);
   void update_view();
-  NodeId search_replica_station();
-  bool is_expected_to_forward(NodeId station) const;
+  bool is_isolated(NodeId station) const;
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  LinkLayer& link_;
+  const PeerTable& peers_;
+  const Ledger& ledger_;
   View view_;
-  std::map<NodeId, std::set<TransferId>> shared_transfers_;  // By the other station that has a copy.
-  bool has_transfers_ = false;                               // At the last update.
-  bool is_replica_station_required_ = false;
-  std::size_t search_width_ = 1;
-  MonotonicTime next_search_time_;
+  std::map<NodeId, std::unordered_set<TransferId>> claimed_ids_;  // By station.
+  bool has_transfers_ = false;                                    // At the last update.
+  bool has_ownership_changed_ = false;
   MonotonicTime gateway_return_time_;
-  MonotonicTime last_event_time_ = agent_.get_time();
-  Timer update_timer_{agent_.context.loop, [this] { update_view(); }};
+  MonotonicTime last_event_time_ = context_.get_time();
+  Timer update_timer_{context_.loop, [this] { update_view(); }};
 };
 
 }  // namespace obt

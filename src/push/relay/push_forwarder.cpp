@@ -1,7 +1,7 @@
 #include "push/relay/push_forwarder.h"
 
+#include "messaging/planned_rate.h"
 #include "store/node_records.h"
-#include "transfer/transfer_factory.h"
 
 namespace obt {
 namespace {
@@ -11,6 +11,7 @@ constexpr std::string_view kDrainingRecord = "draining";
 // rate.
 constexpr Duration kTransitTime = 1s;
 constexpr Duration kPinInterval = 100ms;
+constexpr std::size_t kMaximumPinsPerRound = 4096;
 constexpr Duration kFullPinInterval = 1s;
 // While data arrives, shorter runs are left for later, which keeps the replicated set cheap to signal.
 constexpr std::uint64_t kMinimumPinnedRunSegments = 32;
@@ -29,33 +30,41 @@ IntervalSet omit_growing_runs(const CustodyEntry& entry, IntervalSet ranges) {
 
 }  // namespace
 
-PushForwarder::PushForwarder(CustodyAgent& agent)
-    : agent_(agent), is_draining_(read_node_record<bool>(agent.context.store, kDrainingRecord)) {
-  agent_.ledger.change_observers.add_observer(std::bind_front(&PushForwarder::handle_change, this));
-  agent_.receiver.stored_observers.add_observer(
-      std::bind_front(&PushForwarder::handle_stored_fragment, this));
-  agent_.ledger.drop_observers.add_observer([this](const CustodyEntry& entry, const IntervalSet& ranges) {
-    if (!pins_.contains(entry.id)) return;
-    pins_.edit(entry).pinned -= ranges;
-    pins_.edit(entry).standby -= ranges;
+PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& ledger, StorageBudget& storage,
+                             SignalSender& signals, BundleReceiver& receiver, FlowTable& flows,
+                             GroundTopology& topology, Replicator& replicator)
+    : context_(context),
+      peers_(peers),
+      ledger_(ledger),
+      storage_(storage),
+      signals_(signals),
+      flows_(flows),
+      topology_(topology),
+      replicator_(replicator),
+      is_draining_(read_node_record<bool>(context.store, kDrainingRecord)) {
+  ledger_.subscribe(kSendEvents, std::bind_front(&PushForwarder::update_entry, this));
+  receiver.stored_observers.add_observer(std::bind_front(&PushForwarder::handle_stored_fragment, this));
+  ledger_.drop_observers.add_observer(std::bind_front(&PushForwarder::handle_dropped_ranges, this));
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
+    pinned_bytes_.set_bytes(entry.id, 0);
+    unforwarded_bytes_.set_bytes(entry.id, 0);
+    pin_candidates_.erase(entry.id);
+    shares_.remove_file(entry.id);
   });
-  agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
-    for (ByteTotal* total : {&pinned_bytes_, &unforwarded_bytes_, &unreplicated_bytes_})
-      total->set_bytes(entry.id, 0);
-    topology_.set_replica_station_required(unreplicated_bytes_.get_total() > 0);
-  });
+  topology.reachability_observers.add_observer([this] { scan_.start(); });
+  peers.ownership_observers.add_observer([this] { signals_.broadcast_status(); });
 }
 
 void PushForwarder::set_draining(bool is_draining) {
   is_draining_ = is_draining;
-  put_node_record(agent_.context.store, kDrainingRecord, is_draining);
-  for (const auto& [id, entry] : agent_.ledger.get_entries()) agent_.ledger.schedule_notification(entry);
-  for (const NodeId peer : agent_.peers.get_open_peers()) agent_.signals.send_status(peer);
+  put_node_record(context_.store, kDrainingRecord, is_draining);
+  scan_.start();
+  signals_.broadcast_status();
 }
 
 std::uint64_t PushForwarder::get_pinnable_bytes() const {
-  const std::uint64_t capacity_bytes = agent_.storage.get_capacity_bytes();
-  const BitRate downlink = estimate_planned_rate(agent_.context, agent_.context.self, Direction::kPush);
+  const std::uint64_t capacity_bytes = storage_.get_capacity_bytes();
+  const BitRate downlink = estimate_planned_rate(context_, context_.self, Direction::kPush);
   const std::uint64_t transit_bytes = std::max(
       std::clamp(compute_capacity_bytes(downlink, kTransitTime), capacity_bytes / 8, capacity_bytes / 4 * 3),
       2 * std::uint64_t{kMaximumSegmentBytes});
@@ -63,52 +72,93 @@ std::uint64_t PushForwarder::get_pinnable_bytes() const {
 }
 
 std::uint64_t PushForwarder::get_backlog_bytes() const {
-  return std::max(unforwarded_bytes_.get_total(), unreplicated_bytes_.get_total());
+  return std::max(unforwarded_bytes_.get_total(), replicator_.get_unreplicated_bytes());
 }
 
-void PushForwarder::handle_change(CustodyEntry& entry) {
-  const NodeId gateway = agent_.peers.select_gateway(entry.orbital_node);
-  if (gateway != kNoNode) agent_.get_flow(gateway).offer_entry(entry);
-  if (entry.direction != Direction::kPush) return;
+void PushForwarder::update_entry(const CustodyEntry& entry) {
+  if (entry.direction == Direction::kPush) {
+    const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
+    pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
+    unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
+    update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
+    replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());
+    if (!get_pin_candidates(entry).empty()) {
+      pin_candidates_.insert(entry.id);
+      pin_timer_.arm_after(kPinInterval);
+    }
+  }
+  offer_to_gateway(entry);
+}
 
-  const IntervalSet unreplicated = get_unreplicated_ranges(entry);
-  pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
-  unforwarded_bytes_.set_bytes(entry.id, get_unforwarded_ranges(entry).count_bytes());
-  unreplicated_bytes_.set_bytes(entry.id, unreplicated.count_bytes());
-  topology_.set_replica_station_required(unreplicated_bytes_.get_total() > 0);
-  if (const NodeId station = topology_.get_replica_station(); station != kNoNode)
-    agent_.get_flow(station).offer_entry(entry);
-  pin_candidates_.insert(entry.id);
-  pin_timer_.arm_after(kPinInterval);
+void PushForwarder::offer_to_gateway(const CustodyEntry& entry) {
+  const NodeId gateway = peers_.select_gateway(entry.orbital_node);
+  if (gateway != kNoNode) flows_.get_flow(gateway).offer_entry(entry);
+}
+
+void PushForwarder::reevaluate_entry(const CustodyEntry& entry) {
+  update_entry(entry);
+  storage_.update_evictable_bytes(entry);
+  if (!ledger_.get_held_ranges(entry).empty() || pins_.contains(entry.id))
+    signals_.schedule_signal(entry.orbital_node, entry.id);
+}
+
+void PushForwarder::update_share(const CustodyEntry& entry, bool is_waiting) {
+  const std::uint64_t sent_bytes = entry.get_claimed_ranges().count_bytes();
+  if (is_waiting && entry.manifest) {
+    shares_.add_file(entry.id, fmt::format("{}/{}", entry.orbital_node, entry.manifest->stream),
+                     entry.get_payload_range().size(), sent_bytes);
+  }
+  if (const std::optional<TransferId> advanced_id = shares_.record_progress(entry.id, sent_bytes, is_waiting))
+    offer_to_gateway(*ledger_.find_entry(*advanced_id));
+}
+
+SendRank PushForwarder::get_rank(const CustodyEntry& entry) const {
+  SendRank rank{.finish_tag = shares_.get_finish_tag(entry.id)};
+  if (!entry.manifest) return rank;
+  rank.level = -std::int64_t{entry.manifest->priority};
+  if (entry.manifest->deadline) rank.deadline = WallTime::min();
+  return rank;
 }
 
 void PushForwarder::handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range) {
-  if (!agent_.context.is_station(peer)) return;
-  pins_.edit(entry).pinned.add_range(range);
+  if (entry.direction != Direction::kPush || context_.is_orbital(peer)) return;
   pins_.edit(entry).standby.add_range(range);
-  agent_.claims.add_implied_claim(entry, peer, range);
-  pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
-  agent_.ledger.mark_changed(entry);
+  pin_ranges(entry, range);
+}
+
+void PushForwarder::handle_dropped_ranges(const CustodyEntry& entry, const IntervalSet& ranges,
+                                          TraceEventType cause) {
+  if (entry.direction != Direction::kPush) return;
+  if (cause == TraceEventType::kDiscarded)
+    signals_.schedule_signal(peers_.select_gateway(entry.orbital_node), entry.id);
+  if (cause == TraceEventType::kEvicted) {
+    OBT_CHECK((ranges & pins_.get(entry.id).pinned).empty());
+    pins_.edit(entry).evicted |= ranges;
+  } else if (pins_.contains(entry.id)) {
+    pins_.edit(entry).pinned -= ranges;
+    pins_.edit(entry).standby -= ranges;
+  }
 }
 
 IntervalSet PushForwarder::get_unforwarded_ranges(const CustodyEntry& entry) const {
-  return agent_.ledger.get_held_ranges(entry) -
-         entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-           const Claim& claim = progress.claim;
-           if (topology_.is_forwarding(peer))
-             return (claim.ranges - claim.standby) & pins_.get(entry.id).standby;
-           return agent_.context.is_gateway(peer) && topology_.is_live(peer) ? claim.ranges : IntervalSet();
-         });
+  return ledger_.get_held_ranges(entry) - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
+    const Claim& claim = progress.claim;
+    if (topology_.is_forwarding(peer)) return (claim.ranges - claim.standby) & pins_.get(entry.id).standby;
+    // A former owner forwards what it holds, unless it is too impaired for that.
+    const bool is_usable = peers_.can_publish(peer) || peer == peers_.select_gateway(entry.orbital_node);
+    return context_.is_gateway(peer) && topology_.is_live(peer) && is_usable ? claim.ranges : IntervalSet();
+  });
 }
 
 IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) const {
-  const bool is_handover = is_draining_ && topology_.has_gateway();
-  if (entry.is_closed() || (topology_.has_gateway() && !is_handover)) return {};
-  const IntervalSet& required =
-      is_handover ? pins_.get(entry.id).pinned : agent_.ledger.get_held_ranges(entry);
+  const NodeId gateway = peers_.select_gateway(entry.orbital_node);
+  const bool is_archive_available = gateway != kNoNode && peers_.can_publish(gateway);
+  const bool is_handover = is_draining_ && gateway != kNoNode;
+  if (entry.is_closed() || (is_archive_available && !is_handover)) return {};
+  const IntervalSet& required = is_handover ? pins_.get(entry.id).pinned : ledger_.get_held_ranges(entry);
   return required - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     if (!topology_.is_live(peer)) return IntervalSet();
-    if (agent_.context.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
+    if (context_.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
     return progress.claim.replicated | (progress.claim.ranges & pins_.get(entry.id).standby);
   });
 }
@@ -116,72 +166,80 @@ IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) co
 // The ranges that another ground node in contact keeps until the transfer is final.
 IntervalSet PushForwarder::get_second_copies(const CustodyEntry& entry) const {
   return entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-    if (!agent_.peers.is_open(peer) || agent_.context.is_orbital(peer) || progress.is_claim_outdated)
+    if (!peers_.is_open(peer) || context_.is_orbital(peer) || progress.is_claim_outdated)
       return IntervalSet();
-    return agent_.context.is_gateway(peer) ? progress.claim.ranges : progress.claim.replicated;
+    return context_.is_gateway(peer) ? progress.claim.ranges : progress.claim.replicated;
   });
 }
 
 // An unpinned range was never signalled as replicated, so its source still has it.
 IntervalSet PushForwarder::select_evictable_ranges(const CustodyEntry& entry) const {
-  return (agent_.ledger.get_held_ranges(entry) - pins_.get(entry.id).pinned - get_unforwarded_ranges(entry)) &
+  return (ledger_.get_held_ranges(entry) - pins_.get(entry.id).pinned - get_unforwarded_ranges(entry)) &
          get_second_copies(entry);
 }
 
+IntervalSet PushForwarder::get_pin_candidates(const CustodyEntry& entry) const {
+  if (is_draining_) return {};
+  return (ledger_.get_held_ranges(entry) & get_second_copies(entry)) - pins_.get(entry.id).pinned;
+}
+
+void PushForwarder::pin_ranges(const CustodyEntry& entry, const IntervalSet& ranges) {
+  Pins& pins = pins_.edit(entry);
+  pins.pinned |= ranges;
+  pins.evicted -= ranges;
+  pinned_bytes_.set_bytes(entry.id, pins.pinned.count_bytes());
+}
+
 void PushForwarder::pin_replicated_ranges() {
-  for (const TransferId& id : std::exchange(pin_candidates_, {})) {
-    CustodyEntry* entry = agent_.ledger.find_entry(id);
-    if (entry == nullptr || is_draining_) continue;
-    const IntervalSet candidates =
-        (agent_.ledger.get_held_ranges(*entry) & get_second_copies(*entry)) - pins_.get(entry->id).pinned;
-    const bool is_idle = agent_.get_time() - entry->activity_time >= kPinInterval;
+  std::uint64_t pinnable_bytes = get_pinnable_bytes();
+  auto id = pin_candidates_.begin();
+  for (std::size_t count = 0;
+       count < kMaximumPinsPerRound && id != pin_candidates_.end() && pinnable_bytes >= kMaximumSegmentBytes;
+       ++count) {
+    const CustodyEntry& entry = *ledger_.find_entry(*id);
+    const IntervalSet candidates = get_pin_candidates(entry);
+    const bool is_idle = context_.get_time() - entry.activity_time >= kPinInterval;
     IntervalSet runs;
-    for (const Range run : candidates | pins_.get(entry->id).pinned) {
-      if (is_idle || run.size() >= kMinimumPinnedRunSegments * entry->descriptor->segment_bytes)
+    for (const Range run : candidates | pins_.get(entry.id).pinned) {
+      if (is_idle || run.size() >= kMinimumPinnedRunSegments * entry.descriptor->segment_bytes)
         runs.add_range(run);
     }
     const IntervalSet ranges =
-        (runs & candidates).get_prefix(get_pinnable_bytes() / kMaximumSegmentBytes * kMaximumSegmentBytes);
-    if (ranges != candidates) pin_candidates_.insert(id);
+        (runs & candidates).get_prefix(pinnable_bytes / kMaximumSegmentBytes * kMaximumSegmentBytes);
+    id = ranges == candidates ? pin_candidates_.erase(id) : std::next(id);
     if (ranges.empty()) continue;
-    pins_.edit(*entry).pinned |= ranges;
-    pinned_bytes_.set_bytes(id, pins_.get(entry->id).pinned.count_bytes());
-    agent_.ledger.mark_changed(*entry);
-    replication_observers.notify_observers(*entry);
+    pin_ranges(entry, ranges);
+    pinnable_bytes -= ranges.count_bytes();
+    replication_observers.notify_observers(entry);
   }
-  if (pin_candidates_.empty()) return;
-  pin_timer_.arm_after(get_pinnable_bytes() < kMaximumSegmentBytes ? kFullPinInterval : kPinInterval);
+  if (!pin_candidates_.empty())
+    pin_timer_.arm_after(pinnable_bytes < kMaximumSegmentBytes ? kFullPinInterval : kPinInterval);
 }
 
 const Manifest* PushForwarder::select_manifest(const CustodyEntry& entry, NodeId peer) const {
-  const PeerProgress& progress = entry.get_progress(peer);
-  const bool is_recipient =
-      peer == agent_.peers.select_gateway(entry.orbital_node) ||
-      (agent_.context.is_station(peer) && (!progress.in_flight.empty() || progress.is_custodian()));
-  return is_recipient && progress.claim.manifest_revision < entry.get_manifest_revision() ? &*entry.manifest
+  if (peer != peers_.select_gateway(entry.orbital_node)) return replicator_.select_manifest(entry, peer);
+  return entry.get_progress(peer).claim.manifest_revision < entry.get_manifest_revision() ? &*entry.manifest
                                                                                           : nullptr;
 }
 
 IntervalSet PushForwarder::select_ranges(const CustodyEntry& entry, NodeId peer) const {
-  const IntervalSet& acknowledged = entry.get_progress(peer).claim.ranges;
-  if (peer == agent_.peers.select_gateway(entry.orbital_node))
-    return omit_growing_runs(entry, get_unforwarded_ranges(entry) - acknowledged);
-  return peer == topology_.get_replica_station() ? get_unreplicated_ranges(entry) - acknowledged
-                                                 : IntervalSet();
+  if (peer != peers_.select_gateway(entry.orbital_node))
+    return replicator_.select_ranges(entry, peer, get_unreplicated_ranges(entry));
+  return omit_growing_runs(entry, get_unforwarded_ranges(entry) - entry.get_progress(peer).claim.ranges);
 }
 
 void PushForwarder::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {
   claim.replicated = pins_.get(entry.id).pinned & claim.ranges;
-  if (!agent_.context.is_orbital(recipient)) {
+  if (!context_.is_orbital(recipient)) {
     claim.standby = pins_.get(entry.id).standby;
+    claim.evicted = pins_.get(entry.id).evicted;
     if (is_draining_) claim.replicated.clear();
     return;
   }
   claim.replicated &= get_second_copies(entry);
   // Custody of an evicted range has passed to the gateway, and lasts until another gateway replaces it.
   claim.ranges |= entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-    const bool is_counted =
-        agent_.context.is_gateway(peer) && (topology_.is_live(peer) || !topology_.has_gateway());
+    const bool is_counted = context_.is_gateway(peer) && (topology_.is_live(peer) || !has_gateway());
     return is_counted ? progress.claim.ranges : IntervalSet();
   });
 }

@@ -1,24 +1,34 @@
 // Moves a station's pushes to their gateway, and keeps a second ground copy of each range until it is final.
 #pragma once
 
+#include "custody/bundle_receiver.h"
 #include "custody/entry_table.h"
+#include "custody/flow_table.h"
+#include "custody/signal_sender.h"
+#include "custody/storage_budget.h"
 #include "push/relay/ground_topology.h"
+#include "push/relay/replicator.h"
+#include "routing/fair_queue.h"
 
 namespace obt {
 
 class PushForwarder {
  public:
-  explicit PushForwarder(CustodyAgent& agent);
+  PushForwarder(NodeContext& context, PeerTable& peers, Ledger& ledger, StorageBudget& storage,
+                SignalSender& signals, BundleReceiver& receiver, FlowTable& flows, GroundTopology& topology,
+                Replicator& replicator);
 
   // The CustodyPolicy answers toward the archive.
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const;
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
+  // By priority, then those with a deadline, then in fair shares between streams.
+  SendRank get_rank(const CustodyEntry& entry) const;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const;
 
   std::uint64_t get_pinnable_bytes() const;
   std::uint64_t get_backlog_bytes() const;
-  bool has_gateway() const { return topology_.has_gateway(); }
+  bool has_gateway() const { return !peers_.get_open_gateways().empty(); }
   bool is_draining() const { return is_draining_; }
   void set_draining(bool is_draining);
 
@@ -26,28 +36,42 @@ class PushForwarder {
 
  private:
   struct Pins {
-    IntervalSet pinned;
-    IntervalSet standby;
+    IntervalSet pinned;   // They count as a copy elsewhere, so they are kept until the transfer is final.
+    IntervalSet standby;  // From another ground node, which forwards them itself for as long as it can.
+    IntervalSet evicted;  // See Claim.
 
-    OBT_FIELDS(pinned, standby)
+    OBT_FIELDS(pinned, standby, evicted)
   };
 
-  void handle_change(CustodyEntry& entry);
+  void update_entry(const CustodyEntry& entry);
+  void offer_to_gateway(const CustodyEntry& entry);
+  void reevaluate_entry(const CustodyEntry& entry);
+  void update_share(const CustodyEntry& entry, bool is_waiting);
+  void handle_dropped_ranges(const CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
   void handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range);
   IntervalSet get_unforwarded_ranges(const CustodyEntry& entry) const;
   IntervalSet get_unreplicated_ranges(const CustodyEntry& entry) const;
   IntervalSet get_second_copies(const CustodyEntry& entry) const;
+  IntervalSet get_pin_candidates(const CustodyEntry& entry) const;
+  void pin_ranges(const CustodyEntry& entry, const IntervalSet& ranges);
   void pin_replicated_ranges();
 
-  CustodyAgent& agent_;
-  GroundTopology topology_{agent_};
-  StoredEntryTable<Pins> pins_{agent_.ledger, RecordSection::kPins};
+  NodeContext& context_;
+  PeerTable& peers_;
+  Ledger& ledger_;
+  StorageBudget& storage_;
+  SignalSender& signals_;
+  FlowTable& flows_;
+  const GroundTopology& topology_;
+  Replicator& replicator_;
+  StoredEntryTable<Pins> pins_{ledger_, RecordSection::kPins};
   bool is_draining_;
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;
-  ByteTotal unreplicated_bytes_;
+  FairQueue shares_;
   std::set<TransferId> pin_candidates_;
-  Timer pin_timer_{agent_.context.loop, [this] { pin_replicated_ranges(); }};
+  LedgerScan scan_{context_.loop, ledger_, std::bind_front(&PushForwarder::reevaluate_entry, this)};
+  Timer pin_timer_{context_.loop, [this] { pin_replicated_ranges(); }};
 };
 
 }  // namespace obt

@@ -1,19 +1,18 @@
 // Chooses which ranges and manifests an orbital node sends to which station.
 #pragma once
 
-#include "custody/claim_auditor.h"
 #include "custody/claim_tracker.h"
 #include "custody/entry_table.h"
 #include "custody/flow_table.h"
+#include "custody/ledger_scan.h"
 #include "transfer/orbital/transfer_schedule.h"
 
 namespace obt {
 
 class DownlinkSelector {
  public:
-  DownlinkSelector(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router,
-                   Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor, FlowTable& flows,
-                   TransferSchedule& schedule);
+  DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                   ClaimTracker& claims, FlowTable& flows, TransferSchedule& schedule);
 
   void add_new_push(const CustodyEntry& entry) { unsent_ranges_.edit(entry) = entry.get_payload_range(); }
   // Whether this process accepted the push and has never sent some range of it.
@@ -28,20 +27,18 @@ class DownlinkSelector {
   bool is_usable(NodeId station) const;
   std::vector<NodeId> list_stations() const;
   void offer_all_entries();
-  void revoke_silent_custodians(const CustodySignal& gateway_reply);
+  void offer_entry(const CustodyEntry& entry);
   void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
-  NodeContext& context_;
-  LinkLayer& link_;
+  EventLoop& loop_;
   PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;
-  ClaimTracker& claims_;
-  ClaimAuditor& auditor_;
   FlowTable& flows_;
   TransferSchedule& schedule_;
   EntryTable<IntervalSet> unsent_ranges_{ledger_};
-  Timer offer_timer_{context_.loop, [this] { offer_all_entries(); }};
+  LedgerScan offer_scan_{loop_, ledger_, std::bind_front(&DownlinkSelector::offer_entry, this)};
+  Timer offer_timer_{loop_, [this] { offer_all_entries(); }};
 };
 
 }  // namespace obt

@@ -11,8 +11,10 @@ constexpr Duration kIdleUpdateInterval = 2s;
 constexpr Duration kMaximumUpdateInterval = 30s;
 constexpr int kUnchangedTimePerInterval =
     4;  // The interval grows while no transfer, contact or plan changes.
-constexpr Duration kIntervalPerEntry = 100us;  // Bounds scheduling to about 1% of the loop's time.
-constexpr std::size_t kLongQueueLength = 64;
+constexpr Duration kIntervalPerEntry = 100us;  // Bounds whole schedules to a few percent of the loop's time.
+// A new transfer in a queue of up to this length gets a whole schedule. Beyond, it is inserted into the last
+// one.
+constexpr std::size_t kShortQueueLength = 64;
 constexpr Duration kMinimumEtaTolerance = 500ms;
 constexpr int kWaitPerEtaTolerance = 20;
 constexpr Duration kUplinkSaturationTime = 1s;
@@ -51,61 +53,93 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
       scheduler_(create_scheduler(context.cluster, context.self)) {
   const auto adopt_plan = [this, &plans] {
     scheduler_->set_plan(plans.get_local_plan());
-    handle_change(0s);
+    schedule_update(0s);
   };
   adopt_plan();
   plans.change_observers.add_observer(adopt_plan);
   peers_.contact_observers.add_observer([this](NodeId, ContactState) {
     observe_contacts();
-    handle_change(scale_interval(0s));
+    schedule_update(scale_interval(0s));
   });
   peers_.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
     scheduler_->observe_station(
         context_.get_wall_time(), station,
         {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes, status.backhaul});
   });
-  ledger_.subscribe(kHoldingEvents,
-                    [this](const CustodyEntry&) { handle_change(scale_interval(kContactUpdateInterval)); });
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    bookings_.erase(entry.id);
-    ranks_.erase(entry.id);
-  });
+  ledger_.subscribe(kHoldingEvents, std::bind_front(&TransferSchedule::record_progress, this));
+  ledger_.release_observers.add_observer(std::bind_front(&TransferSchedule::remove_entry, this));
+  update_bookings();  // An insertion must find the stored transfers booked.
 }
 
 Duration TransferSchedule::scale_interval(Duration interval) const {
   return std::max(interval, kIntervalPerEntry * std::ssize(ledger_.get_entries()));
 }
 
+bool TransferSchedule::is_queue_short() const { return ledger_.get_entries().size() <= kShortQueueLength; }
+
 void TransferSchedule::add_entry(const CustodyEntry& entry) {
-  const bool is_ordinary = !entry.manifest->deadline && entry.manifest->priority <= 0;
-  if (!is_ordinary || ledger_.get_entries().size() <= kLongQueueLength) update_direction(entry.direction);
+  // A lower priority also moves the predecessors back, which an insertion cannot do.
+  const bool is_demoted =
+      slots_.contains(entry.id) && entry.manifest->priority < slots_.get(entry.id).priority;
+  if (is_queue_short() || is_demoted) return update_direction(entry.direction);
+  const TransferDemand demand = describe_demand(entry);
+  const Insertion insertion = scheduler_->insert_demand(context_.get_wall_time(), entry.direction, demand);
+  for (const auto& [id, rank] : insertion.moved_predecessors) {
+    const CustodyEntry& predecessor = *ledger_.find_entry(id);
+    Slot& slot = slots_.edit(predecessor);
+    set_position(predecessor, slot, rank, slot.remaining_bytes);
+  }
+  record_booking(entry, insertion.booking, demand.remaining_bytes);
+  announce_order();
+}
+
+void TransferSchedule::record_progress(const CustodyEntry& entry) {
+  schedule_update(scale_interval(kContactUpdateInterval));
+  if (!slots_.contains(entry.id)) return;
+  if (entry.is_closed()) return remove_entry(entry);
+  const TransferDemand demand = describe_demand(entry);
+  scheduler_->record_progress(entry.direction, demand);
+  Slot& slot = slots_.edit(entry);
+  set_position(entry, slot, slot.booking.rank, demand.remaining_bytes);
+}
+
+void TransferSchedule::remove_entry(const CustodyEntry& entry) {
+  Slot& slot = slots_.edit(entry);
+  set_position(entry, slot, slot.booking.rank, /*remaining_bytes=*/0);
+  slots_.erase(entry.id);
+  scheduler_->remove_demand(entry.direction, entry.id);
 }
 
 std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest& manifest,
                                                                  std::uint64_t payload_bytes) {
   if (!manifest.deadline || manifest.if_infeasible != InfeasiblePolicy::kRefuse) return std::nullopt;
-  std::vector<TransferDemand> demands = list_demands(list_open_entries(manifest.direction));
-  const std::size_t index = std::ranges::find(demands, manifest.id, &TransferDemand::id) - demands.begin();
-  demands.resize(std::max(demands.size(), index + 1));
-  demands[index] = {manifest.id,   manifest.stream,   payload_bytes,
-                    payload_bytes, manifest.priority, manifest.deadline};
-  const Schedule schedule =
-      scheduler_->compute_schedule(context_.get_wall_time(), manifest.direction, demands);
-  const Booking& booking = *std::ranges::find(schedule.bookings, index, &Booking::demand_index);
+  const Booking booking = predict_booking(
+      manifest.direction,
+      {manifest.id, manifest.stream, payload_bytes, payload_bytes, manifest.priority, manifest.deadline});
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
   return fmt::format("the planned contacts lack the capacity for {} bytes before the deadline {}; {}",
                      payload_bytes, format_time(*manifest.deadline),
                      explain_eta(booking.eta, *manifest.deadline));
 }
 
-Booking TransferSchedule::get_booking(const TransferId& id) const {
-  const auto booking = bookings_.find(id);
-  return booking == bookings_.end() ? Booking{} : booking->second;
+Booking TransferSchedule::predict_booking(Direction direction, const TransferDemand& demand) {
+  if (!is_queue_short()) return scheduler_->predict_booking(context_.get_wall_time(), direction, demand);
+  std::vector<TransferDemand> demands = list_demands(list_open_entries(direction));
+  const std::size_t index = std::ranges::find(demands, demand.id, &TransferDemand::id) - demands.begin();
+  const bool is_new = index == demands.size();
+  (is_new ? demands.emplace_back() : demands[index]) = demand;
+  const Schedule schedule = scheduler_->compute_schedule(context_.get_wall_time(), direction, demands);
+  if (is_new) scheduler_->remove_demand(direction, demand.id);
+  return *std::ranges::find(schedule.bookings, index, &Booking::demand_index);
 }
 
-std::int64_t TransferSchedule::get_rank(const CustodyEntry& entry) const {
-  const auto rank = ranks_.find(entry.id);
-  return rank == ranks_.end() ? static_cast<std::int64_t>(entry.submission_index) : rank->second;
+std::vector<TransferId> TransferSchedule::list_next_pushes(std::size_t maximum_count) const {
+  std::vector<TransferId> ids;
+  for (const auto& [rank, id] : unsent_pushes_) {
+    if (ids.size() == maximum_count) break;
+    ids.push_back(id);
+  }
+  return ids;
 }
 
 std::uint64_t TransferSchedule::get_backlog_bytes(Direction direction) const {
@@ -120,7 +154,7 @@ std::uint64_t TransferSchedule::count_crossed_bytes(const CustodyEntry& entry) c
 std::vector<const CustodyEntry*> TransferSchedule::list_open_entries(Direction direction) const {
   std::vector<const CustodyEntry*> entries;
   for (const auto& [id, entry] : ledger_.get_entries()) {
-    if (entry.direction == direction && !entry.is_closed()) entries.push_back(&entry);
+    if (entry.direction == direction && entry.manifest && !entry.is_closed()) entries.push_back(&entry);
   }
   std::ranges::stable_sort(entries, {}, &CustodyEntry::submission_index);
   return entries;
@@ -130,16 +164,22 @@ std::vector<TransferDemand> TransferSchedule::list_demands(
     const std::vector<const CustodyEntry*>& entries) const {
   std::vector<TransferDemand> demands;
   demands.reserve(entries.size());
-  for (const CustodyEntry* entry : entries) {
-    const Manifest& manifest = *entry->manifest;
-    const std::uint64_t size_bytes = entry->get_payload_range().size();
-    demands.push_back(
-        {entry->id, manifest.stream, size_bytes, size_bytes - count_crossed_bytes(*entry), manifest.priority,
-         manifest.deadline,
-         manifest.deadline && get_booking(entry->id).deadline_status == DeadlineStatus::kOnTrack,
-         count_in_flight_bytes(*entry, peers_)});
-  }
+  for (const CustodyEntry* entry : entries) demands.push_back(describe_demand(*entry));
   return demands;
+}
+
+TransferDemand TransferSchedule::describe_demand(const CustodyEntry& entry) const {
+  const Manifest& manifest = *entry.manifest;
+  const std::uint64_t size_bytes = entry.get_payload_range().size();
+  return {
+      .id = entry.id,
+      .stream = manifest.stream,
+      .size_bytes = size_bytes,
+      .remaining_bytes = size_bytes - count_crossed_bytes(entry),
+      .priority = manifest.priority,
+      .deadline = manifest.deadline,
+      .is_admitted = manifest.deadline && get_booking(entry.id).deadline_status == DeadlineStatus::kOnTrack,
+      .in_flight_bytes = count_in_flight_bytes(entry, peers_)};
 }
 
 // The receive rate shows the capacity of the uplink only while a backlog of pulls has kept it full.
@@ -165,7 +205,7 @@ void TransferSchedule::observe_contacts() {
   scheduler_->observe_contacts(now, contacts);
 }
 
-void TransferSchedule::handle_change(Duration update_delay) {
+void TransferSchedule::schedule_update(Duration update_delay) {
   last_change_time_ = context_.get_time();
   update_timer_.arm_after(update_delay);
 }
@@ -187,44 +227,52 @@ void TransferSchedule::update_direction(Direction direction) {
   const std::vector<TransferDemand> demands = list_demands(entries);
   const Schedule schedule = scheduler_->compute_schedule(context_.get_wall_time(), direction, demands);
 
-  std::uint64_t& backlog_bytes = backlog_bytes_[static_cast<std::size_t>(direction)] = 0;
-  std::vector<const CustodyEntry*> entries_in_send_order;
-  for (const Booking& booking : schedule.bookings) {
-    const CustodyEntry* entry = entries_in_send_order.emplace_back(entries[booking.demand_index]);
-    backlog_bytes += demands[booking.demand_index].remaining_bytes;
-    record_booking(*entry, booking);
-  }
-  assign_ranks(entries_in_send_order);
+  for (const Booking& booking : schedule.bookings)
+    record_booking(*entries[booking.demand_index], booking, demands[booking.demand_index].remaining_bytes);
+  announce_order();
   if (direction == Direction::kPush && withheld_stations_ != schedule.withheld_stations) {
     withheld_stations_ = schedule.withheld_stations;
     withholding_observers.notify_observers();
   }
 }
 
-void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking) {
+void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking,
+                                      std::uint64_t remaining_bytes) {
   // A pull of unknown size has no ETA and no admission, but its deadline can be infeasible at any size.
   const bool has_size = entry.manifest->content.has_value();
   if (!has_size) booking.eta.reset();
   if (!has_size && booking.deadline_status == DeadlineStatus::kOnTrack)
     booking.deadline_status = DeadlineStatus::kNone;
-  Booking& known = bookings_[entry.id];
+  Slot& slot = slots_.edit(entry);
+  slot.priority = entry.manifest->priority;
+  set_position(entry, slot, booking.rank, remaining_bytes);
+  Booking& known = slot.booking;
   if (is_similar_eta(known.eta, booking.eta, context_.get_wall_time()) &&
       known.deadline_status == booking.deadline_status) {
     return;
   }
   known = booking;
-  statuses_.schedule_update(entry.id);
+  statuses_.schedule_background_update(entry.id);
   booking_observers.notify_observers(entry);
 }
 
-// Ranks change only when the order does, because each change rebuilds the send queues. Assigned ranks are
-// negative, so that later submissions follow them.
-void TransferSchedule::assign_ranks(const std::vector<const CustodyEntry*>& entries_in_send_order) {
-  const auto get_key = [this](const CustodyEntry* entry) { return std::pair(get_rank(*entry), entry->id); };
-  if (std::ranges::is_sorted(entries_in_send_order, {}, get_key)) return;
-  std::int64_t rank = -std::ssize(entries_in_send_order);
-  for (const CustodyEntry* entry : entries_in_send_order) ranks_[entry->id] = rank++;
-  order_observers.notify_observers();
+void TransferSchedule::set_position(const CustodyEntry& entry, Slot& slot, SendRank rank,
+                                    std::uint64_t remaining_bytes) {
+  const SendRank previous_rank = std::exchange(slot.booking.rank, rank);
+  const std::uint64_t previous_bytes = std::exchange(slot.remaining_bytes, remaining_bytes);
+  backlog_bytes_[static_cast<std::size_t>(entry.direction)] += remaining_bytes - previous_bytes;
+  if (entry.direction == Direction::kPush &&
+      (rank != previous_rank || (remaining_bytes > 0) != (previous_bytes > 0))) {
+    unsent_pushes_.erase({previous_rank, entry.id});
+    if (remaining_bytes > 0) unsent_pushes_.emplace(rank, entry.id);
+  }
+  if (rank == previous_rank) return;
+  has_order_changed_ = true;
+  rank_observers.notify_observers(entry);
+}
+
+void TransferSchedule::announce_order() {
+  if (std::exchange(has_order_changed_, false)) order_observers.notify_observers();
 }
 
 }  // namespace obt

@@ -1,7 +1,7 @@
 // Keeps an orbital node's bookings current: the send order, ETAs and deadline statuses.
 #pragma once
 
-#include "custody/ledger.h"
+#include "custody/entry_table.h"
 #include "routing/scheduler.h"
 #include "status/status_publisher.h"
 #include "transfer/plan_distributor.h"
@@ -13,31 +13,46 @@ class TransferSchedule {
   TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
                    PlanDistributor& plans, StatusPublisher& statuses);
 
-  // Books a new transfer: at once, unless it is an ordinary one at the end of a long queue.
+  // Books a new transfer, or one whose size or priority has changed.
   void add_entry(const CustodyEntry& entry);
   // The reason to refuse a transfer that is not yet booked, if its policy and its deadline call for that.
   std::optional<std::string> find_refusal_reason(const Manifest& manifest, std::uint64_t payload_bytes);
 
-  Booking get_booking(const TransferId& id) const;
-  std::int64_t get_rank(const CustodyEntry& entry) const;
+  const Booking& get_booking(const TransferId& id) const { return slots_.get(id).booking; }
+  SendRank get_rank(const CustodyEntry& entry) const { return get_booking(entry.id).rank; }
+  // The first pushes in send order that have bytes left to send.
+  std::vector<TransferId> list_next_pushes(std::size_t maximum_count) const;
   bool is_withheld(NodeId station) const { return std::ranges::count(withheld_stations_, station) > 0; }
   std::uint64_t get_backlog_bytes(Direction direction) const;
   std::uint64_t count_crossed_bytes(const CustodyEntry& entry) const;
 
   ObserverList<const CustodyEntry&> booking_observers;  // Its ETA or its deadline status has changed.
-  ObserverList<> order_observers;
+  ObserverList<const CustodyEntry&> rank_observers;
+  ObserverList<> order_observers;  // Called after rank_observers, once for a series of changes.
   ObserverList<> withholding_observers;
 
  private:
+  struct Slot {
+    Booking booking;
+    std::int32_t priority = 0;
+    std::uint64_t remaining_bytes = 0;
+  };
+
+  bool is_queue_short() const;
+  TransferDemand describe_demand(const CustodyEntry& entry) const;
+  Booking predict_booking(Direction direction, const TransferDemand& demand);
+  void record_progress(const CustodyEntry& entry);
+  void remove_entry(const CustodyEntry& entry);
   std::vector<const CustodyEntry*> list_open_entries(Direction direction) const;
   std::vector<TransferDemand> list_demands(const std::vector<const CustodyEntry*>& entries) const;
   BitRate measure_uplink(const LinkStatus& link) const;
   void observe_contacts();
-  void handle_change(Duration update_delay);
+  void schedule_update(Duration update_delay);
   void update_bookings();
   void update_direction(Direction direction);
-  void record_booking(const CustodyEntry& entry, Booking booking);
-  void assign_ranks(const std::vector<const CustodyEntry*>& entries_in_send_order);
+  void record_booking(const CustodyEntry& entry, Booking booking, std::uint64_t remaining_bytes);
+  void set_position(const CustodyEntry& entry, Slot& slot, SendRank rank, std::uint64_t remaining_bytes);
+  void announce_order();
   Duration scale_interval(Duration interval) const;
 
   NodeContext& context_;
@@ -46,8 +61,9 @@ class TransferSchedule {
   Ledger& ledger_;
   StatusPublisher& statuses_;
   std::unique_ptr<Scheduler> scheduler_;
-  std::unordered_map<TransferId, Booking> bookings_;
-  std::unordered_map<TransferId, std::int64_t> ranks_;  // Where it differs from the submission index.
+  EntryTable<Slot> slots_{ledger_};
+  std::set<std::pair<SendRank, TransferId>> unsent_pushes_;
+  bool has_order_changed_ = false;
   std::vector<NodeId> withheld_stations_;
   std::array<std::uint64_t, 2> backlog_bytes_{};
   MonotonicTime last_short_pull_backlog_time_;

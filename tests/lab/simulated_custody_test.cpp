@@ -1,0 +1,120 @@
+// Histories in which a custodian is lost, restarts or cannot publish.
+#include "lab/scenario_file.h"
+#include "lab/simulated_fleet.h"
+#include "messaging/gateway_assignment.h"
+
+namespace obt {
+namespace {
+
+struct SimulatedCustodyTest : SimulatedFleet {
+  // Returns the gateway that owns the satellite while both work.
+  NodeId add_second_gateway() {
+    scenario.nodes.push_back({"archive-2", Role::kArchive});
+    return rank_gateways({kSatellite}, {kArchive, kArchive + 1}).at(kSatellite).front();
+  }
+
+  // Part of the first push crosses to kStation, and the second push evicts that part in orbit.
+  void evict_part_of_first_push() {
+    scenario.nodes.front().storage_bytes = 6 * kBytesPerSecond;
+    add_push(5 * kBytesPerSecond);
+    add_pass(kStation, 1s, 5s);
+    add_push(3 * kBytesPerSecond, 8s);
+    add_pass(kOtherStation, 60s, 75s);
+  }
+
+  // Of the first push, at each second.
+  void sample_single_copy_bytes() {
+    options.inspect_nodes = [this](const SimulationContext& context, const SimulatedNodes& nodes) {
+      if (!nodes.at(kArchive).is_running()) return;
+      const TransferId id = context.observation.transfers.front().reply->id;
+      if (const auto status = nodes.at(kArchive).get_engine().get_catalog().find_status(id))
+        single_copy_bytes[context.get_time()] = status->single_copy_bytes;
+    };
+  }
+
+  Report run_scenario(const std::string& name) {
+    scenario = read_scenario(Path("scenarios") / name);
+    scenario.protocol = GetParam();
+    return run_fleet();
+  }
+
+  std::map<Duration, std::uint64_t> single_copy_bytes;
+};
+OBT_TEST_BOTH_PROTOCOLS(SimulatedCustodyTest);
+
+TEST_P(SimulatedCustodyTest, GatewayRebuildsALostCopyWithinSeconds) {
+  evict_part_of_first_push();
+  const std::array<std::optional<Duration>, 2> outage_durations{500ms, std::nullopt};
+  for (const std::optional<Duration> outage_duration : outage_durations) {
+    scenario.events = {{20s, EventAction::kWipe, kStation, outage_duration},
+                       {25s, EventAction::kWipe, kArchive, 1s}};
+    expect_all_visible();
+  }
+}
+
+TEST_P(SimulatedCustodyTest, RestartedGatewayRebuildsACopyThatWasLostWhileItWasDown) {
+  evict_part_of_first_push();
+  scenario.events = {{15s, EventAction::kKill, kArchive, 10s},
+                     {20s, EventAction::kWipe, kStation, 1s},
+                     {30s, EventAction::kWipe, kArchive, 1s}};
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCustodyTest, SingleCopyBytesIncludeWhatCannotBeRebuiltYet) {
+  evict_part_of_first_push();
+  scenario.events = {{10s, EventAction::kKill, kOtherStation, 30s}, {20s, EventAction::kWipe, kStation, 30s}};
+  sample_single_copy_bytes();
+  expect_all_visible();
+  EXPECT_LT(single_copy_bytes.at(19s), 2 * kBytesPerSecond);
+  EXPECT_EQ(single_copy_bytes.at(25s), 5 * kBytesPerSecond);
+  EXPECT_EQ(single_copy_bytes.at(45s), single_copy_bytes.at(19s));
+}
+
+TEST_P(SimulatedCustodyTest, RangesThatPassedThroughASmallStationAreNotCopiedBack) {
+  scenario.nodes[kStation - 1].storage_bytes = 2 * kBytesPerSecond;
+  add_push(10 * kBytesPerSecond);
+  add_pass(kStation, 1s, 8s);
+  add_pass(kStation, 30s, 38s);
+  std::uint64_t copied_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext&, const SimulatedNodes& nodes) {
+    copied_bytes = nodes.at(kOtherStation).get_engine().get_snapshot().counters.at("stored_bytes");
+  };
+  expect_all_visible();
+  EXPECT_EQ(copied_bytes, 0);
+}
+
+TEST_P(SimulatedCustodyTest, GatewayRestartCausesNoRepairFromOrbit) {
+  scenario.nodes[kStation - 1].storage_bytes = 2 * kBytesPerSecond;
+  add_push(12 * kBytesPerSecond);
+  add_pass(kStation, 1s, 40s);
+  scenario.events = {{10s, EventAction::kKill, kArchive, 10s}};
+  EXPECT_LT(expect_all_visible().duplicate_fraction, 0.01);
+  scenario.events.front().target = add_second_gateway();
+  EXPECT_LT(expect_all_visible().duplicate_fraction, 0.01);
+}
+
+TEST_P(SimulatedCustodyTest, OrbitRepairsWhatOnlyADestroyedGatewayHeld) {
+  scenario.nodes[kStation - 1].storage_bytes = 2 * kBytesPerSecond;
+  add_push(12 * kBytesPerSecond);
+  add_pass(kStation, 1s, 120s);
+  scenario.events = {{10s, EventAction::kKill, add_second_gateway()}};
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCustodyTest, ThinBackhaulRefusesNoPushDuringAnArchiveOutage) {
+  for (const RowOutcome& row : run_scenario("outage_uneven_backhauls").rows)
+    EXPECT_EQ(to_string(row.state), "visible") << row.reason;
+}
+
+// With half of the downlink, the checkpoint would be complete at 26 s.
+TEST_P(SimulatedCustodyTest, NewStreamsDoNotStarveALargeFile) {
+  EXPECT_LT(run_scenario("checkpoint_among_jobs").rows.front().visible_time.value_or(1h), 33s);
+}
+
+TEST_P(SimulatedCustodyTest, SmallFileOvertakesTheBacklogOfAStation) {
+  const Report report = run_scenario("small_file_behind_backlog");
+  EXPECT_LT(report.rows.back().visible_time.value_or(1h) - scenario.transfers.back().time, 2s);
+}
+
+}  // namespace
+}  // namespace obt
