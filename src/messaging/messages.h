@@ -30,7 +30,9 @@ enum class MessageType {
   kStalledPullList,
   kPullOfferList,
   kPullLogNotice,
-  kMaximum = kPullLogNotice,
+  kDiskReport,
+  kDiskReportReply,
+  kMaximum = kDiskReportReply,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

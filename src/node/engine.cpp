@@ -1,6 +1,7 @@
 #include "node/engine.h"
 
 #include "archive/archive_witness.h"
+#include "messaging/disk_monitor.h"
 #include "node/gateway_role.h"
 #include "node/heap_prefaulter.h"
 #include "node/orbital_role.h"
@@ -15,11 +16,13 @@ namespace {
 // A gateway that starts beacons to the stations, whose dormant contacts have not noticed its restart.
 constexpr Duration kAnnouncementDuration = 2s;
 
-std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment) {
+std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, ProblemRegistry& problems) {
   const NodeConfig& node = environment.cluster.get_node(environment.self);
-  std::unique_ptr<CustodyStore> store = open_custody_store(
-      {.directory = node.data_directory, .use_ingest_threads = environment.use_ingest_threads},
-      environment.file_system, environment.loop);
+  std::unique_ptr<CustodyStore> store =
+      open_custody_store({.directory = node.data_directory,
+                          .use_ingest_threads = environment.use_ingest_threads,
+                          .problems = &problems},
+                         environment.file_system, environment.loop);
   if (node.role != Role::kArchive) return store;
   return open_gateway_store(std::move(store), environment.archive->get_object_store(), node,
                             environment.loop);
@@ -28,7 +31,7 @@ std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment) {
 class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
-      : store_(open_store(environment)),
+      : store_(open_store(environment, problems_)),
         catalog_(*store_, environment.cluster, environment.loop, problems_, environment.catalog),
         agent_({{environment.cluster, environment.self, environment.random.draw_value<BootId>(),
                  environment.keys, environment.loop, environment.random, environment.link_threads, problems_},
@@ -42,6 +45,7 @@ class NodeEngine final : public Engine {
     const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
     set_link_plan();
     plans_.change_observers.add_observer(set_link_plan);
+    store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
     request_gateway_contacts();
   }
 
@@ -155,6 +159,13 @@ class NodeEngine final : public Engine {
     }
   }
 
+  void handle_scrub_result(const TransferId& id, const IntervalSet& lost_ranges) {
+    CustodyEntry* entry = agent_.ledger.find_entry(id);
+    if (entry == nullptr) return;
+    agent_.ledger.record_release(*entry, lost_ranges, TraceEventType::kDiscarded);
+    if (lost_ranges.empty()) agent_.ledger.raise_event(*entry, EntryEvent::kRangesStored);
+  }
+
   Error make_role_error(std::string_view operation, std::string_view required_role) const {
     const NodeConfig& node = agent_.context.cluster.get_node(agent_.context.self);
     return {ErrorCode::kInvalidArgument,
@@ -183,6 +194,7 @@ class NodeEngine final : public Engine {
                          agent_.signals, agent_.receiver, agent_.flows};
   std::optional<PlanIssuer> plan_issuer_;
   TransmitInhibit inhibit_{agent_.context.get_name(agent_.context.self), *store_, *agent_.link, problems_};
+  DiskMonitor disk_monitor_{agent_.context, agent_.peers, agent_.router};
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.

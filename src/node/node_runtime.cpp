@@ -8,26 +8,15 @@
 #include "core/file_operations.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
+#include "store/directory_owner.h"
 
 namespace obt {
 namespace {
 
-// Throws if another node has used the directory. That node's custody would be served under the wrong id.
-void claim_data_directory(FileSystem& file_system, const NodeConfig& node) {
-  const Path path = node.data_directory / "node_id";
-  const std::string id = std::to_string(node.id);
-  if (!file_system.get_status(path)) return replace_file_durably(file_system, path, as_bytes(id + '\n'));
-  if (const std::string text = read_text_file(path); trim_whitespace(text) != id) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "{}: this data_directory belongs to the node with id {}, but {} has id {}", path.string(),
-                trim_whitespace(text), node.name, id);
-  }
-}
-
 FileDescriptor lock_data_directory(FileSystem& file_system, const NodeConfig& node) {
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
-  claim_data_directory(file_system, node);
+  claim_data_directory(file_system, node.data_directory, node.id, node.name);
   return lock;
 }
 

@@ -72,6 +72,7 @@ class GatewayStore final : public CustodyStore {
     return local_->get_pending_bytes() + spill_.get_pending_bytes();
   }
   std::uint64_t get_available_disk_bytes() const override { return local_->get_available_disk_bytes(); }
+  DiskIntegrity& get_integrity() override { return local_->get_integrity(); }
 
  private:
   // Returns whether the payload has, or now gets, a reservation.

@@ -159,8 +159,10 @@ std::unique_ptr<Publisher> create_archive_publisher(const PublisherEnvironment& 
 std::unique_ptr<Publisher> create_inbox_publisher(const PublisherEnvironment& environment,
                                                   PublisherClient& client) {
   const NodeConfig& node = environment.cluster.get_node(environment.self);
-  const DirectoryStoreOptions options{
-      .root = node.data_directory, .owner_name = node.name, .retains_noncanonical_tars = false};
+  const DirectoryStoreOptions options{.root = node.data_directory,
+                                      .owner_name = node.name,
+                                      .retains_noncanonical_tars = false,
+                                      .mirrors_records = true};
   return std::make_unique<LogPublisher>(
       environment, create_directory_store(options, environment.file_system, environment.random), client,
       /*is_inbox=*/true);

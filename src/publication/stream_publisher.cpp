@@ -283,7 +283,8 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   }
   retry_staging(transfer);
   const auto* error = std::get_if<Error>(&result);
-  if (error && error->get_code() != ErrorCode::kInvalidArgument) {
+  const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
+  if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
   } else if (transfer.fallback_path) {
     transfer.source = *std::exchange(transfer.fallback_path, std::nullopt);

@@ -76,6 +76,11 @@ void SparseBytes::flip_bit(std::uint64_t offset) {
   patch_page(offset, {&byte, 1});
 }
 
+void SparseBytes::overwrite_page(std::uint64_t offset, ByteView page) {
+  if (offset >= size_bytes_ || !pages_.contains(offset / kPageBytes)) return;
+  patch_page(offset, page.first(std::min(kPageBytes, size_bytes_ - offset)));
+}
+
 void SparseBytes::patch_page(std::uint64_t offset, ByteView bytes) {
   std::shared_ptr<const Page>& page = pages_[offset / kPageBytes];
   std::shared_ptr<Page> new_page = std::make_shared_for_overwrite<Page>();
@@ -114,6 +119,12 @@ void SimulatedFileData::flip_bit(std::uint64_t offset) {
   current_.flip_bit(offset);
   durable_.flip_bit(offset);
   for (Change& change : unsynced_changes_) change.source.flip_bit(offset);
+}
+
+void SimulatedFileData::overwrite_page(std::uint64_t offset, ByteView page) {
+  current_.overwrite_page(offset, page);
+  durable_.overwrite_page(offset, page);
+  for (Change& change : unsynced_changes_) change.source.overwrite_page(offset, page);
 }
 
 void SimulatedFileData::sync_changes() {

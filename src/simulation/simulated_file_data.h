@@ -21,7 +21,8 @@ class SparseBytes {
   std::uint64_t get_size() const { return size_bytes_; }
   std::uint64_t get_allocated_bytes() const { return pages_.size() * kPageBytes; }
   std::uint64_t get_modification_count() const { return modification_count_; }
-  void flip_bit(std::uint64_t offset);  // No effect in a hole.
+  void flip_bit(std::uint64_t offset);                       // No effect in a hole.
+  void overwrite_page(std::uint64_t offset, ByteView page);  // No effect in a hole, or beyond the size.
 
  private:
   using Page = std::array<std::uint8_t, kPageBytes>;
@@ -39,6 +40,8 @@ enum class PowerLossMode {
   kDropAll,  // Every unsynced change is absent.
 };
 
+enum class BlockFault { kZeroed, kGarbage, kUnreadable };
+
 class SimulatedFileData {
  public:
   SimulatedFileData() = default;
@@ -51,6 +54,7 @@ class SimulatedFileData {
   void set_size(std::uint64_t size_bytes);
   void punch_hole(Range range);
   void flip_bit(std::uint64_t offset);
+  void overwrite_page(std::uint64_t offset, ByteView page);  // Durable. Keeps the size.
   void sync_changes();
   // As on Linux after a failed fsync: reads still return the changes, but no later sync stores them.
   void discard_unsynced_changes() { unsynced_changes_.clear(); }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/error.h"
+#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -35,6 +36,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   std::size_t read_at(std::uint64_t offset, MutableByteView bytes) override {
     const auto lock = lock_for_reading();
     check_alignment(offset, bytes);
+    check_readable({offset, offset + bytes.size()});
     return inode_->data.get_current().read_at(offset, bytes);
   }
 
@@ -42,6 +44,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     const auto lock = lock_for_writing();
     check_alignment(offset, bytes);
     check_capacity({offset, offset + bytes.size()});
+    replace_blocks({offset, offset + bytes.size()});
     inode_->data.write_at(offset, bytes);
   }
 
@@ -70,6 +73,7 @@ class SimulatedFileSystem::OpenFile final : public File {
 
   void punch_hole(Range range) override {
     const auto lock = lock_for_writing();
+    replace_blocks(range);
     inode_->data.punch_hole(range);
   }
 
@@ -88,6 +92,19 @@ class SimulatedFileSystem::OpenFile final : public File {
       throw Error(ErrorCode::kIo, "{}: the file is open read-only", path_.string());
     owner_.count_operation(path_);
     return lock;
+  }
+
+  void check_readable(Range range) const {
+    if (!range.empty() && !inode_->unreadable_ranges.find_first_overlap(range).empty()) {
+      throw Error(ErrorCode::kIo, "cannot read {}: Input/output error", path_.string());
+    }
+  }
+
+  // The rest of the first and of the last block must be read.
+  void replace_blocks(Range range) {
+    check_readable({range.begin - range.begin % SparseBytes::kPageBytes, range.begin});
+    check_readable({range.end, round_up_to_multiple(range.end, SparseBytes::kPageBytes)});
+    inode_->unreadable_ranges.remove_range(range);
   }
 
   void check_alignment(std::uint64_t offset, ByteView bytes) const {

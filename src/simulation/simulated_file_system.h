@@ -44,6 +44,11 @@ class SimulatedFileSystem final : public FileSystem {
   void set_capacity(std::optional<std::uint64_t> capacity_bytes);
   std::uint64_t get_used_bytes() const;                   // Whole pages, without holes.
   void flip_bit(const Path& path, std::uint64_t offset);  // Durable. No effect in a hole.
+  // Durably destroys the block that contains `offset`. As on Linux, an unreadable block fails reads and
+  // partial writes with kIo, until it is overwritten whole or punched.
+  void damage_block(const Path& path, std::uint64_t offset, BlockFault fault);
+  // The same failures, but the bytes return when this is called again without their range.
+  void set_unreadable_ranges(const Path& path, const IntervalSet& ranges);
 
   // Copies share their pages. A snapshot holds what reads return now; a durable snapshot holds what
   // PowerLossMode::kDropAll would leave. Both are null if the path is missing.
@@ -66,6 +71,7 @@ class SimulatedFileSystem final : public FileSystem {
     bool is_executable = false;
     std::uint64_t link_count = 0;
     SimulatedFileData data;
+    IntervalSet unreadable_ranges;
     Entries entries;
     Entries durable_entries;
 

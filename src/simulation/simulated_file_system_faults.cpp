@@ -74,6 +74,21 @@ void SimulatedFileSystem::flip_bit(const Path& path, std::uint64_t offset) {
   get_inode(path)->data.flip_bit(offset);
 }
 
+void SimulatedFileSystem::damage_block(const Path& path, std::uint64_t offset, BlockFault fault) {
+  const std::lock_guard lock(mutex_);
+  Inode& inode = *get_inode(path);
+  offset -= offset % SparseBytes::kPageBytes;
+  Bytes page(SparseBytes::kPageBytes);
+  if (fault == BlockFault::kGarbage) random_.fill_bytes(page);
+  inode.data.overwrite_page(offset, page);
+  if (fault == BlockFault::kUnreadable) inode.unreadable_ranges.add_range({offset, offset + page.size()});
+}
+
+void SimulatedFileSystem::set_unreadable_ranges(const Path& path, const IntervalSet& ranges) {
+  const std::lock_guard lock(mutex_);
+  get_inode(path)->unreadable_ranges = ranges;
+}
+
 SimulatedFileSystem::Snapshot SimulatedFileSystem::take_snapshot(const Path& path) const {
   return copy_path(path, View::kCurrent);
 }
@@ -113,6 +128,7 @@ SimulatedFileSystem::SharedInode SimulatedFileSystem::copy_tree(const Inode& ino
   copy = std::make_shared<Inode>();
   copy->is_executable = inode.is_executable;
   copy->is_directory = inode.is_directory;
+  copy->unreadable_ranges = inode.unreadable_ranges;
   copy->data =
       SimulatedFileData(view == View::kCurrent ? inode.data.get_current() : inode.data.get_durable());
   for (const auto& [name, child] : inode.get_entries(view))

@@ -89,6 +89,7 @@ SourceStatus GroundReporter::describe_source_status(const CustodyEntry& entry) c
   if (entry.direction == Direction::kPush) {
     source_status.lost_ranges =
         entry.get_payload_range() - ledger_.get_held_ranges(entry) - entry.get_claimed_ranges();
+    source_status.loss_cause = context_.store.get_integrity().get_loss_cause(entry.id);
   }
   return source_status;
 }

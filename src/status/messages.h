@@ -22,9 +22,10 @@ struct SourceStatus {
   IntervalSet lost_ranges;  // Of a push: the node lacks them, and knows no custodian for them.
   std::optional<TransferId> blocking_predecessor;
   bool is_submitted_since_boot = false;  // So it is newer than every transfer that the node has lost.
+  std::string loss_cause;                // Of lost_ranges, if the disk is at fault.
 
   OBT_FIELDS(id, state, reason, custody_bytes, single_copy_bytes, custodians, eta, deadline_status,
-             lost_ranges, blocking_predecessor, is_submitted_since_boot)
+             lost_ranges, blocking_predecessor, is_submitted_since_boot, loss_cause)
 };
 
 // From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.

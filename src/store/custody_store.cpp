@@ -1,10 +1,10 @@
 #include "store/custody_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include "store/disk_space.h"
+#include "store/migration/store_migration.h"
 #include "store/payload/fragment_writer.h"
 #include "store/payload/ingest_pipeline.h"
+#include "store/scrubber.h"
 
 namespace obt {
 namespace {
@@ -14,36 +14,34 @@ constexpr Duration kRecordCommitInterval = 25ms;
 constexpr Duration kFragmentCommitInterval = 10ms;
 constexpr Duration kDiskSpaceMaximumAge = 10ms;
 
-class JournaledStore final : public CustodyStore {
+class JournaledStore final : public CustodyStore, private DiskIntegrity {
  public:
   JournaledStore(const StoreOptions& options, FileSystem& file_system, EventLoop& loop)
       : options_(options),
         file_system_(file_system),
         loop_(loop),
         file_cache_(std::make_shared<FileCache>(file_system)),
-        journal_(options.directory, *file_cache_, loop),
-        index_(options.directory, file_cache_, journal_, loop),
-        writer_(options.directory, file_system, loop, index_,
+        problems_(options, file_system, loop),
+        journal_(options.directory, *file_cache_, loop, problems_),
+        directory_(options.directory, file_cache_, journal_, loop),
+        index_(directory_, *file_cache_, journal_, loop),
+        writer_(options.directory, file_system, loop, index_, problems_,
                 std::bind_front(&JournaledStore::handle_batch, this)),
         commit_timer_(loop, [this] { start_commit(); }),
         last_commit_time_(loop.get_time() - kRecordCommitInterval) {
-    journal_.recover_records([&](JournalEntry& entry) {
-      if (entry.table == kPayloadIndexTable)
-        return index_.load_record(decode_value<PayloadRecord>(*entry.value));
-      initial_tables_[static_cast<RecordTable>(entry.table)].entries.push_back(std::move(entry));
-    });
+    const JournalFiles::ReplaySummary summary =
+        journal_.recover_records(std::bind_front(&JournaledStore::load_entry, this));
+    position_ = summary.sequence;
+    has_lost_commits_ = summary.has_lost_commits;
     index_.reconcile_files();
+    problems_.check_quarantine();
   }
 
   void put_record(RecordTable table, Bytes key, Bytes value) override {
-    journal_.append_entry({static_cast<std::uint32_t>(table), std::move(key), std::move(value)});
-    schedule_commit(kRecordCommitInterval);
+    change_record(table, std::move(key), std::move(value));
   }
 
-  void erase_record(RecordTable table, const Bytes& key) override {
-    journal_.append_entry({static_cast<std::uint32_t>(table), key, std::nullopt});
-    schedule_commit(kRecordCommitInterval);
-  }
+  void erase_record(RecordTable table, const Bytes& key) override { change_record(table, key, std::nullopt); }
 
   void visit_records(RecordTable table, const std::function<void(ByteView, ByteView)>& visitor) override {
     InitialTable& initial = initial_tables_[table];
@@ -57,6 +55,7 @@ class JournaledStore final : public CustodyStore {
   }
 
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) override {
+    scrubber_.record_activity();
     writer_.write_fragment(std::move(fragment), std::move(callback));
   }
 
@@ -66,12 +65,17 @@ class JournaledStore final : public CustodyStore {
     if (!payload || !payload->durable_ranges.contains_range(range)) {
       return loop_.schedule_callback(loop_.get_time(), std::bind_front(std::move(callback), std::nullopt));
     }
-    const auto read = std::make_shared<Read>(Read{payload, range, payload->release_count});
+    scrubber_.record_activity();
+    const auto read = std::make_shared<PayloadRead>(payload, range);
     loop_.submit_work(
-        WorkLane::kRead,
-        [read] { read->result = read->payload->storage->read_checked_fragment(read->range); },
-        [this, read, callback = std::move(callback)](const std::optional<Error>& error) {
-          callback(finish_read(*read, error));
+        WorkLane::kRead, [read] { read->read_segments(); },
+        [this, read, payload, callback = std::move(callback)](const std::optional<Error>& error) {
+          problems_.record_outcome("payload read", error);
+          if (!read->drop_damaged_ranges(index_).empty()) {
+            scrubber_.schedule_retries(payload);
+            schedule_commit(kRecordCommitInterval);
+          }
+          callback(read->take_fragment());
         });
   }
 
@@ -81,12 +85,13 @@ class JournaledStore final : public CustodyStore {
   }
 
   std::shared_ptr<IngestWriter> begin_ingest(const PayloadDescriptor& descriptor) override {
-    const PayloadFiles files = index_.allocate_files();
+    const PayloadFiles files = directory_.allocate_files();
     return std::make_shared<IngestPipeline>(descriptor, files, options_.use_ingest_threads,
-                                            index_.create_removal_deferrer(files));
+                                            directory_.create_removal_deferrer(files));
   }
 
   void adopt_payload(const std::shared_ptr<IngestWriter>& writer) override {
+    scrubber_.record_activity();
     const PayloadDescriptor descriptor = writer->get_descriptor();
     const IngestPipeline::Result result = dynamic_cast<IngestPipeline&>(*writer).take_result();
     index_.remove_payload(descriptor.id);
@@ -140,6 +145,8 @@ class JournaledStore final : public CustodyStore {
     return available_disk_bytes_;
   }
 
+  DiskIntegrity& get_integrity() override { return *this; }
+
  private:
   struct InitialTable {
     std::vector<JournalEntry> entries;
@@ -152,13 +159,42 @@ class JournaledStore final : public CustodyStore {
   struct RunningCommit {
     std::vector<FragmentWrite> writes;
     std::vector<std::function<void()>> callbacks;
+    bool advances_position = false;
   };
-  struct Read {
-    SharedPayload payload;
-    Range range;
-    std::uint64_t release_count = 0;
-    PayloadStorage::CheckedFragment result;
-  };
+
+  std::uint64_t get_position() const override { return position_; }
+  bool has_lost_commits() const override { return has_lost_commits_; }
+
+  std::string get_loss_cause(const TransferId& id) const override {
+    const SharedPayload payload = index_.find_payload(id);
+    return payload ? payload->damage.cause : "";
+  }
+
+  // Lost ranges leave the durable ranges at once, and restored ones return with the commit.
+  void start_scrubbing(ScrubObserver observer) override {
+    scrubber_.start_passes(
+        [this, observer = std::move(observer)](const TransferId& id, const IntervalSet& lost_ranges) {
+          if (lost_ranges.empty()) return request_commit([observer, id] { observer(id, {}); });
+          schedule_commit(kRecordCommitInterval);
+          observer(id, lost_ranges);
+        });
+  }
+
+  void load_entry(JournalEntry& entry) {
+    if (entry.table == kPayloadIndexTable)
+      return index_.load_record(decode_stored_value<PayloadRecord>(*entry.value));
+    if (entry.table == kRemovedFilesTable)
+      return directory_.load_removal(decode_value<std::uint64_t>(entry.key));
+    initial_tables_[static_cast<RecordTable>(entry.table)].entries.push_back(std::move(entry));
+  }
+
+  // kNode holds the positions of other disks. Counting it would make two idle nodes advance each other for
+  // ever.
+  void change_record(RecordTable table, Bytes key, std::optional<Bytes> value) {
+    journal_.append_entry({static_cast<std::uint32_t>(table), std::move(key), std::move(value)});
+    has_counted_changes_ |= table != RecordTable::kNode;
+    schedule_commit(kRecordCommitInterval);
+  }
 
   void handle_batch(std::vector<FragmentWrite> writes) {
     std::ranges::move(writes, std::back_inserter(uncommitted_writes_));
@@ -180,12 +216,14 @@ class JournaledStore final : public CustodyStore {
       running_commit_->callbacks.push_back(std::move(commit_requests_.front().callback));
       commit_requests_.pop_front();
     }
+    running_commit_->advances_position = std::exchange(has_counted_changes_, false) || index_.has_changes();
     index_.prepare_commit();
     journal_.start_commit([this] { finish_commit(); });
   }
 
   void finish_commit() {
     const RunningCommit commit = *std::exchange(running_commit_, std::nullopt);
+    if (commit.advances_position) position_ = journal_.get_sequence();
     index_.finish_commit();
     std::erase_if(initial_tables_, [](const auto& table) { return table.second.is_visited; });
     if (next_commit_interval_ || journal_.has_unsynced_seal()) schedule_commit(kRecordCommitInterval);
@@ -196,30 +234,20 @@ class JournaledStore final : public CustodyStore {
     for (const auto& callback : commit.callbacks) callback();
   }
 
-  std::optional<Fragment> finish_read(Read& read, const std::optional<Error>& error) {
-    if (!read.payload->durable_ranges.contains_range(read.range)) return std::nullopt;
-    if (!error && read.result.corrupt_ranges.empty()) return std::move(read.result.fragment);
-    if (error) spdlog::warn("payload read failed: {}", error->what());
-
-    const bool is_file_missing = error && error->get_code() == ErrorCode::kNotFound;
-    const IntervalSet lost_ranges = is_file_missing ? IntervalSet(read.range) : read.result.corrupt_ranges;
-    // After a concurrent release the read may have seen a hole that has since been written again.
-    if (!lost_ranges.empty() && read.payload->release_count == read.release_count) {
-      const TransferId& id = read.payload->get_descriptor().id;
-      spdlog::error("dropping corrupt ranges {} of payload {}", lost_ranges.to_string(), to_string(id));
-      release_ranges(id, lost_ranges);
-    }
-    return std::nullopt;
-  }
-
   const StoreOptions options_;
   FileSystem& file_system_;
   EventLoop& loop_;
   const std::shared_ptr<FileCache> file_cache_;  // Shared with ingest writers, which may outlive the store.
+  DiskProblems problems_;
   Journal journal_;
+  PayloadDirectory directory_;
   PayloadIndex index_;
   FragmentWriter writer_;
+  Scrubber scrubber_{file_system_, loop_, journal_, index_};
   std::map<RecordTable, InitialTable> initial_tables_;
+  std::uint64_t position_ = 0;
+  bool has_counted_changes_ = false;
+  bool has_lost_commits_ = false;
 
   Timer commit_timer_;
   MonotonicTime last_commit_time_;
@@ -236,6 +264,7 @@ class JournaledStore final : public CustodyStore {
 
 std::unique_ptr<CustodyStore> open_custody_store(const StoreOptions& options, FileSystem& file_system,
                                                  EventLoop& loop) {
+  migrate_store(file_system, options.directory);
   return std::make_unique<JournaledStore>(options, file_system, loop);
 }
 

@@ -8,6 +8,8 @@
 
 namespace obt {
 
+class ProblemRegistry;
+
 enum class RecordTable { kNode, kCustody, kStream, kCatalog, kPublisher, kSpill, kPull, kMaximum = kPull };
 
 enum class WriteOutcome {
@@ -40,6 +42,22 @@ class PayloadReader {
   virtual std::optional<Path> get_file_path() const = 0;
 };
 
+// The state of the disk below a CustodyStore. Call it on the loop's thread only.
+class DiskIntegrity {
+ public:
+  // Receives the ranges that a scrub has dropped from a payload. They are empty if it has restored some.
+  using ScrubObserver = std::function<void(const TransferId&, const IntervalSet& lost_ranges)>;
+
+  virtual ~DiskIntegrity() = default;
+  // Grows with each durable change to payloads or to a table other than kNode. It is 0 on an empty disk.
+  virtual std::uint64_t get_position() const = 0;
+  virtual bool has_lost_commits() const = 0;  // Whether start-up found journal damage beyond repair.
+  // Why a payload that was submitted on this node lacks ranges that were not released. Otherwise empty.
+  virtual std::string get_loss_cause(const TransferId& id) const = 0;
+  // From now on, verifies and repairs the stored data while the store is idle.
+  virtual void start_scrubbing(ScrubObserver observer) = 0;
+};
+
 // Call it on the loop's thread only. No method blocks, and no callback runs from within a call.
 class CustodyStore {
  public:
@@ -58,8 +76,8 @@ class CustodyStore {
   virtual void request_commit(std::function<void()> callback) = 0;
 
   virtual void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) = 0;
-  // Repairs corruption from parity where it can. Otherwise it drops the corrupt segments from the durable
-  // ranges and returns nullopt, as it does for a range that was released or could not be read.
+  // Repairs corrupt and unreadable segments where it can. Otherwise it drops them from the durable ranges and
+  // returns nullopt, as it does for a range that was released or whose file cannot be opened.
   virtual void read_fragment(const TransferId& id, Range range,
                              std::function<void(std::optional<Fragment>)> callback) = 0;
   virtual std::shared_ptr<PayloadReader> open_reader(const TransferId& id) = 0;  // Null if unknown.
@@ -83,14 +101,16 @@ class CustodyStore {
   virtual std::uint64_t get_pending_bytes() const = 0;  // Fragment bytes in memory that await their write.
   // The disk's free space as recently measured, less a reserve for records.
   virtual std::uint64_t get_available_disk_bytes() const = 0;
+  virtual DiskIntegrity& get_integrity() = 0;
 };
 
 struct StoreOptions {
   Path directory;
   bool use_ingest_threads = true;  // False in simulation, where an IngestWriter must start no thread.
+  ProblemRegistry* problems = nullptr;
 };
 
-// Blocks while it recovers the store. Throws if the format version is newer than this program's.
+// Blocks while it migrates and recovers the store. Throws if the format version is newer than this program's.
 std::unique_ptr<CustodyStore> open_custody_store(const StoreOptions& options, FileSystem& file_system,
                                                  EventLoop& loop);
 

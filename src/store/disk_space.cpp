@@ -23,13 +23,15 @@ void require_payload_space(FileSystem& file_system, const Path& directory, std::
   }
 }
 
-void submit_removal(EventLoop& loop, const std::function<void()>& removal, Duration retry_delay) {
+void submit_removal(EventLoop& loop, const std::function<void()>& removal,
+                    const std::function<void()>& completion, Duration retry_delay) {
   loop.submit_work(
-      WorkLane::kWrite, removal, [&loop, removal, retry_delay](const std::optional<Error>& error) {
-        if (!error) return;
+      WorkLane::kWrite, removal,
+      [&loop, removal, completion, retry_delay](const std::optional<Error>& error) {
+        if (!error) return completion();
         spdlog::warn("file removal failed, retrying in {} s: {}", to_seconds(retry_delay), error->what());
-        loop.schedule_callback(loop.get_time() + retry_delay, [&loop, removal, retry_delay] {
-          submit_removal(loop, removal, std::min(2 * retry_delay, kMaximumRemovalDelay));
+        loop.schedule_callback(loop.get_time() + retry_delay, [&loop, removal, completion, retry_delay] {
+          submit_removal(loop, removal, completion, std::min(2 * retry_delay, kMaximumRemovalDelay));
         });
       });
 }

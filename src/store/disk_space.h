@@ -12,6 +12,8 @@ std::uint64_t measure_payload_space(FileSystem& file_system, const Path& directo
 void require_payload_space(FileSystem& file_system, const Path& directory, std::uint64_t size_bytes);
 
 // Runs `removal` on a worker, and repeats it with a growing delay until it succeeds.
-void submit_removal(EventLoop& loop, const std::function<void()>& removal, Duration retry_delay = 100ms);
+void submit_removal(
+    EventLoop& loop, const std::function<void()>& removal, const std::function<void()>& completion = [] {},
+    Duration retry_delay = 100ms);
 
 }  // namespace obt

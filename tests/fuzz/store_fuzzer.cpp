@@ -5,7 +5,7 @@
 #include "simulation/simulated_event_loop.h"
 #include "simulation/simulated_file_system.h"
 #include "store/custody_store.h"
-#include "store/journal/journal_format.h"
+#include "store/journal/journal_files.h"
 
 namespace obt {
 namespace {
@@ -44,8 +44,8 @@ void run_fuzz_input(ByteView input) {
   SimulatedFileSystem disk(1);
   const JournalFiles files(disk, kOptions.directory);
   create_directories_durably(disk, files.get_directory());
-  const Bytes frame = encode_frame({1, 0}, input.subspan(1), {});
-  replace_file_durably(disk, files.get_log_path(1), input[0] % 2 == 0 ? input.subspan(1) : frame);
+  const Buffer frame = encode_frame({1, 0}, 1, input.subspan(1), {});
+  replace_file_durably(disk, files.get_log_path(1), input[0] % 2 == 0 ? input.subspan(1) : frame.get_view());
   run_store(disk, [](CustodyStore& store) {
     for (const PayloadDescriptor& payload : store.list_payloads()) {
       for (const Range range : store.get_durable_ranges(payload.id).get_prefix(payload.segment_bytes)) {

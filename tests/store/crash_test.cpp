@@ -51,6 +51,8 @@ class ModelChecker {
       process.store->remove_payload(descriptor.id);
     process.scheduler.run_for(1s);
     EXPECT_EQ(disk_.list_directory("/data/payload"), std::vector<std::string>());
+    EXPECT_FALSE(disk_.get_status("/data/quarantine"))
+        << "a crash leaves only files that can be accounted for";
   }
 
  private:

@@ -1,6 +1,7 @@
 // Bit flips, failed syncs and full disks.
 #include <gmock/gmock.h>
 
+#include "core/block_io.h"
 #include "store/payload/stored_extents.h"
 #include "store/store_process.h"
 
@@ -50,7 +51,7 @@ TEST(DiskFaultTest, ParityRepairsDespiteACorruptSymbolAndReleasedNeighbours) {
   const std::uint64_t initial_used_bytes = disk.get_used_bytes();
   process.store->release_ranges(payload.descriptor.id, Range{0, 290 * kSegment});
   process.scheduler.run_for(1s);
-  EXPECT_EQ(initial_used_bytes - disk.get_used_bytes(), 250 * kSegment);
+  EXPECT_EQ(initial_used_bytes - disk.get_used_bytes(), 250 * kSegment - 2 * kDiskBlockBytes);  // One frame.
   flip_payload_bit(disk, 295 * kSegment);
   disk.flip_bit("/data/payload/000000000001.parity", 3 * kSegment);
   EXPECT_TRUE(process.can_read(payload, Range{290 * kSegment, 300 * kSegment}));
@@ -163,7 +164,7 @@ TEST(DiskFaultTest, RetriesAFailedRemovalOfTheLastCancelledIngest) {
   process.scheduler.run_for(10s);
   disk.fail_operation(disk.get_operation_count());
   writer.reset();
-  ASSERT_THAT(disk.list_directory("/data/payload"), testing::SizeIs(3));
+  ASSERT_THAT(disk.list_directory("/data/payload"), testing::SizeIs(4));
   process.scheduler.run_for(2s);
   EXPECT_THAT(disk.list_directory("/data/payload"), testing::IsEmpty());
 }
@@ -187,7 +188,7 @@ TEST(DiskFaultTest, KeepsTheCommitsThatFollowADestroyedOne) {
     }
   }
   disk.open_file("/data/journal/000000000001.log", OpenMode::kReadWrite, CacheMode::kBuffered)
-      ->write_at(0, Bytes(80));
+      ->write_at(0, Bytes(2 * kDiskBlockBytes));
   EXPECT_THAT(read_records(*StoreProcess(disk).store), testing::ElementsAre(testing::Key("b")));
 }
 

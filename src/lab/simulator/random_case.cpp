@@ -37,6 +37,7 @@ class CaseGenerator {
     add_operator_actions();
     if (random_.draw_bool(kLargeCaseProbability)) scale_sizes_and_rates();
     if (random_.draw_bool(kForkCaseProbability)) add_stream_forks();
+    add_lost_blocks();
     return std::move(result_);
   }
 
@@ -247,6 +248,15 @@ class CaseGenerator {
       fault.peer = draw_ground_node();
     }
     result_.device_faults.push_back(fault);
+  }
+
+  void add_lost_blocks() {
+    for (int count = draw_choice<int>({0, 0, 1, 3, 12}); count > 0; --count) {
+      result_.device_faults.push_back({.type = DeviceFaultType::kLostBlock,
+                                       .node = draw_node(),
+                                       .time = draw_time(),
+                                       .waits_for_activity = random_.draw_bool(0.5)});
+    }
   }
 
   void add_operator_actions() {

@@ -107,6 +107,8 @@ void SimulatedFaults::apply_device_fault(const DeviceFault& fault) {
       record_fault(FaultType::kPartition, end, fault.duration);
   } else if (fault.type == DeviceFaultType::kBitFlip) {
     corrupt_payload(node);
+  } else if (fault.type == DeviceFaultType::kLostBlock) {
+    if (block_faults_.damage_random_block(node)) record_fault(FaultType::kCorruption, fault.node, 0s);
   } else {
     apply_disk_fault(node, fault);
   }
@@ -175,6 +177,7 @@ void SimulatedFaults::corrupt_payload(SimulatedNode& node) {
   });
   if (extents.empty()) return;
   const StoredExtent extent = context_.random.draw_element(extents);
+  if (!block_faults_.reserve_for_bit_flips(extent.path)) return;
   const std::uint64_t offset = context_.random.draw_integer(0, extent.range.size() - 1);
   spdlog::info("FAULT bit flip in row-{} at offset {}", *context_.find_row_index(extent.descriptor.id) + 1,
                extent.range.begin + offset);

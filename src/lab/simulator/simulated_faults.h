@@ -1,6 +1,7 @@
 // Applies a case's events and device faults to the simulated nodes, and records them.
 #pragma once
 
+#include "lab/simulator/block_faults.h"
 #include "lab/simulator/simulated_client.h"
 
 namespace obt {
@@ -36,6 +37,7 @@ class SimulatedFaults {
   SimulatedNodes& nodes_;
   SimulatedNetwork& network_;
   SimulatedClient& client_;
+  BlockFaults block_faults_{context_.random};
   std::map<const ScenarioEvent*, SimulatedFileSystem::Snapshot> snapshots_;
   std::multimap<NodeId, const DeviceFault*> waiting_faults_;
   std::map<FaultKey, int> active_counts_;

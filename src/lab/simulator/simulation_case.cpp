@@ -33,8 +33,8 @@ std::string format_transfer(const Scenario& scenario, std::size_t index) {
 }  // namespace
 
 std::string_view to_string(DeviceFaultType type) {
-  constexpr std::array kNames{"power_loss", "failed_sync", "failed_operation", "full_disk",
-                              "slow_disk",  "bit_flip",    "one_way_partition"};
+  constexpr std::array kNames{"power_loss", "failed_sync", "failed_operation",  "full_disk",
+                              "slow_disk",  "bit_flip",    "one_way_partition", "lost_block"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

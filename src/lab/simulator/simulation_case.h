@@ -15,6 +15,7 @@ enum class DeviceFaultType {
   kSlowDisk,
   kBitFlip,
   kOneWayPartition,  // What ground node `node` sends to ground node `peer` is lost.
+  kLostBlock,
 };
 
 struct DeviceFault {

@@ -7,6 +7,7 @@
 
 #include "content/tar_packer.h"
 #include "content/tar_unpacker.h"
+#include "core/block_io.h"
 #include "core/file_operations.h"
 #include "manifest/hash_chain.h"
 
@@ -48,7 +49,7 @@ class DirectoryStore final : public ObjectStore {
   std::optional<Bytes> read_record(const std::string& key) override {
     const Path path = get_path(key);
     if (!file_system_.get_status(path)) return std::nullopt;
-    return read_whole_file(file_system_, path);
+    return read_mirrored_file(file_system_, path);
   }
 
   void sync_records(const std::string& key) override { file_system_.sync_directory(get_path(key)); }
@@ -172,7 +173,7 @@ class DirectoryStore final : public ObjectStore {
     try {
       const auto file =
           file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
-      file->write_at(0, bytes);
+      file->write_at(0, options_.mirrors_records ? ByteView(encode_mirrored_file(bytes)) : bytes);
       file->sync_data();
       file_system_.rename_path(temporary_path, path, mode);
     } catch (const Error& error) {

@@ -10,6 +10,7 @@ struct DirectoryStoreOptions {
   std::string owner_name;
   // Keep a tar archive that packing its unpacked directory would not reproduce, for read_object().
   bool retains_noncanonical_tars = true;
+  bool mirrors_records = false;  // Each record survives the loss of one disk block.
 };
 
 // Does no I/O. Directories are created on first use.

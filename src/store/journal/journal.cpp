@@ -8,23 +8,22 @@
 namespace obt {
 namespace {
 
-constexpr std::uint64_t kLogRotationBytes = 4 * kMebibyte;
 constexpr std::uint64_t kMinimumCompactionBytes = 512 * kKibibyte;
 // What each log counts toward compaction, so that logs with few records are deleted too.
 constexpr std::uint64_t kLogCompactionWeightBytes = 192 * kKibibyte;
-constexpr std::size_t kReserveFileBytes = 256 * kKibibyte;
+constexpr std::size_t kReserveFileBytes = kMebibyte;
 constexpr std::size_t kMaximumSealSyncsPerSecond = 200;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 1s;
 
-// Writes and syncs a frame, then seals it with an empty frame that the next commit overwrites. The seal tells
-// recovery that a checksum error in the frame's blobs is corruption at rest and not a torn write.
-void write_sealed_frame(File& file, LogPosition position, ByteView frame) {
-  file.write_at(position.offset, frame);
+// Writes and syncs a frame, then writes a seal that the next commit overwrites. The seal tells recovery that
+// a checksum error in the frame is corruption at rest and not a torn write.
+void write_sealed_frame(File& file, LogPosition position, std::uint64_t sequence, const Buffer& frame) {
+  file.write_at(position.offset, frame.get_view());
   file.sync_data();
   position.offset += frame.size();
   try {
-    file.write_at(position.offset, encode_frame(position, {}, {}));
+    file.write_at(position.offset, encode_seal(position, sequence).get_view());
   } catch (const Error& error) {
     spdlog::debug("a durable journal frame stays unsealed: {}", error.what());
   }
@@ -32,24 +31,29 @@ void write_sealed_frame(File& file, LogPosition position, ByteView frame) {
 
 }  // namespace
 
-Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop)
+Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop, DiskProblems& problems)
     : file_cache_(file_cache),
       file_system_(file_cache.get_file_system()),
       loop_(loop),
+      problems_(problems),
       files_(file_system_, data_directory),
       reserve_path_(files_.get_directory() / "reserve") {}
 
-void Journal::recover_records(const std::function<void(JournalEntry&)>& visitor) {
+JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor) {
   create_directories_durably(file_system_, files_.get_directory());
   const JournalFiles::Listing listing = files_.list_files();
   const JournalFiles::ReplaySummary summary = files_.replay_records(listing, visitor);
-  if (summary.last_frame_offset) rewrite_frame({listing.log_numbers.back(), *summary.last_frame_offset});
+  if (summary.has_lost_commits) files_.quarantine_files(listing);
+  if (summary.last_frame) rewrite_frame(listing.log_numbers.back(), *summary.last_frame);
   file_system_.sync_directory(files_.get_directory());
   for (const Path& path : listing.obsolete_paths) file_system_.remove_path(path);
 
   snapshot_number_ = listing.snapshot_number;
   snapshot_bytes_ = summary.live_bytes;
-  uncompacted_bytes_ = summary.obsolete_bytes;
+  sequence_ = summary.sequence;
+  // A compaction with the first commit keeps later starts from finding the same loss again.
+  uncompacted_bytes_ =
+      summary.has_lost_commits ? kMinimumCompactionBytes + snapshot_bytes_ : summary.obsolete_bytes;
   // Each process starts a new log, so that no frame follows a torn one.
   next_position_.log_number = snapshot_number_ + 1;
   for (const std::uint64_t number : listing.log_numbers) {
@@ -57,21 +61,38 @@ void Journal::recover_records(const std::function<void(JournalEntry&)>& visitor)
     next_position_.log_number = std::max(next_position_.log_number, number + 1);
     if (number >= snapshot_number_) uncompacted_bytes_ += kLogCompactionWeightBytes;
   }
+  committed_position_ = next_position_;
   remove_obsolete_logs();
+  return summary;
 }
 
 // The previous process may have died before its last sync, or after that sync failed.
-void Journal::rewrite_frame(LogPosition position) {
-  const auto file = file_system_.open_file(files_.get_log_path(position.log_number), OpenMode::kReadWrite,
-                                           CacheMode::kBuffered);
-  write_sealed_frame(*file, position, files_.read_frame(position));
+void Journal::rewrite_frame(std::uint64_t log_number, const Frame& frame) {
+  const Path path = files_.get_log_path(log_number);
+  const std::optional<Buffer> bytes =
+      FrameFile(file_system_, path, log_number, OpenMode::kReadWrite, CacheMode::kBuffered)
+          .repair_frame(frame);
+  const auto file = file_system_.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered);
+  // A frame that cannot be repaired counts only if it is sealed, so it was synced.
+  if (bytes) write_sealed_frame(*file, {log_number, frame.extent.begin}, frame.header.sequence, *bytes);
   file->sync_data();  // No later commit to this log will sync the seal.
+}
+
+std::vector<Journal::CommittedFile> Journal::list_committed_files() const {
+  std::vector<CommittedFile> files;
+  if (snapshot_number_ != 0) files.push_back({files_.get_snapshot_path(snapshot_number_), snapshot_number_});
+  for (const auto& [number, reference_count] : log_reference_counts_) {
+    if (number > committed_position_.log_number) break;
+    files.push_back({files_.get_log_path(number), number});
+    if (number == committed_position_.log_number) files.back().end_offset = committed_position_.offset;
+  }
+  return files;
 }
 
 void Journal::append_entry(const JournalEntry& entry) { next_entries_.write(entry); }
 
 LogPosition Journal::append_blob(ByteView bytes) {
-  const std::uint64_t offset = next_position_.offset + kFramePrefixBytes + next_blobs_.size();
+  const std::uint64_t offset = next_position_.offset + sizeof(FrameHeader) + next_blobs_.size();
   next_blobs_.insert(next_blobs_.end(), bytes.begin(), bytes.end());
   return {next_position_.log_number, offset};
 }
@@ -79,10 +100,13 @@ LogPosition Journal::append_blob(ByteView bytes) {
 void Journal::start_commit(std::function<void()> callback) {
   Bytes entries = std::exchange(next_entries_, {}).take_bytes();
   if (entries.empty() && !has_unsynced_seal_) return callback();
-  const auto commit =
-      std::make_shared<Commit>(Commit{next_position_, std::move(entries), std::exchange(next_blobs_, {})});
+  const auto commit = std::make_shared<Commit>(
+      Commit{next_position_, sequence_, std::move(entries), std::exchange(next_blobs_, {})});
   log_reference_counts_.try_emplace(next_position_.log_number);
-  next_position_.offset += kFramePrefixBytes + commit->blobs.size() + 2 * commit->entries.size();
+  if (!commit->entries.empty()) {
+    commit->sequence = ++sequence_;
+    next_position_.offset += compute_frame_bytes(commit->entries.size(), commit->blobs.size());
+  }
   uncompacted_bytes_ += commit->entries.size();
 
   const bool should_compact = is_compaction_due();
@@ -91,6 +115,7 @@ void Journal::start_commit(std::function<void()> callback) {
   commit->syncs_seal = !commit->blobs.empty() && (ends_log || take_seal_sync());
   has_unsynced_seal_ = !commit->blobs.empty() && !commit->syncs_seal;
   commit->callback = [this, should_compact, callback = std::move(callback)] {
+    committed_position_ = next_position_;
     if (should_compact) start_compaction();
     callback();
   };
@@ -102,8 +127,8 @@ void Journal::submit_commit(const std::shared_ptr<Commit>& commit, Duration retr
   loop_.submit_work(
       WorkLane::kSync, [this, commit] { write_commit(*commit); },
       [this, commit, retry_delay](const std::optional<Error>& error) {
+        problems_.record_outcome("journal commit", error);
         if (!error) return commit->callback();
-        spdlog::warn("journal commit failed, retrying in {} s: {}", to_seconds(retry_delay), error->what());
         loop_.schedule_callback(loop_.get_time() + retry_delay, [this, commit, retry_delay] {
           submit_commit(commit, std::min(2 * retry_delay, kMaximumRetryDelay));
         });
@@ -116,8 +141,13 @@ void Journal::write_commit(const Commit& commit) {
     const auto file = file_cache_.open_file(files_.get_log_path(commit.position.log_number),
                                             OpenMode::kCreateIfMissing, CacheMode::kBuffered);
     if (commit.position.offset == 0) file_system_.sync_directory(files_.get_directory());
-    write_sealed_frame(*file, commit.position, encode_frame(commit.position, commit.entries, commit.blobs));
-    if (commit.syncs_seal) file->sync_data();
+    if (commit.entries.empty()) {
+      file->write_at(commit.position.offset, encode_seal(commit.position, commit.sequence).get_view());
+    } else {
+      write_sealed_frame(*file, commit.position, commit.sequence,
+                         encode_frame(commit.position, commit.sequence, commit.entries, commit.blobs));
+    }
+    if (commit.syncs_seal || commit.entries.empty()) file->sync_data();
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kStorageExhausted) {
       has_reserve_file_ = false;
@@ -167,7 +197,8 @@ void Journal::start_compaction() {
       WorkLane::kArchive, [this, number, live_bytes] { *live_bytes = files_.compact_logs(number); },
       [this, number, live_bytes](const std::optional<Error>& error) {
         is_compacting_ = false;
-        if (error) return spdlog::warn("journal compaction failed: {}", error->what());
+        problems_.record_outcome("journal compaction", error);
+        if (error) return;
         snapshot_number_ = number;
         snapshot_bytes_ = *live_bytes;
         remove_obsolete_logs();

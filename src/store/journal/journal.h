@@ -2,18 +2,26 @@
 #pragma once
 
 #include "core/event_loop.h"
+#include "store/disk_problems.h"
 #include "store/file_cache.h"
-#include "store/journal/journal_format.h"
+#include "store/journal/journal_files.h"
 
 namespace obt {
 
 // Call it on the loop's thread only.
 class Journal {
  public:
-  Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop);
+  // The frames of a log or a snapshot that no commit will change.
+  struct CommittedFile {
+    Path path;
+    std::uint64_t number = 0;
+    std::uint64_t end_offset = UINT64_MAX;
+  };
+
+  Journal(const Path& data_directory, FileCache& file_cache, EventLoop& loop, DiskProblems& problems);
 
   // Blocks. Call it once, first. Every record that it visits is durable on return.
-  void recover_records(const std::function<void(JournalEntry&)>& visitor);
+  JournalFiles::ReplaySummary recover_records(const EntryVisitor& visitor);
 
   // These add to the next commit.
   void append_entry(const JournalEntry& entry);
@@ -30,17 +38,20 @@ class Journal {
   void release_log(std::uint64_t number);
 
   const JournalFiles& get_files() const { return files_; }
+  std::uint64_t get_sequence() const { return sequence_; }  // Of the last commit that has started.
+  std::vector<CommittedFile> list_committed_files() const;
 
  private:
   struct Commit {
     LogPosition position;
-    Bytes entries;
+    std::uint64_t sequence = 0;
+    Bytes entries;  // Without entries, it only syncs the previous commit's seal.
     Bytes blobs;
     bool syncs_seal = false;
     std::function<void()> callback;
   };
 
-  void rewrite_frame(LogPosition position);
+  void rewrite_frame(std::uint64_t log_number, const Frame& frame);
   void submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay);
   void write_commit(const Commit& commit);
   void create_reserve_file();
@@ -53,10 +64,13 @@ class Journal {
   FileCache& file_cache_;
   FileSystem& file_system_;
   EventLoop& loop_;
+  DiskProblems& problems_;
   const JournalFiles files_;
   const Path reserve_path_;
 
+  LogPosition committed_position_;
   LogPosition next_position_;
+  std::uint64_t sequence_ = 0;
   Encoder next_entries_;
   Bytes next_blobs_;
   std::map<std::uint64_t, std::size_t> log_reference_counts_;  // Has every log that is on disk.

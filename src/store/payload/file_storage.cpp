@@ -1,5 +1,7 @@
 #include "store/payload/file_storage.h"
 
+#include <spdlog/spdlog.h>
+
 namespace obt {
 namespace {
 
@@ -38,12 +40,18 @@ FileStorage::WriteSession FileStorage::begin_writes() {
   const std::scoped_lock lock(creation_mutex_);
   if (is_removed_)
     throw Error(ErrorCode::kNotFound, "payload {} was removed", to_string(get_descriptor().id));
-  WriteSession session{.sync_failure_count = sync_failure_count_};
-  session.data_file = files_.open_file(PayloadFile::kData, OpenMode::kCreateIfMissing);
-  session.states_file = files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing);
-  if (!are_files_durable_ && session.data_file->get_size() != get_descriptor().size_bytes)
-    session.data_file->set_size(get_descriptor().size_bytes);
-  return session;
+  if (!are_files_prepared_) prepare_files();
+  return {files_.open_file(PayloadFile::kData, OpenMode::kCreateIfMissing),
+          files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing), sync_failure_count_};
+}
+
+// The files of a stored payload may have been deleted.
+void FileStorage::prepare_files() {
+  if (is_new_) files_.create_pending_file();
+  files_.create_files({PayloadFile::kData, PayloadFile::kStates});
+  const auto data_file = files_.open_file(PayloadFile::kData);
+  if (data_file->get_size() != get_descriptor().size_bytes) data_file->set_size(get_descriptor().size_bytes);
+  are_files_prepared_ = true;
 }
 
 void FileStorage::write_run(std::span<const Fragment> run) {
@@ -69,7 +77,8 @@ void FileStorage::write_run(std::span<const Fragment> run) {
 }
 
 bool FileStorage::has_fragment_data(const Fragment& fragment) {
-  return std::ranges::equal(read_segments(fragment.get_range()).data.get_view(), fragment.data.get_view());
+  const RawSegments raw = read_segments(fragment.get_range());
+  return raw.unreadable.ranges.empty() && std::ranges::equal(raw.data.get_view(), fragment.data.get_view());
 }
 
 void FileStorage::sync_writes(const WriteSession& session) {
@@ -80,8 +89,6 @@ void FileStorage::sync_writes(const WriteSession& session) {
   try {
     session.data_file->sync_data();
     session.states_file->sync_data();
-    if (!are_files_durable_) files_.sync_directory();
-    are_files_durable_ = true;
   } catch (const Error&) {
     ++sync_failure_count_;
     throw;
@@ -103,16 +110,60 @@ void FileStorage::remove_files() {
 PayloadStorage::RawSegments FileStorage::read_segments(Range range) {
   const std::uint32_t segment_bytes = get_descriptor().segment_bytes;
   const Buffer buffer = Buffer::allocate_aligned(range.size() + -range.size() % kDirectIoAlignment);
-  const std::size_t read_bytes =
-      files_.open_file(PayloadFile::kData)->read_at(range.begin, buffer.get_view());
-  std::ranges::fill(buffer.get_view().subspan(read_bytes), 0);
+  UnreadableBlocks unreadable =
+      read_readable_blocks(*files_.open_file(PayloadFile::kData), range.begin, buffer.get_view());
   auto records =
       files_.read_records(range.begin / segment_bytes, count_segments(range.size(), segment_bytes));
-  return {buffer.get_slice(0, range.size()), std::move(records)};
+  return {buffer.get_slice(0, range.size()), std::move(records), std::move(unreadable)};
+}
+
+std::uint64_t FileStorage::get_backup_index(std::uint64_t offset) const {
+  const PayloadDescriptor& descriptor = get_descriptor();
+  return offset / descriptor.segment_bytes +
+         PayloadFiles::get_backup_distance(count_segments(descriptor.size_bytes, descriptor.segment_bytes));
+}
+
+PayloadStorage::RawSegments FileStorage::recover_segments(Range range) {
+  RawSegments raw = read_segments(range);
+  if (!has_parity()) return raw;
+  const std::uint64_t first_index = range.begin / get_descriptor().segment_bytes;
+  std::vector<SegmentRecord> records = files_.read_records(get_backup_index(range.begin), raw.records.size());
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (!correct_segment_record(records[index], first_index + index)) records[index] = raw.records[index];
+  }
+  if (records == raw.records) return raw;
+  raw.records = std::move(records);
+  spdlog::warn("event=records_repaired id={} offset={}", to_string(get_descriptor().id), range.begin);
+  try {
+    files_.write_records(first_index, raw.records);
+  } catch (const Error& error) {
+    spdlog::warn("the repaired records were not written back: {}", error.what());
+  }
+  return raw;
+}
+
+void FileStorage::repair_redundancy(const Fragment& stripe) {
+  const PayloadDescriptor& descriptor = get_descriptor();
+  OBT_CHECK(has_parity() && stripe.get_range() == get_stripe(stripe.offset));
+  std::vector<SegmentRecord> records = create_segment_records(stripe);
+  if (files_.read_records(get_backup_index(stripe.offset), records.size()) != records) {
+    spdlog::warn("event=records_repaired id={} offset={}", to_string(descriptor.id), stripe.offset);
+    files_.write_records(get_backup_index(stripe.offset), records);
+  }
+
+  const StripeParity expected = compute_stripe_parity(descriptor.size_bytes, stripe);
+  const Buffer stored = Buffer::allocate_aligned(expected.get_bytes().size());
+  const std::uint64_t parity_offset = get_stripe_index(stripe.offset) * stored.size();
+  const auto file = files_.open_file(PayloadFile::kParity);
+  if (!read_readable_blocks(*file, parity_offset, stored.get_view()).ranges.empty() ||
+      as_text(stored.get_view()) != as_text(expected.get_bytes())) {
+    spdlog::warn("event=parity_repaired id={} offset={}", to_string(descriptor.id), stripe.offset);
+    file->write_at(parity_offset, expected.get_bytes());
+  }
 }
 
 void FileStorage::read_parity(std::uint64_t stripe_index, MutableByteView symbols) {
-  files_.open_file(PayloadFile::kParity)->read_at(stripe_index * symbols.size(), symbols);
+  read_readable_blocks(*files_.open_file(PayloadFile::kParity), stripe_index * symbols.size(), symbols);
 }
 
 void FileStorage::overwrite_segment(std::uint64_t offset, ByteView segment) {

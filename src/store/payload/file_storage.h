@@ -10,9 +10,11 @@ namespace obt {
 
 class FileStorage final : public PayloadStorage {
  public:
-  FileStorage(const PayloadDescriptor& descriptor, bool has_parity, PayloadFiles files)
-      : PayloadStorage(descriptor, has_parity), files_(std::move(files)) {}
+  // A new payload's files are created by its first write.
+  FileStorage(const PayloadDescriptor& descriptor, bool has_parity, PayloadFiles files, bool is_new)
+      : PayloadStorage(descriptor, has_parity), files_(std::move(files)), is_new_(is_new) {}
 
+  const PayloadFiles& get_files() const { return files_; }
   std::uint64_t get_file_number() const { return files_.get_file_number(); }
   void set_complete(bool is_complete) { is_complete_ = is_complete; }  // Does not block.
   std::optional<Path> get_file_path() const override;
@@ -23,9 +25,12 @@ class FileStorage final : public PayloadStorage {
   // Frees the disk space of `ranges`, unless the file is hard-linked or may be about to be.
   void punch_holes(const IntervalSet& ranges);
   void remove_files();  // Later writes fail.
+  // Writes the parity and the record backups of a whole, intact stripe again if they are damaged.
+  void repair_redundancy(const Fragment& stripe);
 
  private:
   RawSegments read_segments(Range range) override;
+  RawSegments recover_segments(Range range) override;
   void read_parity(std::uint64_t stripe_index, MutableByteView symbols) override;
   void overwrite_segment(std::uint64_t offset, ByteView segment) override;
 
@@ -36,20 +41,23 @@ class FileStorage final : public PayloadStorage {
     std::uint64_t sync_failure_count = 0;
   };
 
+  std::uint64_t get_backup_index(std::uint64_t offset) const;
+  void prepare_files();
   WriteSession begin_writes();
   void write_run(std::span<const Fragment> run);
   bool has_fragment_data(const Fragment& fragment);
   void sync_writes(const WriteSession& session);
 
   const PayloadFiles files_;
+  const bool is_new_;
   std::atomic<bool> is_complete_ = false;
   mutable std::atomic<bool> is_exported_ = false;  // get_file_path() may have returned the path.
-  std::atomic<bool> are_files_durable_ = false;    // Their directory entries and the data file's size.
   std::atomic<std::uint64_t> sync_failure_count_ = 0;
   std::mutex write_mutex_;  // Concurrent writers to one file would spin on its lock in the kernel.
   std::mutex sync_mutex_;
-  std::mutex creation_mutex_;
-  bool is_removed_ = false;  // Guarded by creation_mutex_.
+  std::mutex creation_mutex_;  // Guards the next two members.
+  bool are_files_prepared_ = false;
+  bool is_removed_ = false;
 };
 
 }  // namespace obt

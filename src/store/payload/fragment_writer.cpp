@@ -1,7 +1,5 @@
 #include "store/payload/fragment_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "manifest/hash_chain.h"
 #include "store/disk_space.h"
 
@@ -19,11 +17,12 @@ constexpr std::size_t kMaximumRunningBatches = 4;
 }  // namespace
 
 FragmentWriter::FragmentWriter(Path data_directory, FileSystem& file_system, EventLoop& loop,
-                               PayloadIndex& index, BatchHandler handler)
+                               PayloadIndex& index, DiskProblems& problems, BatchHandler handler)
     : data_directory_(std::move(data_directory)),
       file_system_(file_system),
       loop_(loop),
       index_(index),
+      problems_(problems),
       handler_(std::move(handler)),
       timer_(loop, [this] { start_batches(); }) {}
 
@@ -36,11 +35,7 @@ void FragmentWriter::write_fragment(Fragment fragment, std::function<void(WriteO
   if (!is_valid_fragment_range(descriptor, range) || (payload && payload->get_descriptor() != descriptor)) {
     return reject_fragment(sequence, std::move(callback));
   }
-  if (!payload) {
-    const bool is_inline = descriptor.size_bytes <= kMaximumInlineBytes;
-    payload = index_.create_payload(
-        {.descriptor = descriptor, .file_number = is_inline ? 0 : index_.allocate_files().get_file_number()});
-  }
+  if (!payload) payload = index_.create_empty_payload(descriptor);
 
   PayloadQueue& queue = queues_[payload.get()];
   queue.payload = payload;
@@ -153,8 +148,7 @@ void FragmentWriter::process_batch(Batch& batch) const {
     try {
       store_writes(part);
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound)
-        spdlog::warn("fragments were not stored: {}", error.what());
+      part.error = error;
       for (QueuedWrite& write : part.writes) {
         if (write.outcome == WriteOutcome::kDurable) write.outcome = WriteOutcome::kFailed;
       }
@@ -204,6 +198,7 @@ void FragmentWriter::update_index(const PayloadBatch& part) {
     reserved_bytes_ -= write.reserved_ranges.count_bytes();
     pending_bytes_ -= write.fragment.data.size();
   }
+  if (!payload.is_removed) problems_.record_outcome("payload write", part.error);
   if (!payload.is_removed && !stored_ranges.empty()) {
     index_.add_blobs(payload, part.blobs);
     index_.add_ranges(part.payload, stored_ranges);

@@ -21,7 +21,7 @@ class FragmentWriter {
   using BatchHandler = std::function<void(std::vector<FragmentWrite>)>;
 
   FragmentWriter(Path data_directory, FileSystem& file_system, EventLoop& loop, PayloadIndex& index,
-                 BatchHandler handler);
+                 DiskProblems& problems, BatchHandler handler);
 
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback);
   // Starts the queued writes without waiting for more. Returns a sequence number for has_finished().
@@ -50,6 +50,7 @@ class FragmentWriter {
     SharedPayload payload;
     std::vector<QueuedWrite> writes;
     Blobs blobs;
+    std::optional<Error> error;
   };
   using Batch = std::vector<PayloadBatch>;
 
@@ -66,6 +67,7 @@ class FragmentWriter {
   FileSystem& file_system_;
   EventLoop& loop_;
   PayloadIndex& index_;
+  DiskProblems& problems_;
   BatchHandler handler_;
   Timer timer_;
 

@@ -80,8 +80,11 @@ void IngestPipeline::finish_writing() {
 
   write_chunk(chunk);
   if (parity_) write_parity((chain_.get_size() - 1) / descriptor_.segment_bytes / kStripeSegments);
+  if (!files_.write_record_backup(count_segments(chain_.get_size(), descriptor_.segment_bytes))) {
+    throw Error(ErrorCode::kIo, "{} does not read back as written",
+                files_.get_path(PayloadFile::kStates).string());
+  }
   for (const auto& file : std::exchange(open_files_, {})) file->sync_data();
-  files_.sync_directory();
 }
 
 PayloadDescriptor IngestPipeline::get_descriptor() const {
@@ -137,9 +140,10 @@ void IngestPipeline::hash_chunk(Fragment& chunk, bool is_last) {
 
 void IngestPipeline::write_chunk(const Fragment& chunk) {
   if (!std::exchange(owns_files_, true)) {
-    for (const PayloadFile kind : {PayloadFile::kData, PayloadFile::kStates, PayloadFile::kParity}) {
-      open_files_.push_back(files_.open_file(kind, OpenMode::kCreateIfMissing));
-    }
+    const auto kinds = {PayloadFile::kData, PayloadFile::kStates, PayloadFile::kParity};
+    files_.create_pending_file();
+    files_.create_files(kinds);
+    for (const PayloadFile kind : kinds) open_files_.push_back(files_.open_file(kind));
   }
   const std::uint32_t segment_bytes = descriptor_.segment_bytes;
   std::vector<SegmentRecord> records(count_segments(chunk.data.size(), segment_bytes));
@@ -163,10 +167,7 @@ void IngestPipeline::write_parity(std::uint64_t stripe_index) {
 void IngestPipeline::create_blobs(const Fragment& payload) {
   files_.require_space(payload.data.size());
   blobs_ = create_segment_blobs(payload);
-  StripeParity parity(payload.data.size(), descriptor_.segment_bytes);
-  for (std::size_t index = 0; index < blobs_.size(); ++index) {
-    parity.add_segment(index, get_segment(payload.data, index, descriptor_.segment_bytes));
-  }
+  const StripeParity parity = compute_stripe_parity(payload.data.size(), payload);
   blobs_[kParityBlobKey].assign(parity.get_bytes().begin(), parity.get_bytes().end());
 }
 

@@ -25,37 +25,58 @@ void InlineStorage::set_position(std::uint64_t key, LogPosition position) {
   positions_[key] = position;
 }
 
-std::pair<std::shared_ptr<File>, std::uint64_t> InlineStorage::open_blob(std::uint64_t key) const {
-  const BlobPositions positions = get_positions();
-  const auto found = positions.find(key);
-  if (found == positions.end()) {
-    throw Error(ErrorCode::kNotFound, "payload {} has no segment {}", to_string(get_descriptor().id), key);
-  }
-  const Path path = journal_files_.get_log_path(found->second.log_number);
-  return {file_cache_.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered), found->second.offset};
+LogPosition InlineStorage::get_position(std::uint64_t key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = positions_.find(key);
+  if (found != positions_.end()) return found->second;
+  throw Error(ErrorCode::kNotFound, "payload {} has no segment {}", to_string(get_descriptor().id), key);
 }
 
-PayloadStorage::RawSegments InlineStorage::read_segments(Range range) {
+std::shared_ptr<File> InlineStorage::open_log(LogPosition position) const {
+  return file_cache_.open_file(journal_files_.get_log_path(position.log_number), OpenMode::kReadWrite,
+                               CacheMode::kBuffered);
+}
+
+UnreadableBlocks InlineStorage::read_blob(LogPosition position, MutableByteView blob) const {
+  return read_readable_blocks(*open_log(position), position.offset, blob);
+}
+
+PayloadStorage::RawSegments InlineStorage::read_segment_blobs(Range range, const BlobReader& reader) const {
   const std::uint32_t segment_bytes = get_descriptor().segment_bytes;
   RawSegments raw{Buffer::allocate(range.size())};
   raw.records.resize(count_segments(range.size(), segment_bytes));
   for (std::size_t index = 0; index < raw.records.size(); ++index) {
-    const auto [log, offset] = open_blob(range.begin / segment_bytes + index);
+    const std::uint64_t offset = range.begin + index * segment_bytes;
     const MutableByteView segment = get_segment(raw.data, index, segment_bytes);
-    log->read_at(offset, get_record_bytes({&raw.records[index], 1}));
-    std::ranges::fill(segment.subspan(log->read_at(offset + sizeof(SegmentRecord), segment)), 0);
+    LogPosition position = get_position(offset / segment_bytes);
+    for (const MutableByteView part : {get_record_bytes({&raw.records[index], 1}), segment}) {
+      if (const UnreadableBlocks unreadable = reader(position, part); !unreadable.ranges.empty()) {
+        raw.unreadable.ranges.add_range({offset, offset + segment.size()});
+        raw.unreadable.cause = unreadable.cause;
+      }
+      position.offset += part.size();
+    }
   }
   return raw;
 }
 
+PayloadStorage::RawSegments InlineStorage::read_segments(Range range) {
+  return read_segment_blobs(range, std::bind_front(&InlineStorage::read_blob, this));
+}
+
+PayloadStorage::RawSegments InlineStorage::recover_segments(Range range) {
+  return read_segment_blobs(range, [this](LogPosition position, MutableByteView blob) {
+    return journal_files_.read_repaired_blob(position, blob) ? UnreadableBlocks{} : read_blob(position, blob);
+  });
+}
+
 void InlineStorage::read_parity(std::uint64_t /*stripe_index*/, MutableByteView symbols) {
-  const auto [log, offset] = open_blob(kParityBlobKey);
-  log->read_at(offset, symbols);
+  read_blob(get_position(kParityBlobKey), symbols);
 }
 
 void InlineStorage::overwrite_segment(std::uint64_t offset, ByteView segment) {
-  const auto [log, blob_offset] = open_blob(offset / get_descriptor().segment_bytes);
-  log->write_at(blob_offset + sizeof(SegmentRecord), segment);
+  const LogPosition position = get_position(offset / get_descriptor().segment_bytes);
+  open_log(position)->write_at(position.offset + sizeof(SegmentRecord), segment);
 }
 
 }  // namespace obt

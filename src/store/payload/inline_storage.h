@@ -34,11 +34,16 @@ class InlineStorage final : public PayloadStorage {
 
  private:
   RawSegments read_segments(Range range) override;
+  RawSegments recover_segments(Range range) override;
   void read_parity(std::uint64_t stripe_index, MutableByteView symbols) override;
   void overwrite_segment(std::uint64_t offset, ByteView segment) override;
 
-  // Returns the blob's log and its offset there.
-  std::pair<std::shared_ptr<File>, std::uint64_t> open_blob(std::uint64_t key) const;
+  using BlobReader = std::function<UnreadableBlocks(LogPosition, MutableByteView)>;
+
+  RawSegments read_segment_blobs(Range range, const BlobReader& reader) const;
+  UnreadableBlocks read_blob(LogPosition position, MutableByteView blob) const;
+  LogPosition get_position(std::uint64_t key) const;
+  std::shared_ptr<File> open_log(LogPosition position) const;
 
   const JournalFiles& journal_files_;
   FileCache& file_cache_;

@@ -74,4 +74,13 @@ std::vector<Bytes> StripeParity::solve_erasures(const std::vector<Erasure>& eras
   return segments;
 }
 
+StripeParity compute_stripe_parity(std::uint64_t payload_bytes, const Fragment& stripe) {
+  const std::uint32_t segment_bytes = stripe.descriptor.segment_bytes;
+  StripeParity parity(payload_bytes, segment_bytes);
+  for (std::size_t index = 0; index < count_segments(stripe.data.size(), segment_bytes); ++index) {
+    parity.add_segment(index, get_segment(stripe.data, index, segment_bytes));
+  }
+  return parity;
+}
+
 }  // namespace obt

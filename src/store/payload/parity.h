@@ -36,4 +36,6 @@ class StripeParity {
   Buffer symbols_;
 };
 
+StripeParity compute_stripe_parity(std::uint64_t payload_bytes, const Fragment& stripe);
+
 }  // namespace obt

@@ -5,6 +5,12 @@
 #include "store/disk_space.h"
 
 namespace obt {
+namespace {
+
+constexpr std::array kContentFiles = {PayloadFile::kData, PayloadFile::kStates, PayloadFile::kParity};
+constexpr std::uint64_t kRecordsPerCopy = 16384;
+
+}  // namespace
 
 PayloadFiles::PayloadFiles(std::shared_ptr<FileCache> file_cache, const Path& data_directory,
                            std::uint64_t file_number)
@@ -19,13 +25,31 @@ std::uint64_t PayloadFiles::parse_file_number(const std::string& name) {
 }
 
 Path PayloadFiles::get_path(PayloadFile kind) const {
-  constexpr std::array kExtensions = {"data", "states", "parity"};
+  constexpr std::array kExtensions = {"data", "states", "parity", "pending"};
   return fmt::format("{}/{:012}.{}", directory_, file_number_, kExtensions[static_cast<std::size_t>(kind)]);
 }
 
 std::shared_ptr<File> PayloadFiles::open_file(PayloadFile kind, OpenMode mode) const {
   return file_cache_->open_file(get_path(kind), mode,
                                 kind == PayloadFile::kStates ? CacheMode::kBuffered : CacheMode::kDirect);
+}
+
+void PayloadFiles::create_pending_file() const {
+  file_cache_->get_file_system().open_file(get_path(PayloadFile::kPending), OpenMode::kCreateIfMissing,
+                                           CacheMode::kBuffered);
+}
+
+void PayloadFiles::create_files(std::initializer_list<PayloadFile> kinds) const {
+  for (const PayloadFile kind : kinds) open_file(kind, OpenMode::kCreateIfMissing);
+  file_cache_->get_file_system().sync_directory(directory_);
+}
+
+bool PayloadFiles::may_hold_acknowledged_data() const {
+  FileSystem& file_system = file_cache_->get_file_system();
+  return !file_system.get_status(get_path(PayloadFile::kPending)) &&
+         std::ranges::any_of(kContentFiles, [&](PayloadFile kind) {
+           return file_system.get_status(get_path(kind)).value_or(FileStatus{}).size_bytes > 0;
+         });
 }
 
 bool PayloadFiles::is_hard_linked() const {
@@ -53,29 +77,43 @@ void PayloadFiles::write_data(std::uint64_t offset, std::vector<ByteView> parts)
   if (parts.back().empty()) parts.pop_back();
   open_file(PayloadFile::kData)->write_parts_at(offset, parts);
   if (tail.empty()) return;
-  file_cache_->open_file(get_path(PayloadFile::kData), OpenMode::kReadWrite, CacheMode::kBuffered)
-      ->write_at(offset + size_bytes - tail.size(), tail);
+  const auto file =
+      file_cache_->open_file(get_path(PayloadFile::kData), OpenMode::kReadWrite, CacheMode::kBuffered);
+  write_over_unreadable_blocks(*file, offset + size_bytes - tail.size(), tail);
 }
 
 void PayloadFiles::write_records(std::uint64_t first_segment_index, std::span<SegmentRecord> records) const {
-  open_file(PayloadFile::kStates)
-      ->write_at(first_segment_index * sizeof(SegmentRecord), get_record_bytes(records));
+  write_over_unreadable_blocks(*open_file(PayloadFile::kStates), first_segment_index * sizeof(SegmentRecord),
+                               get_record_bytes(records));
 }
 
 std::vector<SegmentRecord> PayloadFiles::read_records(std::uint64_t first_segment_index,
                                                       std::size_t count) const {
   std::vector<SegmentRecord> records(count);
-  open_file(PayloadFile::kStates)
-      ->read_at(first_segment_index * sizeof(SegmentRecord), get_record_bytes(records));
+  read_readable_blocks(*open_file(PayloadFile::kStates), first_segment_index * sizeof(SegmentRecord),
+                       get_record_bytes(records));
   return records;
 }
 
-void PayloadFiles::sync_directory() const { file_cache_->get_file_system().sync_directory(directory_); }
+bool PayloadFiles::write_record_backup(std::uint64_t segment_count) const {
+  bool are_records_intact = true;
+  for (std::uint64_t first_index = 0; first_index < segment_count; first_index += kRecordsPerCopy) {
+    std::vector<SegmentRecord> records =
+        read_records(first_index, std::min(kRecordsPerCopy, segment_count - first_index));
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      are_records_intact &= correct_segment_record(records[index], first_index + index);
+    }
+    write_records(first_index + get_backup_distance(segment_count), records);
+  }
+  return are_records_intact;
+}
+
+void PayloadFiles::remove_pending_file() const { file_cache_->remove_file(get_path(PayloadFile::kPending)); }
 
 void PayloadFiles::remove_files() const {
-  for (const PayloadFile kind : {PayloadFile::kData, PayloadFile::kStates, PayloadFile::kParity}) {
-    file_cache_->remove_file(get_path(kind));
-  }
+  for (const PayloadFile kind : kContentFiles) file_cache_->remove_file(get_path(kind));
+  file_cache_->get_file_system().sync_directory(directory_);
+  remove_pending_file();
 }
 
 }  // namespace obt

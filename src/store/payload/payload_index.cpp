@@ -2,14 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/file_operations.h"
 #include "core/rounding.h"
-#include "store/disk_space.h"
 
 namespace obt {
 namespace {
-
-constexpr Duration kDeferredRemovalInterval = 1s;
 
 PayloadRecord create_record(const Payload& payload) {
   PayloadRecord record{payload.get_descriptor(), payload.stored_ranges, payload.storage->has_parity()};
@@ -17,6 +13,7 @@ PayloadRecord create_record(const Payload& payload) {
     record.file_number = storage->get_file_number();
   if (const InlineStorage* storage = payload.get_inline_storage())
     record.blob_positions = storage->get_positions();
+  record.damage = payload.damage;
   return record;
 }
 
@@ -30,62 +27,32 @@ IntervalSet expand_to_units(const IntervalSet& ranges, std::uint64_t unit_bytes)
 
 }  // namespace
 
-PayloadIndex::PayloadIndex(Path data_directory, std::shared_ptr<FileCache> file_cache, Journal& journal,
-                           EventLoop& loop)
-    : data_directory_(std::move(data_directory)),
-      file_cache_(std::move(file_cache)),
-      journal_(journal),
-      loop_(loop) {}
-
 void PayloadIndex::load_record(PayloadRecord record) {
   const auto is_valid_range = std::bind_front(is_valid_fragment_range, record.descriptor);
   if (payloads_.contains(record.descriptor.id) || !is_valid_descriptor(record.descriptor) ||
-      !std::ranges::all_of(record.ranges, is_valid_range)) {
+      !std::ranges::all_of(record.ranges | record.damage.ranges, is_valid_range)) {
     spdlog::error("dropping an invalid record of payload {}", to_string(record.descriptor.id));
     return;
   }
-  next_file_number_ = std::max(next_file_number_, record.file_number + 1);
   const IntervalSet ranges = std::exchange(record.ranges, {});
   const SharedPayload payload = create_payload(std::move(record));
   payload->stored_ranges = payload->durable_ranges = ranges;
-  payload->is_recorded = true;
+  payload->is_recorded = payload->is_committed = true;
   update_stored_bytes(*payload);
 }
 
 void PayloadIndex::reconcile_files() {
-  const Path directory = PayloadFiles::get_directory(data_directory_);
-  create_directories_durably(file_cache_->get_file_system(), directory);
-  std::set<std::uint64_t> orphan_numbers;
-  for (const std::string& name : file_cache_->get_file_system().list_directory(directory)) {
-    if (const std::uint64_t number = PayloadFiles::parse_file_number(name)) orphan_numbers.insert(number);
+  std::set<std::uint64_t> file_numbers;
+  for (const auto& [id, payload] : payloads_) {
+    if (const FileStorage* storage = payload->get_file_storage())
+      file_numbers.insert(storage->get_file_number());
   }
+  const std::set<std::uint64_t> missing_numbers = directory_.reconcile_files(file_numbers);
   for (const auto& [id, payload] : payloads_) {
     const FileStorage* storage = payload->get_file_storage();
-    if (!storage || orphan_numbers.erase(storage->get_file_number()) > 0) continue;
-    spdlog::error("dropping the ranges of payload {}: its files are missing from {}", to_string(id),
-                  directory.string());
-    release_ranges(payload, payload->stored_ranges);
-  }
-  for (const std::uint64_t number : orphan_numbers) {
-    next_file_number_ = std::max(next_file_number_, number + 1);
-    submit_removal(loop_, [files = get_files(number)] { files.remove_files(); });
-  }
-}
-
-std::function<void()> PayloadIndex::create_removal_deferrer(const PayloadFiles& files) {
-  deferred_removal_timer_.arm_after(kDeferredRemovalInterval);
-  return [removals = deferred_removals_, files] {
-    const std::scoped_lock lock(removals->mutex);
-    removals->files.push_back(files);
-  };
-}
-
-// A deferrer may outlive the loop, so it cannot post to it. The index polls for as long as one exists.
-void PayloadIndex::retry_deferred_removals() {
-  if (deferred_removals_.use_count() > 1) deferred_removal_timer_.arm_after(kDeferredRemovalInterval);
-  const std::scoped_lock lock(deferred_removals_->mutex);
-  for (const PayloadFiles& files : std::exchange(deferred_removals_->files, {})) {
-    submit_removal(loop_, [files] { files.remove_files(); });
+    if (!storage || !missing_numbers.contains(storage->get_file_number())) continue;
+    const Path path = storage->get_files().get_path(PayloadFile::kData);
+    drop_damaged_ranges(payload, {payload->stored_ranges, path.string() + " is missing"});
   }
 }
 
@@ -95,17 +62,29 @@ SharedPayload PayloadIndex::find_payload(const TransferId& id) const {
 }
 
 SharedPayload PayloadIndex::create_payload(PayloadRecord record) {
-  auto payload = std::make_shared<Payload>();
-  for (const auto& [key, position] : record.blob_positions) retain_log(*payload, position.log_number);
+  std::shared_ptr<PayloadStorage> storage;
   if (record.file_number != 0) {
-    payload->storage =
-        std::make_shared<FileStorage>(record.descriptor, record.has_parity, get_files(record.file_number));
+    storage = std::make_shared<FileStorage>(record.descriptor, record.has_parity,
+                                            directory_.get_files(record.file_number), /*is_new=*/false);
   } else {
-    payload->storage =
-        std::make_shared<InlineStorage>(record.descriptor, record.has_parity,
-                                        std::move(record.blob_positions), journal_.get_files(), *file_cache_);
+    storage = std::make_shared<InlineStorage>(record.descriptor, record.has_parity, record.blob_positions,
+                                              journal_.get_files(), file_cache_);
   }
-  OBT_CHECK(payloads_.emplace(record.descriptor.id, payload).second);
+  SharedPayload payload = insert_payload(std::move(storage));
+  payload->damage = std::move(record.damage);
+  for (const auto& [key, position] : record.blob_positions) retain_log(*payload, position.log_number);
+  return payload;
+}
+
+SharedPayload PayloadIndex::create_empty_payload(const PayloadDescriptor& descriptor) {
+  if (descriptor.size_bytes <= kMaximumInlineBytes) return create_payload({.descriptor = descriptor});
+  return insert_payload(std::make_shared<FileStorage>(descriptor, /*has_parity=*/false,
+                                                      directory_.allocate_files(), /*is_new=*/true));
+}
+
+SharedPayload PayloadIndex::insert_payload(std::shared_ptr<PayloadStorage> storage) {
+  auto payload = std::make_shared<Payload>(Payload{.storage = std::move(storage)});
+  OBT_CHECK(payloads_.emplace(payload->get_descriptor().id, payload).second);
   return payload;
 }
 
@@ -123,6 +102,8 @@ void PayloadIndex::add_blobs(Payload& payload, const Blobs& blobs) {
 
 void PayloadIndex::add_ranges(const SharedPayload& payload, const IntervalSet& ranges) {
   payload->stored_ranges |= ranges;
+  payload->damage.ranges -= ranges;
+  if (payload->damage.ranges.empty()) payload->damage.cause.clear();
   payload->is_recorded = true;
   update_stored_bytes(*payload);
   changed_ids_.insert(payload->get_descriptor().id);
@@ -137,6 +118,15 @@ void PayloadIndex::release_ranges(const SharedPayload& payload, const IntervalSe
   ++payload->release_count;
   update_stored_bytes(*payload);
   changed_ids_.insert(payload->get_descriptor().id);
+}
+
+void PayloadIndex::drop_damaged_ranges(const SharedPayload& payload, const PayloadDamage& damage) {
+  if (damage.ranges.empty()) return;
+  spdlog::error("event=ranges_lost id={} ranges=\"{}\" cause=\"{}\"", to_string(payload->get_descriptor().id),
+                damage.ranges.to_string(), damage.cause);
+  if (payload->storage->has_parity())
+    payload->damage = {payload->damage.ranges | damage.ranges, damage.cause};
+  release_ranges(payload, damage.ranges);
 }
 
 void PayloadIndex::remove_payload(const TransferId& id) {
@@ -160,12 +150,15 @@ void PayloadIndex::update_stored_bytes(Payload& payload) {
 void PayloadIndex::prepare_commit() {
   committing_removals_ = std::exchange(removed_payloads_, {});
   for (const SharedPayload& payload : committing_removals_) {
-    if (payload->is_recorded)
-      journal_.append_entry({kPayloadIndexTable, encode_value(payload->get_descriptor().id)});
+    if (!payload->is_recorded) continue;
+    journal_.append_entry({kPayloadIndexTable, encode_value(payload->get_descriptor().id)});
+    if (const FileStorage* storage = payload->get_file_storage())
+      directory_.record_removal(storage->get_file_number());
   }
   for (const TransferId& id : std::exchange(changed_ids_, {})) {
     const SharedPayload& payload = payloads_.at(id);
-    journal_.append_entry({kPayloadIndexTable, encode_value(id), encode_value(create_record(*payload))});
+    journal_.append_entry(
+        {kPayloadIndexTable, encode_value(id), encode_stored_value(create_record(*payload))});
     committing_changes_.push_back(
         {payload, payload->stored_ranges, std::exchange(payload->released_ranges, {})});
   }
@@ -174,6 +167,9 @@ void PayloadIndex::prepare_commit() {
 void PayloadIndex::finish_commit() {
   for (const CommittedChange& change : std::exchange(committing_changes_, {})) {
     change.payload->durable_ranges = change.stored_ranges - change.payload->released_ranges;
+    const FileStorage* storage = change.payload->get_file_storage();
+    if (!std::exchange(change.payload->is_committed, true) && storage)
+      directory_.mark_committed(storage->get_files());
     punch_holes(change);
   }
   delete_payloads(std::exchange(committing_removals_, {}));
@@ -188,7 +184,7 @@ void PayloadIndex::punch_holes(const CommittedChange& change) {
       descriptor.segment_bytes * (payload->storage->has_parity() ? kStripeSegments : 1);
   const IntervalSet holes =
       (expand_to_units(change.released_ranges, unit_bytes) & Range{0, descriptor.size_bytes}) -
-      expand_to_units(payload->stored_ranges | payload->writing_ranges, unit_bytes);
+      expand_to_units(payload->stored_ranges | payload->writing_ranges | payload->damage.ranges, unit_bytes);
   if (holes.empty()) return;
   ++payload->punch_job_count;
   loop_.submit_work(
@@ -202,8 +198,8 @@ void PayloadIndex::punch_holes(const CommittedChange& change) {
 void PayloadIndex::delete_payloads(const std::vector<SharedPayload>& payloads) {
   for (const SharedPayload& payload : payloads) {
     for (const std::uint64_t log_number : payload->retained_logs) journal_.release_log(log_number);
-    if (!payload->get_file_storage()) continue;
-    submit_removal(loop_, [payload] { payload->get_file_storage()->remove_files(); });
+    if (const auto storage = std::dynamic_pointer_cast<FileStorage>(payload->storage))
+      directory_.remove_files(storage);
   }
 }
 

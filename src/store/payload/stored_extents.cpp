@@ -26,7 +26,7 @@ std::vector<StoredExtent> list_stored_extents(FileSystem& file_system, const Pat
   std::vector<StoredExtent> extents;
   journal.replay_records(journal.list_files(), [&](const JournalEntry& entry) {
     if (entry.table != kPayloadIndexTable) return;
-    const auto record = decode_value<PayloadRecord>(*entry.value);
+    const auto record = decode_stored_value<PayloadRecord>(*entry.value);
     if (record.file_number == 0) return add_inline_extents(record, journal, extents);
     const PayloadFiles files(file_cache, data_directory, record.file_number);
     const bool is_hard_linked = files.is_hard_linked();

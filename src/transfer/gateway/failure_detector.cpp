@@ -85,10 +85,11 @@ std::optional<std::string> FailureDetector::explain_failure(const CustodyEntry& 
     }
   }
   if (missing.empty() && has_manifest) return std::nullopt;
+  const std::string cause = source.source_status ? source.source_status->loss_cause : "";
   return fmt::format(
-      "{} has lost {}, and no ground node has a copy{}", agent_.context.get_name(entry.orbital_node),
+      "{} has lost {}{}, and no ground node has a copy{}", agent_.context.get_name(entry.orbital_node),
       has_manifest ? fmt::format("{} bytes of the file", missing.count_bytes()) : "the file and its manifest",
-      silent_nodes);
+      cause.empty() ? "" : fmt::format(" ({})", cause), silent_nodes);
 }
 
 }  // namespace obt

@@ -1,0 +1,42 @@
+#include "messaging/disk_history.h"
+
+#include <algorithm>
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumBootCount = 1024;
+constexpr std::size_t kMaximumLossCount = 128;
+
+}  // namespace
+
+void DiskHistory::add_boot(const Boot& boot) {
+  if (boots.empty()) {
+    disk_id = boot.boot_id;
+    is_unchecked = boot.start_position == 0;
+  }
+  // No witness can name a boot that never reported. Reusing its entry keeps a crash loop from filling the
+  // list.
+  if (!boots.empty() && !boots.back().has_reported) {
+    boots.back().boot_id = boot.boot_id;
+    return;
+  }
+  if (boots.size() >= kMaximumBootCount) boots.erase(boots.begin());
+  boots.push_back(boot);
+}
+
+bool DiskHistory::contains_state(const DiskState& state) const {
+  const auto boot = std::ranges::find(boots, state.boot_id, &Boot::boot_id);
+  return boot != boots.end() && (boot + 1 == boots.end() || state.position <= boot[1].start_position);
+}
+
+bool DiskHistory::add_loss(const Loss& loss) {
+  if (std::ranges::any_of(losses,
+                          [&](const Loss& known) { return known.state.boot_id == loss.state.boot_id; }))
+    return false;
+  if (losses.size() >= kMaximumLossCount) losses.erase(losses.begin());
+  losses.push_back(loss);
+  return true;
+}
+
+}  // namespace obt

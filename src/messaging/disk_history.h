@@ -1,0 +1,48 @@
+// A data directory's identity, and the processes that have used it.
+#pragma once
+
+#include "core/units.h"
+#include "wire/serialization.h"
+
+namespace obt {
+
+// What a disk held at one time.
+struct DiskState {
+  BootId disk_id{};  // The boot id of the first process on the disk.
+  BootId boot_id{};
+  std::uint64_t position =
+      0;  // Positions are comparable within one boot only, because a rollback reuses them.
+
+  OBT_FIELDS(disk_id, boot_id, position)
+};
+
+struct DiskHistory {
+  struct Boot {
+    BootId boot_id{};
+    std::uint64_t start_position = 0;
+    bool has_reported = false;
+
+    OBT_FIELDS(boot_id, start_position, has_reported)
+  };
+  // A state that a witness remembered and that this disk does not contain.
+  struct Loss {
+    NodeId witness = kNoNode;
+    DiskState state;
+    bool is_expired = false;
+
+    OBT_FIELDS(witness, state, is_expired)
+  };
+
+  BootId disk_id{};
+  std::vector<Boot> boots;  // The latest, oldest first.
+  std::vector<Loss> losses;
+  bool is_unchecked = false;  // The disk started empty, and no witness has answered since.
+
+  void add_boot(const Boot& boot);
+  bool contains_state(const DiskState& state) const;
+  bool add_loss(const Loss& loss);  // Returns false if the loss of that boot is already known.
+
+  OBT_FIELDS(disk_id, boots, losses, is_unchecked)
+};
+
+}  // namespace obt

@@ -1,0 +1,61 @@
+// Notices that this node runs on an empty or an older disk. Its witnesses, the stations and gateways that it
+// talks to, remember the disk's identity and position, and this node remembers theirs.
+#pragma once
+
+#include "core/problem.h"
+#include "messaging/disk_history.h"
+#include "messaging/message_router.h"
+
+namespace obt {
+
+struct DiskReport {
+  static constexpr MessageType kType = MessageType::kDiskReport;
+  DiskState state;
+  // The witness keeps the state of another boot until the node names that boot here, so a lost reply loses
+  // nothing.
+  std::optional<BootId> checked_boot_id;
+  bool requests_reply = false;
+
+  OBT_FIELDS(state, checked_boot_id, requests_reply)
+};
+
+struct DiskReportReply {
+  static constexpr MessageType kType = MessageType::kDiskReportReply;
+  DiskState remembered_state;
+
+  OBT_FIELDS(remembered_state)
+};
+
+class DiskMonitor {
+ public:
+  DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router);
+
+ private:
+  struct Witness {
+    std::optional<BootId> checked_boot_id;
+    bool knows_boot = false;
+    std::uint64_t reported_position = 0;
+  };
+
+  DiskState get_state() const;
+  std::set<NodeId> list_witnesses() const;
+  void send_reports();
+  void send_report(NodeId witness_id);
+  void handle_report(const MessageOrigin& origin, const DiskReport& report);
+  void handle_reply(const MessageOrigin& origin, const DiskReportReply& reply);
+  void expire_losses();
+  void save_history();
+  void update_problems();
+
+  NodeContext& context_;
+  const PeerTable& peers_;
+  MessageRouter& router_;
+  DiskHistory history_;
+  bool is_boot_durable_ = false;
+  std::map<NodeId, Witness> witnesses_;
+  std::map<NodeId, DiskState> remembered_states_;
+  Timer report_timer_{context_.loop, [this] { send_reports(); }};
+  Timer expiry_timer_{context_.loop, [this] { expire_losses(); }};
+};
+
+}  // namespace obt

@@ -1,0 +1,12 @@
+// The file that says which node a data directory belongs to.
+#pragma once
+
+#include "core/file_system.h"
+#include "core/units.h"
+
+namespace obt {
+
+// Blocks. Throws if another node has used the directory, whose custody would be served under the wrong id.
+void claim_data_directory(FileSystem& file_system, const Path& directory, NodeId id, std::string_view name);
+
+}  // namespace obt

@@ -1,0 +1,32 @@
+// Reports the store's problems: disk operations that keep failing, and quarantined files.
+#pragma once
+
+#include <map>
+
+#include "store/custody_store.h"
+#include "store/quarantine.h"
+
+namespace obt {
+
+// Call it on the loop's thread only.
+class DiskProblems {
+ public:
+  DiskProblems(const StoreOptions& options, FileSystem& file_system, EventLoop& loop)
+      : registry_(options.problems), quarantine_(file_system, options.directory), loop_(loop) {}
+
+  // An operation is a problem until it has not failed for a while. `operation` must be a literal.
+  void record_outcome(std::string_view operation, const std::optional<Error>& error);
+  void check_quarantine();  // Repeats itself.
+
+ private:
+  void clear_expired_errors();
+
+  ProblemRegistry* const registry_;  // May be null.
+  const Quarantine quarantine_;
+  EventLoop& loop_;
+  std::map<std::string_view, MonotonicTime> error_expiries_;
+  Timer expiry_timer_{loop_, [this] { clear_expired_errors(); }};
+  Timer quarantine_timer_{loop_, [this] { check_quarantine(); }};
+};
+
+}  // namespace obt
