@@ -11,7 +11,7 @@ from scenario_files import read_rows
 
 SAMPLED_WAIT_COUNT = 80_000
 VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price {price}"}
-PRICES = {"sun-synchronous": 0.45, "dawn-dusk": 0.55, "walker": 0.5, "large": 0.5}
+PRICES = {"sun-synchronous": 0.42, "dawn-dusk": 0.51, "walker": 0.45, "large": 0.5}
 
 
 def read_advice(path: Path, push_times: dict[str, list[float]]) -> dict[str, list[float]]:
@@ -61,7 +61,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--geometries", nargs="+", choices=GEOMETRIES, default=list(GEOMETRIES)[:3])
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
-    parser.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202, 203])
     parser.add_argument("--options", default="", help="further options of `obt plan schedule`")
     arguments = parser.parse_args()
     for geometry in arguments.geometries:

@@ -1,6 +1,8 @@
 // Requests of an operator that change transfers, the plan or the node.
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "api/handlers.h"
 #include "plan/plan_limits.h"
 
@@ -8,6 +10,22 @@ namespace obt {
 namespace {
 
 constexpr Duration kRemoteDecisionTimeout = 1s;  // Enough for the answer of a node that is in contact.
+
+// Retries, because a gateway that has just started needs a moment to reach its store or a station.
+std::uint64_t submit_plan(NodeRuntime& node, const SharedPlan& plan) {
+  constexpr Duration kTimeout = 10s;
+  constexpr Duration kRetryInterval = 250ms;
+  for (const auto deadline = MonotonicTime::clock::now() + kTimeout; MonotonicTime::clock::now() < deadline;
+       std::this_thread::sleep_for(kRetryInterval)) {
+    const auto version = node.call_engine<std::optional<std::uint64_t>>(
+        [&](Engine& engine, const auto& callback) { engine.load_plan(plan, callback); });
+    if (version) return *version;
+  }
+  throw Error(ErrorCode::kUnavailable,
+              "the plan was not loaded: {} reaches neither its store nor a station, so it does not know the "
+              "fleet's plan version",
+              node.get_self().name);
+}
 
 }  // namespace
 
@@ -38,15 +56,8 @@ HttpResponse load_plan(const ApiCall& call) {
       get_boolean_parameter(call.query, "allow_empty") ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse;
   const SharedPlan plan = std::make_shared<ContactPlan>(
       read_loadable_plan({"plan", text}, call.node.read_cluster(std::identity()), policy));
-  const auto version = call.node.call_engine<std::optional<std::uint64_t>>(
-      [&](Engine& engine, const auto& callback) { engine.load_plan(plan, callback); });
-  if (!version) {
-    throw Error(ErrorCode::kUnavailable,
-                "the plan was not loaded: {} reaches neither its store nor a station, so it does not know "
-                "the fleet's plan version",
-                call.node.get_self().name);
-  }
-  spdlog::info("event=plan_loaded version={} contact_count={}", *version, plan->get_contacts().size());
+  const std::uint64_t version = submit_plan(call.node, plan);
+  spdlog::info("event=plan_loaded version={} contact_count={}", version, plan->get_contacts().size());
   return make_json_response({{"version", version}, {"contact_count", plan->get_contacts().size()}});
 }
 

@@ -11,6 +11,7 @@ namespace {
 // Work is counted in steps of the wait estimator.
 constexpr std::uint64_t kStepsPerMove = 100;
 constexpr double kStepsPerPass = 70'000;
+constexpr std::size_t kMinimumEffortPassCount = 300;  // A smaller problem gets as much work as this one.
 // Beyond this many passes, the work grows only with a power of their count.
 constexpr double kFullEffortPassCount = 4000;
 constexpr double kLargeProblemExponent = 0.2;
@@ -20,20 +21,22 @@ constexpr double kFinalTemperature = 0.02;
 // A replan starts cold enough to keep the bookings that it has no reason to change.
 constexpr double kTemperaturePerChangeCost = 0.2;
 
+// A push that moves before it has competed for its nearest passes may never return to them.
+constexpr int kFirstAdviceStage = 10;
 constexpr double kPushMoveProbability = 0.1;
-constexpr double kUrgentPassProbability = 0.5;  // Of a pass that a push may use, instead of any pass.
-constexpr double kBookedPassProbability = 0.2;
+constexpr double kUrgentPassProbability = 0.6;  // Of a pass that a push may use, instead of any pass.
+constexpr double kBookedPassProbability = 0.3;
 constexpr double kFreeWindowProbability = 0.3;
 constexpr double kDropProbability = 0.1;
 constexpr double kRebookProbability = 0.15;
-constexpr double kTakeoverProbability = 0.3;
-constexpr double kPassEdgeProbability = 0.25;
+constexpr double kTakeoverProbability = 0.5;
+constexpr double kPassEdgeProbability = 0.1;
 constexpr double kRestoreProbability = 0.2;
-constexpr double kCostlyExtensionProbability = 0.3;
+constexpr double kCostlyExtensionProbability = 0.05;
 constexpr int kEdgeStepScaleCount = 5;  // An edge moves by up to 1, 1/2, ... 1/16 of the pass.
 
 double compute_step_budget(std::size_t pass_count) {
-  const double size = pass_count / kFullEffortPassCount;
+  const double size = std::max(pass_count, kMinimumEffortPassCount) / kFullEffortPassCount;
   return kStepsPerPass * kFullEffortPassCount * std::min(size, std::pow(size, kLargeProblemExponent));
 }
 
@@ -53,7 +56,12 @@ class Annealer {
     for (int stage = 1; stage <= kStageCount; ++stage) {
       const double progress = 1.0 * stage / kStageCount;
       temperature_ = initial_temperature * std::pow(kFinalTemperature / initial_temperature, progress);
-      while (count_steps() - initial_step_count < progress * step_budget) try_random_move();
+      const bool moves_pushes =
+          stage >= kFirstAdviceStage && options_.advice_window > 0s && !objective_.get_pushes().empty();
+      while (count_steps() - initial_step_count < progress * step_budget) {
+        ++move_count_;
+        moves_pushes&& draw_event(kPushMoveProbability) ? finish_move(move_push()) : try_contact_move();
+      }
       report_progress(progress);
     }
     temperature_ = 0;
@@ -79,10 +87,7 @@ class Annealer {
     }
   }
 
-  void try_random_move() {
-    ++move_count_;
-    if (options_.advice_window > 0s && !objective_.get_pushes().empty() && draw_event(kPushMoveProbability))
-      return finish_move(move_push());
+  void try_contact_move() {
     const PassIndex index = select_pass();
     const SearchPass& pass = model_.passes[index];
     if (pass.is_frozen) return;

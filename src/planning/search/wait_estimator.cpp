@@ -9,7 +9,7 @@ namespace {
 // A less likely failure is not enumerated: the pass then counts with its mean capacity.
 constexpr float kMinimumBranchProbability = 0.004F;
 constexpr std::size_t kMaximumBranchCount = 48;
-constexpr int kMinimumJitterStepCount = 2;
+constexpr int kMinimumJitterStepCount = 3;
 constexpr int kMaximumJitterStepCount = 24;
 constexpr Seconds kMaximumJitterStep = 480;
 constexpr float kMinimumCapacityMargin = 0.01F;

@@ -9,7 +9,7 @@ namespace obt {
 namespace {
 
 constexpr const char* kPlansKey = "plans";
-constexpr Duration kRetryInterval = 5s;
+constexpr Duration kRetryInterval = 3s;
 // A report that is further ahead is ignored, so that a faulty peer cannot exhaust the versions.
 constexpr std::uint64_t kMaximumVersionLead = 1'000'000 * kPlanVersionStep;
 constexpr ProblemKind kPlanNotStored = {"plan_not_stored"};
@@ -55,7 +55,7 @@ PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& 
   distributor_.change_observers.add_observer([this] {
     if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
   });
-  synchronization_timer_.arm_after(0s);
+  if (get_version() > 0) synchronization_timer_.arm_after(0s);
 }
 
 void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {
@@ -125,17 +125,22 @@ void PlanIssuer::synchronize_store() {
           *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
       },
       [this, newer_plan, reported_version = highest_reported_version_](const std::optional<Error>& error) {
-        if (error) {
-          context_.problems.report_problem(
-              kPlanNotStored,
-              {.message = fmt::format("cannot compare the contact plan with the store's: {}", error->what()),
-               .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."});
-          return synchronization_timer_.arm_after(kRetryInterval);
-        }
+        if (error) return handle_store_error(*error);
+        has_store_error_ = false;
         context_.problems.clear_problem(kPlanNotStored);
         if (*newer_plan) distributor_.adopt_plan(**newer_plan);
         if (reported_version > get_version()) handle_missing_plan();
       });
+}
+
+// The first error is not reported, because a gateway verifies its store for a moment after it starts.
+void PlanIssuer::handle_store_error(const Error& error) {
+  synchronization_timer_.arm_after(kRetryInterval);
+  if (!std::exchange(has_store_error_, true)) return;
+  context_.problems.report_problem(
+      kPlanNotStored,
+      {.message = fmt::format("cannot compare the contact plan with the store's: {}", error.what()),
+       .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."});
 }
 
 // A peer has a plan that the store has lost. The store held every load after this process's own, so that plan
