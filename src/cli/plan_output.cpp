@@ -45,7 +45,10 @@ NameMapping parse_name_mapping(const std::string& text) {
 }
 
 WallTime parse_time_or_now(std::string_view text) {
-  return text == "now" ? std::chrono::floor<std::chrono::seconds>(WallTime::clock::now()) : parse_time(text);
+  if (text == "now") return std::chrono::floor<std::chrono::seconds>(WallTime::clock::now());
+  const bool is_date =
+      text.size() == std::string_view("2027-01-08").size() && std::ranges::count(text, '-') == 2;
+  return parse_time(fmt::format("{}{}", text, is_date ? " 00:00" : ""));
 }
 
 }  // namespace obt

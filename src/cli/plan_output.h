@@ -18,6 +18,6 @@ struct NameMapping {
 };
 
 NameMapping parse_name_mapping(const std::string& text);  // The value of --map.
-WallTime parse_time_or_now(std::string_view text);
+WallTime parse_time_or_now(std::string_view text);        // A date alone is its midnight in UTC.
 
 }  // namespace obt

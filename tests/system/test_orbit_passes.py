@@ -53,7 +53,7 @@ def run_passes(tmp_path):
 
     def run_command(orbits, *options, **settings):
         (tmp_path / "orbits").write_text(orbits)
-        arguments = f"plan passes orbits --stations stations.csv --start {START.isoformat()} --duration 1d"
+        arguments = f"plan passes orbits --stations stations.csv --start {START.date()} --duration 1d"
         return run_obt(*arguments.split(), *options, cwd=tmp_path, **settings)
 
     return run_command
