@@ -18,7 +18,7 @@ void write_log(ObjectStore& store, std::uint64_t batch_count) {
     jobs.emplace_back([&store, index] {
       const Decision decision{.manifest = make_transfer(index + 1, index).manifest, .sequence = index + 1};
       store.create_record(fmt::format("records/sat/{:012}.commit", index),
-                          encode_record(CommitRecord{decision.manifest.id, {decision}}));
+                          encode_record(CommitRecord{{decision}}));
     });
   }
   store.run_jobs(jobs);

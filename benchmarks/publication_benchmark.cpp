@@ -36,7 +36,7 @@ class PublicationBenchmark final : public PublisherClient {
     for (std::uint64_t number = 1; number <= file_count; ++number) {
       manifests_.push_back(
           store_payload(number, std::to_string(number % stream_count), file_bytes, mode == "directory"));
-      if (number > stream_count) manifests_.back().predecessor = TransferId{number - stream_count, 0};
+      manifests_.back().position.index += (number - 1) / stream_count;
     }
     if (mode == "mixed") large_manifest_ = store_payload(file_count + 1, "large", kLargeFileBytes, false);
   }
@@ -46,7 +46,11 @@ class PublicationBenchmark final : public PublisherClient {
     const TemporaryDirectory source(directory_);
     const Path path = source.get_path() / "file";
     file_system_.open_file(path, OpenMode::kCreateExclusive, CacheMode::kBuffered)->set_size(file_bytes);
-    Manifest manifest{.id = {number, 0}, .orbital_node = kOrbitalNode, .stream = stream, .name = "file"};
+    Manifest manifest{.id = {number, 0},
+                      .orbital_node = kOrbitalNode,
+                      .stream = stream,
+                      .name = "file",
+                      .position = {{1}, 1}};
     const auto writer =
         store_->begin_ingest({manifest.id, kOrbitalNode, Direction::kPush, 0, kMaximumSegmentBytes});
     const ByteSink sink = [&](ByteView bytes) { writer->append_bytes(bytes); };
@@ -96,7 +100,6 @@ class PublicationBenchmark final : public PublisherClient {
   void handle_corrupt_ranges(const TransferId&, const IntervalSet&) override { OBT_CHECK(false); }
   void handle_failure(const TransferId&, const std::string&) override { OBT_CHECK(false); }
   void handle_local_copy_mismatch(const TransferId&) override { OBT_CHECK(false); }
-  void collect_manifests(const Manifest&, bool, std::function<void()>) override { OBT_CHECK(false); }
 
  private:
   Path directory_;

@@ -135,6 +135,11 @@ paths:
     parameters: *id_parameter
     post:
       summary: Abandon the transfer. If another node decides, `reason` says that the request is pending.
+      parameters:
+        - name: predecessors
+          in: query
+          description: Keep the transfer, and abandon whatever is not final before it in its stream.
+          schema: {type: boolean, default: false}
       responses: *transfer_responses
   /v1/transfers/{id}/priority:
     parameters: *id_parameter
@@ -229,6 +234,13 @@ paths:
       responses:
         "200": {description: "`version` and `contact_count`", content: {application/json: {}}}
         default: *error
+  /v1/decommission:
+    post:
+      summary: On an archive node, declare a node gone for good, with whatever only it held.
+      parameters: [{name: node, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: "`node` and `decommissioned`", content: {application/json: {}}}
+        default: *error
   /v1/drain:
     post:
       summary: Make a station hand over its data and take no new custody.
@@ -305,7 +317,7 @@ components:
         name: {type: string}
         size_bytes: {type: integer, format: int64, nullable: true, description: Null until the archive answers a pull.}
         sha256: {type: string, nullable: true, description: Null until the content is known.}
-        state: {type: string, enum: [queued, active, failed, visible, refused, abandoned]}
+        state: {type: string, enum: [queued, active, failed, visible, refused, abandoned, recovered]}
         reason: {type: string}
         is_directory: {type: boolean}
         payload_bytes: {type: integer, format: int64, nullable: true, description: The size after compression.}

@@ -103,8 +103,8 @@ Json ApiClient::get_transfer(const std::string& id, Duration timeout) {
   return get_json(get_transfer_path(id), {{"wait", fmt::format("{}ms", timeout / 1ms)}});
 }
 
-Json ApiClient::abandon_transfer(const std::string& id) {
-  return post_json(get_transfer_path(id) + "/abandon");
+Json ApiClient::abandon_transfer(const std::string& id, const QueryParameters& query) {
+  return post_json(get_transfer_path(id) + "/abandon", query);
 }
 
 Json ApiClient::set_priority(const std::string& id, std::int32_t priority) {

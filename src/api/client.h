@@ -35,7 +35,7 @@ class ApiClient {
                  const ByteSource& source);
   // Waits up to `timeout` for a final state or "failed", then returns the transfer in whatever state it has.
   Json get_transfer(const std::string& id, Duration timeout = {});
-  Json abandon_transfer(const std::string& id);
+  Json abandon_transfer(const std::string& id, const QueryParameters& query = {});
   Json set_priority(const std::string& id, std::int32_t priority);
   Json verify_content(const std::string& id);
   Json load_plan(const std::vector<Contact>& contacts);  // Without contacts, it erases the plan.

@@ -30,14 +30,17 @@ std::uint64_t submit_plan(NodeRuntime& node, const SharedPlan& plan) {
 }  // namespace
 
 HttpResponse abandon_transfer(const ApiCall& call) {
-  if (call.get_transfer().is_missing) return delete_file(call);
+  const bool targets_predecessors = get_boolean_parameter(call.query, "predecessors");
+  if (call.get_transfer().is_missing && !targets_predecessors) return delete_file(call);
   const TransferId id = call.get_transfer().id;
-  auto status = call.node.call_engine<TransferStatus>(
-      [&](Engine& engine, const auto& callback) { engine.abandon_transfer(id, callback); });
+  auto status = call.node.call_engine<TransferStatus>([&](Engine& engine, const auto& callback) {
+    targets_predecessors ? engine.abandon_predecessors(id, callback) : engine.abandon_transfer(id, callback);
+  });
   if (!is_final(status.state)) {
     status = call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status);
   }
-  spdlog::info("event=abandonment_requested id={} state={}", to_string(id), to_string(status.state));
+  spdlog::info("event=abandonment_requested id={} predecessors={} state={}", to_string(id),
+               targets_predecessors, to_string(status.state));
   return make_json_response(describe_transfer(status, call.get_name_lookup()));
 }
 
@@ -73,6 +76,15 @@ HttpResponse set_inhibited(const ApiCall& call) {
     engine.set_inhibited(is_inhibited, [callback] { callback({}); });
   });
   return make_json_response({{"node", call.node.get_self().name}, {"inhibited", is_inhibited}});
+}
+
+HttpResponse decommission_node(const ApiCall& call) {
+  const NodeId node = call.get_node_parameter();
+  if (node == kNoNode) throw Error(ErrorCode::kInvalidArgument, "the parameter node is required");
+  const auto error = call.node.call_engine<std::optional<Error>>(
+      [&](Engine& engine, const auto& callback) { engine.decommission_node(node, callback); });
+  if (error) throw Error(ErrorCode::kUnavailable, "the object store did not record it: {}", error->what());
+  return make_json_response({{"node", call.get_name_lookup()(node)}, {"decommissioned", true}});
 }
 
 HttpResponse set_draining(const ApiCall& call) {

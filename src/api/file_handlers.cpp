@@ -68,7 +68,7 @@ CatalogQuery parse_file_query(const ApiCall& call) {
   const FileState state = call.query.contains("state")
                               ? parse_parameter(call.query, "state", parse_enum<FileState, kFileStateNames>)
                               : FileState::kVisible;
-  query.states = {state == FileState::kRecovered ? TransferState::kRefused : TransferState::kVisible};
+  query.states = {state == FileState::kRecovered ? TransferState::kRecovered : TransferState::kVisible};
   query.is_deleted = state == FileState::kDeleted;
   return query;
 }

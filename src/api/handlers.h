@@ -59,6 +59,7 @@ HttpResponse abandon_transfer(const ApiCall& call);
 HttpResponse set_priority(const ApiCall& call);
 HttpResponse load_plan(const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);
+HttpResponse decommission_node(const ApiCall& call);
 HttpResponse set_draining(const ApiCall& call);
 HttpResponse set_inhibited(const ApiCall& call);
 

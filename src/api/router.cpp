@@ -31,7 +31,7 @@ const Route kRoutes[] = {
      list_transfers,
      {"node", "stream", "name", "direction", "state", "limit", "before"}},
     {"GET", "/v1/transfers/{id}", show_transfer, {"wait"}},
-    {"POST", "/v1/transfers/{id}/abandon", abandon_transfer},
+    {"POST", "/v1/transfers/{id}/abandon", abandon_transfer, {"predecessors"}},
     {"POST", "/v1/transfers/{id}/priority", set_priority, {"priority"}},
     {"GET", "/v1/transfers/{id}/content", download_content},
     {"POST", "/v1/transfers/{id}/verify", verify_content},
@@ -43,6 +43,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/advice", show_advice, {"size", "within", "stream"}},
     {"GET", "/v1/plan", show_plan},
     {"POST", "/v1/plan", load_plan, {"allow_empty"}},
+    {"POST", "/v1/decommission", decommission_node, {"node"}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},
     {"POST", "/v1/inhibit", set_inhibited, {"cancel"}},
 };

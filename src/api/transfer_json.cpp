@@ -65,9 +65,10 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   }
   if (status.state == TransferState::kVisible) {
     transfer.add_field("sequence", status.sequence);
-    transfer.add_field("path", status.path);
     transfer.add_field("is_deleted", status.is_deleted);
+    if (status.is_order_unproven) transfer.add_field("order_proven", false);
   }
+  if (!status.path.empty()) transfer.add_field("path", status.path);
   return transfer;
 }
 

@@ -1,4 +1,4 @@
-// obt abandon, priority, drain and inhibit.
+// obt abandon, priority, drain, inhibit and decommission.
 #include <thread>
 
 #include "cli/client_session.h"
@@ -13,6 +13,11 @@ namespace {
 struct TransferOptions {
   std::string id;
   std::int32_t priority = 0;
+  bool targets_predecessors = false;
+};
+
+struct DecommissionOptions {
+  std::string name;
 };
 
 struct InhibitOptions {
@@ -26,11 +31,14 @@ struct DrainOptions {
 };
 
 ExitStatus run_abandon(ClientSession& session, const TransferOptions& options) {
-  const Json transfer = session.client.abandon_transfer(options.id);
+  const Json transfer = session.client.abandon_transfer(
+      options.id, {{"predecessors", options.targets_predecessors ? "true" : "false"}});
   session.print_result(transfer, format_transfer_details(transfer));
-  if (transfer["state"] != "visible") return ExitStatus::kSuccess;
-  throw Error(ErrorCode::kInvalidArgument, "transfer {} is already visible and cannot be abandoned",
-              options.id);
+  const std::string state = transfer["state"];
+  if (options.targets_predecessors || (state != "visible" && state != "recovered"))
+    return ExitStatus::kSuccess;
+  throw Error(ErrorCode::kInvalidArgument, "transfer {} is already {} and cannot be abandoned", options.id,
+              state);
 }
 
 ExitStatus run_priority(ClientSession& session, const TransferOptions& options) {
@@ -61,8 +69,26 @@ ExitStatus run_drain(ClientSession& session, const DrainOptions& options) {
   return is_waiting() ? ExitStatus::kTimeout : ExitStatus::kSuccess;
 }
 
+ExitStatus run_decommission(ClientSession& session, const DecommissionOptions& options) {
+  const Json result = session.client.post_json("/v1/decommission", {{"node", options.name}});
+  session.print_result(result,
+                       fmt::format("{} is decommissioned: nothing waits for it until it is heard again\n",
+                                   result["node"].get<std::string>()));
+  return ExitStatus::kSuccess;
+}
+
+void register_decommission(Command command) {
+  command.add_option("name", &set_client_action(command, run_decommission).name, "The node that is gone")
+      .set_required();
+  command.set_footer(
+      "Pushes that only it held become failed. Example: obt decommission gs-03 --node archive-1");
+}
+
 void register_abandon(Command command) {
-  command.add_option("id", &set_client_action(command, run_abandon).id, "The transfer").set_required();
+  TransferOptions& options = set_client_action(command, run_abandon);
+  command.add_option("id", &options.id, "The transfer").set_required();
+  command.add_flag("--predecessors", &options.targets_predecessors,
+                   "Keep the transfer, and abandon whatever is not final before it in its stream");
   command.set_footer(
       "Works on the orbital node, and on an archive node while the orbital node is out of contact.");
 }
@@ -104,6 +130,8 @@ void register_drain(Command command) {
 void register_control_commands(Command root) {
   register_abandon(root.add_subcommand("abandon", "Abandon a transfer, which unblocks its stream"));
   register_priority(root.add_subcommand("priority", "Change a transfer's priority"));
+  register_decommission(
+      root.add_subcommand("decommission", "Declare a node gone for good, with whatever only it held"));
   register_drain(root.add_subcommand("drain", "Make a station hand over its data and take no new custody"));
   register_inhibit(root.add_subcommand("inhibit", "Stop all of a node's transmissions on space links"));
 }

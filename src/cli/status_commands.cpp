@@ -64,7 +64,7 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
   const Json page = client.get_json("/v1/status", query);
   fmt::print("{}{}", format_node_summary(page), format_problems(page["problems"]));
   if (has_two_tables) {
-    query["state"] = "visible,refused,abandoned";
+    query["state"] = "visible,refused,abandoned,recovered";
     query["limit"] = std::to_string(kRecentFinalRowCount);
     print_table("Newest final transfers (more with --state or --limit):",
                 client.get_json("/v1/status", query));
@@ -150,7 +150,7 @@ void register_status(Command command) {
       .set_choices({"push", "pull"});
   command
       .add_option("--state", &options.filters["state"],
-                  "Only these states: queued,active,failed,visible,refused,abandoned")
+                  "Only these states: queued,active,failed,visible,refused,abandoned,recovered")
       .set_validator(parse_states);
   command.add_option("--limit", &options.limit,
                      "The newest N transfers; 0 for all (default: 100, or 10000 with --json)");
@@ -166,7 +166,7 @@ void register_wait(Command command) {
   command
       .add_option("--timeout", &options.timeout, "Seconds, or a duration such as 10m; by default unlimited")
       .set_value_name("DURATION");
-  command.set_footer("Exit status: 0 visible, 3 refused, 4 timeout, 5 abandoned or failed.");
+  command.set_footer("Exit status: 0 visible, 3 refused, 4 timeout, 5 abandoned, failed or recovered.");
 }
 
 void register_events(Command command) {

@@ -51,7 +51,8 @@ ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status) {
   const Json state = transfer.is_null() ? Json() : transfer["state"];
   if (state == "visible") return ExitStatus::kSuccess;
   if (state == "refused") return ExitStatus::kRefused;
-  return state == "abandoned" || state == "failed" ? ExitStatus::kAbandonedOrFailed : pending_status;
+  return state == "abandoned" || state == "failed" || state == "recovered" ? ExitStatus::kAbandonedOrFailed
+                                                                           : pending_status;
 }
 
 Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline) {

@@ -18,9 +18,7 @@ BundleReceiver::BundleReceiver(NodeContext& context, MessageRouter& router, Ledg
                                SignalSender& signals)
     : context_(context), router_(router), ledger_(ledger), signals_(signals) {
   router_.add_handler<ManifestList>([this](const MessageOrigin& origin, const ManifestList& list) {
-    receive_manifests(origin.node, list.manifests, [this, peer = origin.node, list] {
-      manifest_list_observers.notify_observers(peer, list);
-    });
+    receive_manifests(origin.node, list.manifests, [] {});
   });
 }
 
@@ -151,9 +149,13 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
   const auto valid = std::make_shared<std::vector<Manifest>>(std::move(manifests));
   context_.loop.submit_work(
       WorkLane::kWrite,
-      [valid, &keys = context_.keys] {
-        std::erase_if(*valid,
-                      [&](const Manifest& manifest) { return !verify_manifest_signature(manifest, keys); });
+      [valid, &keys = context_.keys, is_relayed = !context_.is_orbital(peer)] {
+        std::erase_if(*valid, [&](const Manifest& manifest) {
+          // A node that has lost its disk cannot sign again what ground nodes took in before a key rotation.
+          const bool may_be_old = is_relayed && manifest.signer == manifest.orbital_node;
+          return !verify_manifest_signature(manifest, keys,
+                                            may_be_old ? RetiredKeys::kAccepted : RetiredKeys::kRejected);
+        });
       },
       [this, peer, valid, manifest_count, callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) valid->clear();

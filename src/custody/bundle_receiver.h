@@ -18,7 +18,6 @@ class BundleReceiver {
   std::size_t count_active_senders(NodeId peer) const;
 
   ObserverList<NodeId, CustodyEntry&, Range> stored_observers;
-  ObserverList<NodeId, const ManifestList&> manifest_list_observers;
   ObserverList<CustodyEntry&, const Manifest&> reply_observers;  // A verified reply to a pull.
   ObserverList<NodeId, ByteView> plan_observers;
 

@@ -46,7 +46,7 @@ struct PeerProgress {
 };
 
 // The state of other components in an entry's record: see StoredEntryTable.
-enum class RecordSection { kPins, kReply, kMaximum = kReply };
+enum class RecordSection { kPins, kReply, kPredecessorAbandonment, kMaximum = kPredecessorAbandonment };
 
 struct CustodyEntry {
   TransferId id;
@@ -69,7 +69,6 @@ struct CustodyEntry {
   bool is_tentative = false;  // Its manifest is not yet durable, so no other node may learn of it.
   IntervalSet receiving;      // Passed to the store and not yet durable.
   IntervalSet revoked;        // Acknowledged once, then lost by the custodian.
-  bool is_submitted_since_boot = false;
   MonotonicTime activity_time;
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.

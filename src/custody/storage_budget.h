@@ -50,10 +50,6 @@ class StorageBudget {
   ByteTotal evictable_pushes_;
 };
 
-constexpr std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
-
 constexpr std::uint64_t round_up_to_segments(std::uint64_t size_bytes) {
   return round_up_to_multiple(size_bytes, kMaximumSegmentBytes);
 }

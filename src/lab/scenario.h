@@ -96,8 +96,6 @@ struct Scenario {
 
   std::size_t get_header_bytes() const { return uses_ipv6 ? kIpv6UdpHeaderBytes : kIpv4UdpHeaderBytes; }
   const ScenarioNode& get_node(NodeId id) const { return nodes.at(id - 1); }
-  // Whether, at some time in [start, end], the node's clock is behind a value that it has already shown.
-  bool has_clock_regression(NodeId node, Duration start, Duration end) const;
 };
 
 }  // namespace obt

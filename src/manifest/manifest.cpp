@@ -56,6 +56,21 @@ void validate_content(const Manifest& manifest) {
   }
 }
 
+void validate_position(const Manifest& manifest) {
+  const ChainPosition& position = manifest.position;
+  const bool is_valid =
+      position ? manifest.direction == Direction::kPush && position.chain != kInitialChain &&
+                     std::max(position.index, manifest.base.index) <= kMaximumChainIndex &&
+                     manifest.base.chain != position.chain &&
+                     (manifest.base || manifest.base.chain == kInitialChain) &&
+                     (manifest.lineage.empty() || manifest.lineage.back().chain == position.chain)
+               : position.chain == kInitialChain && manifest.base == ChainPosition();
+  if (!is_valid) {
+    throw Error(ErrorCode::kInvalidArgument, "transfer {} has an invalid position: chain={} index={}",
+                to_string(manifest.id), format_hex(position.chain), position.index);
+  }
+}
+
 Bytes encode_signed_message(Manifest manifest) {
   manifest.signature = {};
   Encoder encoder(FieldLayout::kVersion1);
@@ -117,6 +132,7 @@ void validate_manifest(const Manifest& manifest) {
   if (manifest.predecessor == manifest.id) {
     throw Error(ErrorCode::kInvalidArgument, "transfer {} is its own predecessor", to_string(manifest.id));
   }
+  validate_position(manifest);
   if (manifest.content) {
     validate_content(manifest);
   } else if (manifest.direction == Direction::kPush) {
@@ -130,9 +146,12 @@ void sign_manifest(Manifest& manifest, NodeId signer, const KeyRing& keys) {
   manifest.signature = keys.sign_message(encode_signed_message(manifest));
 }
 
-bool verify_manifest_signature(const Manifest& manifest, const KeyRing& keys) {
-  return !has_unsigned_fields(manifest) &&
-         keys.verify_signature(manifest.signer, encode_signed_message(manifest), manifest.signature);
+bool verify_manifest_signature(const Manifest& manifest, const KeyRing& keys, RetiredKeys retired_keys) {
+  if (has_unsigned_fields(manifest)) return false;
+  const Bytes message = encode_signed_message(manifest);
+  return keys.verify_signature(manifest.signer, message, manifest.signature) ||
+         (retired_keys == RetiredKeys::kAccepted &&
+          keys.verify_retired_signature(manifest.signer, message, manifest.signature));
 }
 
 }  // namespace obt

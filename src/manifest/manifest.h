@@ -1,19 +1,29 @@
 // The signed description of a transfer.
 #pragma once
 
+#include "manifest/chain.h"
 #include "manifest/fragment.h"
 #include "manifest/ticket.h"
 #include "security/key_ring.h"
 
 namespace obt {
 
-enum class TransferState { kQueued, kActive, kFailed, kVisible, kRefused, kAbandoned, kMaximum = kAbandoned };
+enum class TransferState {
+  kQueued,
+  kActive,
+  kFailed,
+  kVisible,
+  kRefused,
+  kAbandoned,
+  kRecovered,
+  kMaximum = kRecovered
+};
 enum class InfeasiblePolicy { kQueue, kRefuse, kMaximum = kRefuse };
 enum class Compression { kNone, kZstd, kMaximum = kZstd };
 
 inline constexpr std::array<std::string_view, 2> kDirectionNames = {"push", "pull"};
-inline constexpr std::array<std::string_view, 6> kTransferStateNames = {"queued",  "active",  "failed",
-                                                                        "visible", "refused", "abandoned"};
+inline constexpr std::array<std::string_view, 7> kTransferStateNames = {
+    "queued", "active", "failed", "visible", "refused", "abandoned", "recovered"};
 inline constexpr std::array<std::string_view, 2> kInfeasiblePolicyNames = {"queue", "refuse"};
 
 constexpr bool is_final(TransferState state) { return state >= TransferState::kVisible; }
@@ -45,8 +55,7 @@ struct Manifest {
   Direction direction = Direction::kPush;
   std::string stream;
   std::optional<TransferId> predecessor;
-  // The predecessor, or its absence, comes from disk state that a wipe or a rollback may have changed.
-  bool is_first_since_boot = false;
+  bool is_first_since_boot = false;  // Unused, but signatures of version 1 cover it.
   std::string name;  // Push: one path component. Pull: the object name, published under its last component.
   std::optional<Content> content;
   std::optional<WallTime> deadline;
@@ -60,12 +69,18 @@ struct Manifest {
   Signature signature{};
   std::uint32_t signature_version = 1;  // 1 covers only the version 1 fields. sign_manifest() writes 2.
   std::optional<Ticket> ticket;         // Pulls only.
+  // Pushes only. One of format version 1 has no position.
+  ChainPosition position;
+  ChainPosition base;  // The stream's last position on the disk when the chain started.
+  Lineage lineage;     // It ends with the header of position.chain. Empty once that is known to be linked.
+  bool abandons_predecessors = false;
   Bytes unknown_fields;
 
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
-             if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket)
+             if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
+             position, base, lineage, abandons_predecessors)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };
@@ -77,6 +92,8 @@ void validate_object_name(std::string_view object);  // File names joined by '/'
 void validate_manifest(const Manifest& manifest);    // Names, sizes and segment size; not the signature.
 
 void sign_manifest(Manifest& manifest, NodeId signer, const KeyRing& keys);
-bool verify_manifest_signature(const Manifest& manifest, const KeyRing& keys);
+enum class RetiredKeys { kRejected, kAccepted };
+bool verify_manifest_signature(const Manifest& manifest, const KeyRing& keys,
+                               RetiredKeys retired_keys = RetiredKeys::kRejected);
 
 }  // namespace obt

@@ -5,7 +5,8 @@
 
 namespace obt {
 
-// Also the BPv7 creation timestamp of the transfer's fragments. Ids sort by creation time.
+// Also the BPv7 creation timestamp of the transfer's fragments. A clock may step, so ids do not
+// show the order of a stream.
 struct TransferId {
   static constexpr bool kHasFixedLayout = true;
   std::uint64_t creation_ms = 0;  // Milliseconds since 2000-01-01 UTC on the creator's clock.

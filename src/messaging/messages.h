@@ -22,17 +22,20 @@ enum class MessageType {
   kFileNotice,
   kDemand,
   kPrefetchList,
-  kManifestQuery,
+  kSurveyQuery,
   kNodeReport,
   kCommandList,
   kStatusList,
-  kBootReport,
+  kSurveyReply,
   kStalledPullList,
   kPullOfferList,
   kPullLogNotice,
   kDiskReport,
   kDiskReportReply,
-  kMaximum = kDiskReportReply,
+  kChainReport,
+  kChainNotice,
+  kPredecessorAbandonment,
+  kMaximum = kPredecessorAbandonment,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -131,10 +134,9 @@ struct FinalNotice {
 
 struct ManifestList {
   static constexpr MessageType kType = MessageType::kManifestList;
-  std::uint64_t query_nonce = 0;  // 0 if unsolicited.
   std::vector<Manifest> manifests;
 
-  OBT_FIELDS(query_nonce, manifests)
+  OBT_FIELDS(manifests)
 };
 
 // The type, the length, and the tagged fields.

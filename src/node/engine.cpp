@@ -69,6 +69,20 @@ class NodeEngine final : public Engine {
   void abandon_transfer(const TransferId& id, StatusCallback callback) override {
     get_endpoint("abandon").abandon_transfer(id, std::move(callback));
   }
+  void abandon_predecessors(const TransferId& id, StatusCallback callback) override {
+    const std::optional<TransferStatus> status = catalog_.find_status(id);
+    if (status && !is_final(status->state) && status->direction == Direction::kPush && !status->position) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "the position of push {} is not known, because its manifest has not arrived or is from release "
+          "0.2.0; abandon its predecessors by their ids",
+          to_string(id));
+    }
+    get_endpoint("abandon").abandon_predecessors(id, std::move(callback));
+  }
+  void decommission_node(NodeId node, EventLoop::Completion completion) override {
+    get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));
+  }
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override {
     get_endpoint("priority").set_priority(id, priority, std::move(callback));
   }

@@ -63,6 +63,10 @@ class Engine {
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) = 0;
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
   virtual void abandon_transfer(const TransferId& id, StatusCallback callback) = 0;
+  // Abandons whatever is not final before the transfer in its stream. The transfer itself continues.
+  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback) = 0;
+  // Archive nodes only. Completes with the error of the object store, if any.
+  virtual void decommission_node(NodeId node, EventLoop::Completion completion) = 0;
   virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) = 0;
   // Archive nodes only. Calls back with the new plan's version, or with nullopt if it cannot be ordered after
   // the fleet's plan, because neither the store nor a station is reachable.

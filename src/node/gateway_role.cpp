@@ -1,5 +1,7 @@
 #include "node/gateway_role.h"
 
+#include "push/relay/survey_responder.h"
+
 namespace obt {
 namespace {
 
@@ -13,11 +15,20 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       catalog_(services.catalog),
       archive_monitor_(*services.archive_monitor),
       shards_(agent_.context, agent_.ledger, replies_, archive),
-      sources_(services),
-      publication_(services, archive, statuses_, sources_, failures_, collector_),
+      sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
+               catalog_, services.passes),
+      decommissions_(agent_.context, agent_.peers, archive.get_object_store()),
+      publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
+                   catalog_, statuses_, failures_, survey_, decommissions_),
+      recovered_files_(agent_.context, archive.get_object_store()),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
-             sources_, shards_, [](NodeId, const BootId&) { return std::optional<Reason>(); }),
-      commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger, failures_),
+             sources_, shards_,
+             [this](NodeId node, const BootId& boot_id) {
+               return chains_.is_history_known(node, boot_id) ? std::nullopt
+                                                              : std::optional(chains_.explain_wait(node));
+             }),
+      commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger,
+                std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(services, statuses_, sources_) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
@@ -25,10 +36,34 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     for (auto& [id, entry] : agent_.ledger.get_entries()) agent_.ledger.schedule_notification(entry);
   });
   sources_.report_observers.add_observer(std::bind_front(&CommandDispatcher::send_commands, &commands_));
+  connect_pushes();
   connect_pulls();
 }
 
+void GatewayRole::connect_pushes() {
+  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
+  sources_.knowledge_observers.add_observer(
+      [this](const CustodyEntry& entry) { statuses_.schedule_update(entry.id); });
+  failures_.change_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, &commands_));
+  publication_.corruption_observers.add_observer([this](const CustodyEntry& entry) {
+    for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
+  });
+  publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
+    if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
+  });
+  agent_.router.add_handler<PredecessorAbandonment>(
+      [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
+        CustodyEntry* entry = agent_.ledger.find_entry(message.id);
+        if (entry != nullptr && agent_.context.is_gateway(origin.node))
+          publication_.abandon_predecessors(*entry);
+      });
+}
+
 void GatewayRole::connect_pulls() {
+  chains_.history_observers.add_observer(std::bind_front(&PullSource::resume_requests, &pulls_));
+  sources_.knowledge_observers.add_observer([this](const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
+  });
   sources_.report_observers.add_observer([this](NodeId orbital_node) {
     pulls_.handle_report(orbital_node, sources_.get_boot_id(orbital_node));
   });
@@ -42,6 +77,7 @@ void GatewayRole::connect_pulls() {
     const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
     if (entry != nullptr && entry->direction == Direction::kPull)
       return pulls_.handle_final_notice(origin.node, *entry, notice);
+    log_refresher_.handle_final_notice(origin, notice);
     publication_.handle_final_notice(origin, notice);
   });
   archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
@@ -62,10 +98,17 @@ void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback
   if (CustodyEntry* entry = agent_.ledger.find_entry(id)) {
     entry->is_abandonment_requested = true;
     agent_.ledger.mark_changed(*entry);
-    const bool is_decidable = entry->manifest || sources_.get_knowledge(id).is_orphaned;
+    const bool is_decidable = entry->manifest || failures_.has_source_lost(*entry);
     if (entry->direction == Direction::kPush && is_decidable)
       return statuses_.reply_when_final(id, std::move(callback));
   }
+  statuses_.reply_when_durable(id, std::move(callback));
+}
+
+void GatewayRole::abandon_predecessors(const TransferId& id, StatusCallback callback) {
+  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) publication_.abandon_predecessors(*entry);
+  for (const NodeId gateway : agent_.peers.get_open_gateways())
+    agent_.router.send_message(gateway, PredecessorAbandonment{id});
   statuses_.reply_when_durable(id, std::move(callback));
 }
 

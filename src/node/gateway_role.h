@@ -4,8 +4,10 @@
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
 #include "push/relay/copy_rebuilder.h"
-#include "push/sink/publication_driver.h"
-#include "transfer/gateway/command_dispatcher.h"
+#include "push/sink/chain_service.h"
+#include "push/sink/log_refresher.h"
+#include "push/sink/recovered_files.h"
+#include "transfer/command_dispatcher.h"
 #include "transfer/gateway/fleet_mirror.h"
 #include "transfer/transfer_factory.h"
 
@@ -17,9 +19,15 @@ class GatewayRole final : public TransferEndpoint {
 
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override;
   void abandon_transfer(const TransferId& id, StatusCallback callback) override;
+  void abandon_predecessors(const TransferId& id, StatusCallback callback) override;
+  void decommission_node(NodeId node, EventLoop::Completion completion) {
+    decommissions_.add_node(node, std::move(completion));
+  }
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
   std::vector<NodeSummary> list_summaries() const override;
-  bool is_catching_up() const override { return !publication_.has_read_logs() || !pulls_.has_read_logs(); }
+  bool is_catching_up() const override {
+    return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs();
+  }
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }
@@ -41,6 +49,7 @@ class GatewayRole final : public TransferEndpoint {
   bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
 
   void handle_change(const CustodyEntry& entry);
+  void connect_pushes();
   void connect_pulls();
   // If another gateway owns the pending transfer, passes the command to it, replies and returns true.
   bool forward_to_owner(const TransferId& id, TransferCommand command, const StatusCallback& callback);
@@ -50,6 +59,7 @@ class GatewayRole final : public TransferEndpoint {
   // In gateway_status.cpp.
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
+  std::optional<Reason> explain_obstacle(const CustodyEntry& entry, const Obstacle& obstacle) const;
 
   CustodyAgent& agent_;
   Catalog& catalog_;
@@ -67,9 +77,22 @@ class GatewayRole final : public TransferEndpoint {
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardServer shards_;
   SourceTracker sources_;
-  FailureDetector failures_{agent_, sources_};
-  ManifestCollector collector_{agent_, sources_};
+  DecommissionList decommissions_;
+  FailureDetector failures_{agent_.context, agent_.peers, agent_.ledger, agent_.claims,
+                            agent_.auditor, sources_,     decommissions_};
+  GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
+                       agent_.ledger,  agent_.receiver, decommissions_};
   PublicationDriver publication_;
+  LogRefresher log_refresher_{agent_.context,
+                              agent_.peers,
+                              agent_.ledger,
+                              agent_.signals,
+                              agent_.claims,
+                              catalog_,
+                              publication_.get_publisher()};
+  ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
+                       decommissions_, survey_,       publication_};
+  RecoveredFiles recovered_files_;
   PullSource pulls_;
   CommandDispatcher commands_;
   FleetMirror mirror_;

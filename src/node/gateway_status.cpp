@@ -48,21 +48,41 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   status.custody_bytes = std::max(status.custody_bytes, held_bytes);
   status.single_copy_bytes = std::min(status.single_copy_bytes, size_bytes - held_bytes) +
                              rebuilder_.get_single_copy_ranges(entry).count_bytes();
-  status.blocking_predecessor = publication_.find_blocker(entry.id);
-  if (const std::optional<std::string> failure = failures_.find_failure(entry.id)) {
+  const Publisher& publisher = publication_.get_publisher();
+  const Obstacle obstacle = publisher.find_obstacle(entry.id);
+  status.blocking_predecessor = obstacle.id;
+  if (const auto missing = entry.manifest ? std::nullopt : publisher.find_missing_push(entry.id))
+    status.stream = missing->manifest.stream;
+  if (const std::optional<Reason> failure = failures_.find_failure(entry.id)) {
     status.state = TransferState::kFailed;
-    status.reason = {ReasonCode::kDataLost, *failure};
-    if (!entry.manifest) status.stream = publication_.find_stream(entry);
+    status.reason = *failure;
   } else if (entry.is_abandonment_requested) {
     status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
+  } else if (const std::optional<Reason> wait_reason = failures_.find_wait_reason(entry.id)) {
+    status.state = TransferState::kQueued;
+    status.reason = *wait_reason;
   } else if (!entry.manifest) {
     status.reason = {ReasonCode::kWaitingForManifest, "waiting for its manifest"};
   } else if (agent_.ledger.has_whole_payload(entry)) {
-    describe_complete_payload(status, Reason{ReasonCode::kVerifying, "verifying"});
+    const std::optional<Reason> reason = explain_obstacle(entry, obstacle);
+    status.state = reason ? TransferState::kQueued : TransferState::kActive;
+    status.reason = reason.value_or(Reason{ReasonCode::kVerifying, "verifying"});
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kInGroundCustody, "in custody at stations, on its way to the archive"};
   }
+}
+
+std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
+                                                    const Obstacle& obstacle) const {
+  if (obstacle.kind == ObstacleKind::kNone) return std::nullopt;
+  if (obstacle.id) return explain_blocking(*obstacle.id);
+  if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);
+  return Reason{
+      ReasonCode::kWaitingForManifest,
+      fmt::format(
+          "waiting for the manifests of earlier pushes; if they are lost, run: obt abandon {} --predecessors",
+          to_string(entry.id))};
 }
 
 }  // namespace obt

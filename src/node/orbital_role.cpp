@@ -13,6 +13,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);
   });
+  chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });
   agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
   agent_.router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList& list) {
     if (!agent_.context.is_gateway(origin.node)) return;
@@ -42,6 +43,28 @@ void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback
   }
   if (is_open) abandon_push(*entry);
   statuses_.reply_when_durable(id, std::move(callback));
+}
+
+// The archive abandons the pushes that this disk lacks.
+void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback callback) {
+  CustodyEntry* entry = agent_.ledger.find_entry(id);
+  if (entry == nullptr || entry->is_closed()) return statuses_.reply_when_durable(id, std::move(callback));
+  std::vector<CustodyEntry*> predecessors;
+  for (CustodyEntry* other = find_predecessor(*entry); other != nullptr; other = find_predecessor(*other)) {
+    if (!other->is_closed()) predecessors.push_back(other);
+  }
+  for (CustodyEntry* other : predecessors)
+    entry->direction == Direction::kPush ? abandon_push(*other) : inbox_.abandon_pull(*other);
+  if (entry->direction == Direction::kPush)
+    registry_.revise_manifest(*entry, [](Manifest& manifest) { manifest.abandons_predecessors = true; });
+  statuses_.reply_when_durable(id, std::move(callback));
+}
+
+CustodyEntry* OrbitalRole::find_predecessor(const CustodyEntry& entry) {
+  if (entry.direction == Direction::kPush)
+    return entry.manifest->predecessor ? agent_.ledger.find_entry(*entry.manifest->predecessor) : nullptr;
+  const CustodyEntry* pull = inbox_.get_queue().find_predecessor(entry);
+  return pull == nullptr ? nullptr : agent_.ledger.find_entry(pull->id);
 }
 
 void OrbitalRole::abandon_push(CustodyEntry& entry) {
@@ -110,8 +133,7 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
     return;
   CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
   if (entry == nullptr || entry->is_closed()) return;
-  if (entry->direction == Direction::kPush && !command.failure.empty())
-    push_failures_[entry->id] = command.failure;
+  if (entry->direction == Direction::kPush && command.failure) push_failures_[entry->id] = *command.failure;
   statuses_.schedule_update(entry->id);
   // A command that waited in a mailbox must not undo a later change.
   if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {

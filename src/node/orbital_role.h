@@ -19,6 +19,7 @@ class OrbitalRole final : public TransferEndpoint {
   PushIntake& get_push_intake() { return intake_; }
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override;
   void abandon_transfer(const TransferId& id, StatusCallback callback) override;
+  void abandon_predecessors(const TransferId& id, StatusCallback callback) override;
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
   std::vector<NodeSummary> list_summaries() const override;
 
@@ -40,6 +41,7 @@ class OrbitalRole final : public TransferEndpoint {
   SendRank get_rank(const CustodyEntry& entry, NodeId) const override { return schedule_.get_rank(entry); }
   NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
 
+  CustodyEntry* find_predecessor(const CustodyEntry& entry);
   void abandon_push(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void handle_command(const TransferCommand& command);
@@ -61,7 +63,9 @@ class OrbitalRole final : public TransferEndpoint {
                              agent_.claims,  statuses_,    schedule_};
   InboxSpace inbox_space_;
   Inbox inbox_;
-  PushIntake intake_{agent_, statuses_, schedule_, registry_, inbox_space_};
+  ChainWriter chain_{agent_.context, agent_.peers, agent_.router};
+  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,
+                     statuses_,      schedule_,    registry_,      inbox_space_};
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                              agent_.claims,  agent_.flows, schedule_};
   ClaimRevoker revoker_{agent_.context, *agent_.link,  agent_.peers,
@@ -76,7 +80,7 @@ class OrbitalRole final : public TransferEndpoint {
       agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {
         return list_summaries().front();
       }};
-  std::map<TransferId, std::string> push_failures_;  // As the gateway last reported them.
+  std::map<TransferId, Reason> push_failures_;  // As the gateway last reported them.
   std::optional<WallTime> last_signal_time_;
 };
 

@@ -41,7 +41,7 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
         fmt::format("{}; the archive decides, as it may have the whole file", kAbandonmentReason)};
   } else if (const auto failure = push_failures_.find(entry.id); failure != push_failures_.end()) {
     status.state = TransferState::kFailed;
-    status.reason = {ReasonCode::kDataLost, failure->second};
+    status.reason = failure->second;
   } else if (receiver != entry.peers.end()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kSending, "sending to " + agent_.context.get_name(receiver->first)};
@@ -49,6 +49,10 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     describe_complete_payload(status,
                               Reason{ReasonCode::kInGroundCustody,
                                      "in custody on the ground; waiting for the archive's confirmation"});
+    if (chain_.get_wait_reason()) {
+      status.state = TransferState::kQueued;
+      status.reason = *chain_.get_wait_reason();
+    }
   }
 }
 

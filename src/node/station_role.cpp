@@ -1,6 +1,7 @@
 #include "node/station_role.h"
 
-#include "transfer/manifest_queries.h"
+#include "push/relay/survey_responder.h"
+#include "status/messages.h"
 
 namespace obt {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kSaturatedBacklogTime = 300ms;
 
 StationRole::StationRole(const RoleServices& services)
     : agent_(services.agent), catalog_(services.catalog), passes_(services.passes) {
-  serve_manifest_queries(agent_);
+  serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(
       std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));

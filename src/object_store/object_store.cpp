@@ -19,4 +19,9 @@ std::string format_object_key(std::string_view prefix, std::string_view stream, 
   return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, Path(name).filename().native());
 }
 
+std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,
+                                 std::string_view name) {
+  return fmt::format("{}/{}/{}/{}/{}", kRecoveredKey, node_name, stream, to_string(id), name);
+}
+
 }  // namespace obt

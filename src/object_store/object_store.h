@@ -102,10 +102,14 @@ class ObjectStore {
   std::shared_ptr<std::atomic<std::uint64_t>> staging_count_ = std::make_shared<std::atomic<std::uint64_t>>();
 };
 
+inline constexpr const char* kRecoveredKey = "recovered";
 inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.
 
 // The key of a visible file. `prefix` is "objects/NODE" or "inbox".
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name);
+// The key of a superseded push.
+std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,
+                                 std::string_view name);
 
 }  // namespace obt

@@ -1,85 +1,69 @@
 // The order in which one stream's pending transfers receive their sequence numbers. No I/O.
 //
-// Pending transfers form a forest under their predecessors. A root is ready if its predecessor has a sequence
-// number or it has none, and blocked if its predecessor is unknown. Several ready roots are a fork: orphaned
-// transfers go first, then the lowest id.
+// Pushes go by epoch and index. Transfers without a position precede them: pushes of format version 1, each
+// after its predecessor, and an inbox's pulls, in the order in which they were added.
 #pragma once
 
 #include <functional>
 #include <set>
 #include <unordered_map>
 
-#include "manifest/transfer_id.h"
+#include "order/stream_cursor.h"
 
 namespace obt {
-
-struct StreamPosition {
-  std::uint64_t last_sequence = 0;
-  // The last visible transfer, or the last of the abandoned ones that directly follow it.
-  std::optional<TransferId> last_id;
-  TransferId maximum_id;  // Of the transfers that have sequence numbers.
-  std::optional<TransferId> last_visible_id;
-
-  OBT_FIELDS(last_sequence, last_id, maximum_id, last_visible_id)
-};
-
-// Also reads version 1, which ends before last_visible_id.
-StreamPosition decode_stream_position(ByteView bytes);
-
-enum class StreamEffect {
-  kVisible,
-  kAbandonedSuccessor,  // Its predecessor is StreamPosition::last_id.
-  kAbandonedOnOtherBranch,
-};
 
 struct OrderedTransfer {
   TransferId id;
   std::uint64_t sequence = 0;
-  bool follows_predecessor = false;  // It comes directly after its predecessor.
-  bool has_competitor = false;       // Another pending branch could take this sequence number.
+  bool is_order_unproven = false;
 };
 
 class StreamOrder {
  public:
-  explicit StreamOrder(const StreamPosition& position = {}) : position_(position) {}
+  using OutcomePredicate = std::function<bool(const TransferId&)>;
+  using Visitor = std::function<bool(const OrderedTransfer&)>;
 
-  // Adds a transfer or changes its predecessor. is_predecessor_decided is ignored for a pending predecessor.
-  void add_transfer(const TransferId& id, const std::optional<TransferId>& predecessor,
-                    bool is_predecessor_decided);
-  void remove_transfer(const TransferId& id);  // Its successors become blocked.
-  void mark_orphaned(const TransferId& id);
-  // Removes `id` if it is pending. Its successors become ready. `sequence` may be an earlier one.
-  void assign_sequence(const TransferId& id, std::uint64_t sequence, StreamEffect effect);
+  // has_outcome is asked only about predecessors of format version 1.
+  StreamOrder(const ChainOrder& chains, const StreamCursor& cursor, OutcomePredicate has_outcome)
+      : chains_(chains), cursor_(cursor), has_outcome_(std::move(has_outcome)) {}
 
-  // Visits the transfers that descend from ready roots, in order, while `visitor` returns true.
-  void visit_in_order(const std::function<bool(const OrderedTransfer&)>& visitor) const;
-  std::optional<TransferId> find_blocker(const TransferId& id) const;
-  std::vector<TransferId> list_successors(const TransferId& id) const;
-  bool is_blocked_root(const TransferId& id) const { return blocked_roots_.contains(get_rank(id)); }
-  bool has_blocked_root() const { return !blocked_roots_.empty(); }
-  const StreamPosition& get_position() const { return position_; }
-  void set_position(const StreamPosition& position) { position_ = position; }
+  void add_transfer(const Manifest& manifest);  // It must not be pending.
+  void remove_transfer(const TransferId& id);   // No effect unless it is pending.
+  // Removes and returns the transfers that can no longer get a sequence number.
+  std::vector<TransferId> take_superseded_transfers();
+
+  // Visits the transfers that could be decided in a row, while `visitor` returns true.
+  void visit_in_order(const Visitor& visitor) const;
+  const StreamEntry* find_first() const;
+  Obstacle find_obstacle(const TransferId& id) const;
+  bool is_before(const TransferId& id, const TransferId& later_id) const;  // False if that is not yet known.
+  // The last linked chain whose base is behind what the cursor or the pending pushes show.
+  std::optional<ChainId> find_chain_after_loss() const;
+  std::vector<ChainEnd> list_chain_ends() const;  // The last pending push of each chain.
 
  private:
-  struct Entry {
-    std::optional<TransferId> predecessor;
-    bool is_orphaned = false;
+  using RankedIds = std::set<std::pair<std::uint64_t, TransferId>>;
+
+  struct RankedEntry : StreamEntry {
+    std::uint64_t rank = 0;  // Its key in roots_ or in pending_chains_.
   };
 
-  struct Rank {
-    bool is_known_to_source = true;
-    TransferId id;
+  bool visit_unchained(StreamCursor& cursor, const Visitor& visitor) const;
+  std::vector<const RankedIds*> list_linked_chains() const;  // By epoch.
+  std::vector<TransferId> list_successors(const TransferId& id) const;
+  bool awaits_version_1_predecessor(const StreamCursor& cursor, const StreamEntry& entry) const;
+  bool is_root_superseded(const StreamCursor& cursor, const StreamEntry& entry) const;
 
-    auto operator<=>(const Rank&) const = default;
-  };
-
-  Rank get_rank(const TransferId& id) const { return {!entries_.at(id).is_orphaned, id}; }
-
-  StreamPosition position_;
-  std::unordered_map<TransferId, Entry> entries_;
+  const ChainOrder& chains_;
+  const StreamCursor& cursor_;
+  OutcomePredicate has_outcome_;
+  std::unordered_map<TransferId, RankedEntry> entries_;
+  std::map<ChainId, RankedIds> pending_chains_;
+  // These describe the transfers without a position.
+  RankedIds roots_;                                    // Their predecessors are not pending.
   std::set<std::pair<TransferId, TransferId>> edges_;  // (predecessor, pending successor)
-  std::set<Rank> ready_roots_;
-  std::set<Rank> blocked_roots_;
+  std::size_t unchained_count_ = 0;
+  std::uint64_t added_pull_count_ = 0;
 };
 
 }  // namespace obt

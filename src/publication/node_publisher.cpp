@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace obt {
 namespace {
 
-// Another gateway may decide a pending transfer, or the unknown predecessor of a blocked one.
+// Another gateway may decide a pending transfer, or the missing predecessor of a blocked one.
 constexpr Duration kPendingPollInterval = 5s;
 constexpr Duration kBlockedPollInterval = 500ms;
 // The author of an open batch is usually alive, and finishes it without hashing its objects again.
@@ -13,24 +15,86 @@ constexpr Duration kTakeoverDelay = 500ms;
 constexpr Duration kOpenBatchPollInterval = 50ms;
 // A batch's two records take two round trips, so this many objects use 80% of a remote store's limit.
 constexpr std::size_t kMinimumRemoteBatchDepth = 8;
+constexpr std::size_t kMaximumActiveStreams = 256;
+constexpr std::size_t kMaximumDequeuedStreams = 256;  // In one callback.
+constexpr std::size_t kMaximumBatchRestatements = 1024;
 constexpr std::uint64_t kInboxTrimBatchCount = 16;
 
 }  // namespace
 
-NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbital_node)
+NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbital_node,
+                             const SnapshotRecord& stored_state)
     : context_(context),
-      orbital_node_(orbital_node.id),
-      key_prefix_(context.is_inbox ? "inbox" : "objects/" + orbital_node.name),
+      node_{orbital_node.id, orbital_node.name, {context.environment.store, orbital_node.name}},
       log_(context.object_store, orbital_node.name, context.environment.self),
-      update_timer_(context.environment.loop, [this] { update_streams(); }),
-      poll_timer_(context.environment.loop, [this] { poll_log(); }) {}
+      chain_publisher_(node_.chains, node_.id, context.client, [this] { request_update(); }),
+      update_timer_(context.environment.loop, [this] { update_node(); }),
+      poll_timer_(context.environment.loop, [this] { poll_log(); }) {
+  restore_state(stored_state);
+  for (const auto& [name, stream] : stored_state.streams) {
+    for (const Manifest& manifest : stream.abandonments) {
+      get_stream(name).restore_abandonment(manifest);
+      add_manifest_lineage(manifest);
+    }
+  }
+}
+
+void NodePublisher::restore_state(const SnapshotRecord& snapshot) {
+  position_ = snapshot.position;
+  node_.chains = snapshot.chains;
+  for (const auto& [name, stream] : snapshot.streams) cursors_[name] = stream.cursor;
+}
+
+void NodePublisher::replace_state(const SnapshotRecord& snapshot) {
+  for (auto& [name, cursor] : cursors_) node_.writer.put_cursor(name, cursor = {});
+  restore_state(snapshot);
+  chain_publisher_.restart_planning();
+  for (auto& [name, stream] : streams_)
+    stream.reopen_transfers(std::bind_front(&NodePublisher::add_manifest_lineage, this));
+  node_.writer.put_snapshot(snapshot);
+  const WallTime now = context_.environment.loop.get_wall_time();
+  for (const auto& [name, stream] : snapshot.streams) {
+    for (const Manifest& manifest : stream.abandonments)
+      apply_decision({.manifest = manifest, .kind = DecisionKind::kAbandon, .time = now});
+  }
+  is_caught_up_ = false;
+  request_update();
+  context_.client.handle_chain_decisions(node_.id);
+}
 
 StreamPublisher& NodePublisher::get_stream(const std::string& name) {
-  const auto handle_change = [this, name] {
-    changed_streams_.insert(name);
-    request_update();
-  };
-  return streams_.try_emplace(name, context_, key_prefix_, handle_change).first->second;
+  if (const auto stream = streams_.find(name); stream != streams_.end()) return stream->second;
+  return streams_.try_emplace(name, context_, node_, cursors_[name], [this, name] { enqueue_stream(name); })
+      .first->second;
+}
+
+void NodePublisher::add_manifest(const Manifest& manifest) {
+  get_stream(manifest.stream).add_manifest(manifest);
+  add_manifest_lineage(manifest);
+}
+
+// A manifest has no lineage if its node had heard that the chain was linked.
+void NodePublisher::add_manifest_lineage(const Manifest& manifest) {
+  if (node_.chains.is_decided(manifest.position.chain)) return;
+  add_lineage(manifest.lineage.empty() ? Lineage{{manifest.position.chain}} : manifest.lineage,
+              LineageSource::kManifest);
+}
+
+// Another gateway may have decided a chain that is new here.
+void NodePublisher::add_lineage(const Lineage& lineage, LineageSource source) {
+  if (chain_publisher_.add_lineage(lineage, source)) is_caught_up_ = false;
+}
+
+std::optional<ChainSummary> NodePublisher::exchange_lineage(const Lineage& lineage) {
+  add_lineage(lineage, LineageSource::kReport);
+  if (is_caught_up_) return chain_publisher_.compose_summary(lineage);
+  request_update();
+  return std::nullopt;
+}
+
+void NodePublisher::abandon_predecessors(const Manifest& manifest) {
+  streams_.at(manifest.stream).abandon_predecessors(manifest.id);
+  chain_publisher_.force_link(manifest.position.chain);
 }
 
 void NodePublisher::refresh_outcomes(std::function<void()> callback) {
@@ -38,25 +102,70 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
   request_update();
 }
 
-void NodePublisher::update_streams() {
-  CandidatesByStream candidates;
-  if (!is_log_busy_) changed_streams_.merge(std::exchange(waiting_streams_, {}));
-  if (is_caught_up_) {
-    for (const std::string& name : std::exchange(changed_streams_, {})) update_stream(name, candidates);
-  }
-  const bool needs_read = !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty();
-  if (!is_log_busy_ && (needs_read || !candidates.empty())) start_batch_job(create_intent(candidates));
+void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outcomes) {
+  for (const PublicationOutcome& outcome : outcomes)
+    restatements_[outcome.manifest.id] = to_decision(outcome);
+  request_update();
 }
 
-void NodePublisher::update_stream(const std::string& name, CandidatesByStream& candidates) {
-  StreamPublisher& stream = streams_.at(name);
-  std::vector<OrderedTransfer> transfers = stream.advance_stream();
-  schedule_poll(stream);
-  if (transfers.empty() && !stream.needs_lookup()) return;
-  waiting_streams_.insert(name);
-  if (is_log_busy_ || takeover_time_) return;
-  if (stream.needs_lookup()) return start_lookup_job(stream);
-  candidates[name] = std::move(transfers);
+void NodePublisher::enqueue_stream(const std::string& name) {
+  if (active_streams_.contains(name)) {
+    changed_active_streams_.insert(name);
+  } else if (queued_streams_.insert(name).second) {
+    stream_queue_.push_back(name);
+  }
+  request_update();
+}
+
+void NodePublisher::update_node() {
+  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_;
+  std::optional<ChainUpdate> chain_update = may_propose ? chain_publisher_.propose_update() : std::nullopt;
+  CandidatesByStream candidates = is_caught_up_ ? advance_streams() : CandidatesByStream();
+  schedule_poll();
+  if (is_log_busy_) return;
+  IntentRecord intent =
+      may_propose && is_caught_up_ ? create_intent(candidates, std::move(chain_update)) : IntentRecord();
+  if (!intent.is_empty() || !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty())
+    start_batch_job(std::move(intent));
+}
+
+NodePublisher::CandidatesByStream NodePublisher::advance_streams() {
+  const bool was_loss_suspected = node_.chains.is_loss_suspected();
+  CandidatesByStream candidates;
+  if (!is_log_busy_) changed_active_streams_.merge(std::exchange(proposing_streams_, {}));
+  for (const std::string& name : std::exchange(changed_active_streams_, {})) advance_stream(name, candidates);
+  const auto can_dequeue = [this] {
+    return !stream_queue_.empty() && active_streams_.size() < kMaximumActiveStreams;
+  };
+  for (std::size_t count = 0; count < kMaximumDequeuedStreams && can_dequeue(); ++count) {
+    const std::string name = std::move(stream_queue_.front());
+    stream_queue_.pop_front();
+    advance_stream(name, candidates);
+    queued_streams_.erase(name);
+  }
+  // One stream's sign of a disk loss also holds back those that were advanced before it.
+  const bool has_new_suspicion = node_.chains.is_loss_suspected() && !was_loss_suspected;
+  if (has_new_suspicion) candidates.clear();
+  if (has_new_suspicion || can_dequeue()) request_update();
+  return candidates;
+}
+
+void NodePublisher::advance_stream(const std::string& name, CandidatesByStream& candidates) {
+  const auto stream = streams_.find(name);
+  if (stream == streams_.end()) return;
+  StreamProgress progress = stream->second.advance_stream();
+  const auto set_membership = [&](std::set<std::string>& names, bool is_member) {
+    if (is_member) {
+      names.insert(name);
+    } else {
+      names.erase(name);
+    }
+  };
+  set_membership(proposing_streams_, !progress.candidates.empty());
+  set_membership(active_streams_, !progress.candidates.empty() || progress.is_staging_complete_file);
+  set_membership(blocked_streams_, progress.lacks_manifest);
+  if (!progress.candidates.empty()) candidates[name] = std::move(progress.candidates);
+  if (!stream->second.has_pending_transfers()) streams_.erase(stream);
 }
 
 // A batch lasts as long as its longest stream takes, and every other stream waits for it. So a long backlog
@@ -64,23 +173,32 @@ void NodePublisher::update_stream(const std::string& name, CandidatesByStream& c
 std::size_t NodePublisher::compute_batch_depth(const CandidatesByStream& candidates) const {
   std::size_t depth = SIZE_MAX;
   if (!context_.object_store.is_remote() || candidates.empty()) return depth;
-  for (const auto& [name, stream] : streams_) {
-    if (const auto entry = candidates.find(name); entry != candidates.end()) {
-      depth = std::min(depth, entry->second.size());
-    } else if (stream.has_staging_jobs()) {
-      depth = 0;
-    }
+  for (const std::string& name : active_streams_) {
+    const auto entry = candidates.find(name);
+    depth = std::min(depth, entry == candidates.end() ? 0 : entry->second.size());
   }
   return std::max(depth, kMinimumRemoteBatchDepth);
 }
 
-IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates) const {
-  IntentRecord intent{.author = context_.environment.self, .maximum_id = position_.maximum_id};
-  const std::size_t depth = compute_batch_depth(candidates);
-  for (const auto& [name, transfers] : candidates) {
-    for (const OrderedTransfer& transfer : std::span(transfers).first(std::min(depth, transfers.size()))) {
-      intent.proposals.push_back(streams_.at(name).make_proposal(transfer));
-      if (transfer.sequence > 0) intent.maximum_id = std::max(intent.maximum_id, transfer.id);
+// Restatements and chain updates change what the guards allow, so each has a batch to itself.
+IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
+                                          std::optional<ChainUpdate> update) const {
+  IntentRecord intent{.author = context_.environment.self};
+  if (!restatements_.empty()) {
+    for (const auto& [id, decision] : restatements_ | std::views::take(kMaximumBatchRestatements))
+      intent.proposals.push_back({decision});
+  } else if (update) {
+    for (const auto& [name, stream] : streams_) {
+      if (std::vector<ChainEnd> ends = stream.list_chain_ends(*update); !ends.empty())
+        update->chain_ends[name] = std::move(ends);
+    }
+    intent.chain_update = std::move(update);
+  } else {
+    const std::size_t depth = compute_batch_depth(candidates);
+    for (const auto& [name, stream_candidates] : candidates) {
+      for (const Candidate& candidate :
+           std::span(stream_candidates).first(std::min(depth, stream_candidates.size())))
+        intent.proposals.push_back(streams_.at(name).make_proposal(candidate));
     }
   }
   return intent;
@@ -92,8 +210,7 @@ void NodePublisher::start_batch_job(IntentRecord intent) {
   const Takeover takeover = is_overdue ? Takeover::kAnyBatch : Takeover::kOwnBatch;
   submit_log_job(
       [this, segment, takeover, index = position_.next_index, intent = std::move(intent)] {
-        *segment =
-            intent.proposals.empty() ? log_.read_batches(index, takeover) : log_.append_batch(index, intent);
+        *segment = intent.is_empty() ? log_.read_batches(index, takeover) : log_.append_batch(index, intent);
       },
       [this, segment, callback_count = refresh_callbacks_.size()] {
         handle_segment(*segment);
@@ -106,32 +223,57 @@ void NodePublisher::start_batch_job(IntentRecord intent) {
 }
 
 void NodePublisher::handle_segment(const LogSegment& segment) {
-  is_caught_up_ = segment.is_at_end;
+  is_caught_up_ = false;
   if (!segment.commits.empty() || !segment.has_open_batch) takeover_time_.reset();
   if (segment.has_open_batch) wait_for_open_batch();
-  if (segment.commits.empty()) return;
+  bool has_chain_update = false;
   for (const CommitRecord& commit : segment.commits) {
-    position_ = {position_.next_index + 1, commit.maximum_id};
-    apply_decisions(commit.decisions);
+    ++position_.next_index;
+    if (commit.chain_update) apply_chain_update(*commit.chain_update);
+    has_chain_update |= commit.chain_update.has_value();
+    for (const Decision& decision : commit.decisions) apply_decision(decision);
     for (const TransferId& id : commit.lost_ids) {
       if (context_.pending_streams.contains(id)) context_.pending_streams.at(id)->handle_lost_object(id);
     }
-    if (!context_.is_inbox && position_.next_index % kSnapshotInterval == 0) write_snapshot();
+    if (!context_.is_inbox && is_snapshot_due(position_.next_index, cursors_.size())) write_snapshot();
   }
-  store_position();
+  is_caught_up_ = segment.is_at_end;
+  if (segment.commits.empty()) return;
+  retry_delay_ = {};
+  log_error_.reset();
+  node_.writer.put_position(position_);
   if (context_.is_inbox) trim_inbox_log();
+  if (!has_chain_update) return;
+  node_.writer.put_chains(node_.chains);
+  for (const auto& [name, stream] : streams_) enqueue_stream(name);
+  context_.client.handle_chain_decisions(node_.id);
 }
 
-void NodePublisher::store_position() {
-  const PublisherRecordKey key{PublisherRecordKind::kLog, orbital_node_};
-  context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
-                                        encode_stored_value(position_));
+void NodePublisher::apply_chain_update(const ChainUpdate& update) {
+  for (const ChainDecision& decision : update.decisions) node_.chains.apply_decision(decision);
+  node_.chains.apply_survey(update.survey);
+  chain_publisher_.restart_planning();
+  for (const auto& [name, ends] : update.chain_ends) {
+    StreamCursor& cursor = cursors_[name];
+    for (const ChainEnd& end : ends) cursor.add_chain_end(end);
+    node_.writer.put_cursor(name, cursor);
+  }
+}
+
+void NodePublisher::apply_decision(const Decision& decision) {
+  restatements_.erase(decision.manifest.id);
+  const std::optional<PublicationOutcome> outcome =
+      get_stream(decision.manifest.stream).apply_decision(decision);
+  if (context_.pending_streams.contains(decision.manifest.id)) add_manifest_lineage(decision.manifest);
+  if (outcome) context_.client.handle_outcome(*outcome);
 }
 
 // It is not retried, because a reader can use an earlier snapshot or none.
 void NodePublisher::write_snapshot() {
-  SnapshotRecord snapshot{.position = position_};
-  for (const auto& [name, stream] : streams_) snapshot.streams[name] = stream.create_snapshot();
+  SnapshotRecord snapshot{.position = position_, .chains = node_.chains};
+  for (const auto& [name, cursor] : cursors_) snapshot.streams[name].cursor = cursor;
+  for (const auto& [name, stream] : streams_)
+    snapshot.streams[name].abandonments = stream.list_abandonments();
   context_.environment.loop.submit_work(
       WorkLane::kRequest, [this, snapshot = std::move(snapshot)] { log_.write_snapshot(snapshot); },
       [](const std::optional<Error>& error) {
@@ -149,29 +291,14 @@ void NodePublisher::start_snapshot_search() {
   submit_log_job([this, snapshot, batch_count,
                   index = position_.next_index] { *snapshot = log_.find_snapshot(index, batch_count); },
                  [this, snapshot] {
-                   if (*snapshot) apply_snapshot(**snapshot);
+                   if (*snapshot) replace_state(**snapshot);
                  });
-}
-
-void NodePublisher::apply_snapshot(const SnapshotRecord& snapshot) {
-  position_ = snapshot.position;
-  store_position();
-  for (const auto& [name, stream] : snapshot.streams) {
-    get_stream(name).restore_position(stream.position);
-    changed_streams_.insert(name);
-    const PublisherRecordKey key{PublisherRecordKind::kStream, orbital_node_, name};
-    context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
-                                          encode_stored_value(stream.position));
-    for (const Manifest& manifest : stream.abandonments)
-      apply_decisions(
-          {{.manifest = manifest, .is_abandoned = true, .time = context_.environment.loop.get_wall_time()}});
-  }
 }
 
 // A gateway that only follows the log leaves the batch to others. If every gateway repeated a slow batch,
 // their requests would slow the store further.
 void NodePublisher::wait_for_open_batch() {
-  if (waiting_streams_.empty() && !context_.client.is_owner(orbital_node_)) {
+  if (proposing_streams_.empty() && !context_.client.is_owner(node_.id)) {
     takeover_time_.reset();
     poll_timer_.arm_after(kPendingPollInterval);
   } else if (!takeover_time_) {
@@ -180,18 +307,8 @@ void NodePublisher::wait_for_open_batch() {
   suspend_log(kOpenBatchPollInterval);
 }
 
-void NodePublisher::start_lookup_job(StreamPublisher& stream) {
-  const std::set<TransferId> ids = stream.list_lookup_ids();
-  const auto decisions = std::make_shared<std::vector<Decision>>();
-  submit_log_job(
-      [this, decisions, ids, index = position_.next_index] { *decisions = log_.find_decisions(index, ids); },
-      [this, decisions, ids, &stream] {
-        stream.finish_lookup(ids);
-        apply_decisions(*decisions);
-      });
-}
-
 void NodePublisher::submit_log_job(std::function<void()> work, std::function<void()> on_success) {
+  OBT_CHECK(!is_log_busy_);
   is_log_busy_ = true;
   auto completion = [this, on_success = std::move(on_success)](const std::optional<Error>& error) {
     if (!error) {
@@ -199,7 +316,8 @@ void NodePublisher::submit_log_job(std::function<void()> work, std::function<voi
       request_update();
       return on_success();
     }
-    spdlog::warn("publication below {} will be retried: {}", key_prefix_, error->what());
+    spdlog::warn("publication for {} will be retried: {}", node_.name, error->what());
+    log_error_ = error->what();
     is_caught_up_ = false;  // The failed operation may have created a record.
     suspend_log(retry_delay_.take_delay());
   };
@@ -215,26 +333,14 @@ void NodePublisher::suspend_log(Duration duration) {
   });
 }
 
-void NodePublisher::apply_decisions(const std::vector<Decision>& decisions) {
-  for (const Decision& decision : decisions) {
-    retry_delay_ = {};
-    const std::optional<PublicationOutcome> outcome =
-        get_stream(decision.manifest.stream).apply_decision(decision);
-    if (outcome) context_.client.handle_outcome(*outcome);
-  }
-}
-
-void NodePublisher::schedule_poll(const StreamPublisher& stream) {
-  if (context_.is_inbox || !stream.has_pending_transfers()) return;
-  const bool is_blocked = stream.has_blocked_root() && context_.client.is_owner(orbital_node_);
+void NodePublisher::schedule_poll() {
+  if (context_.is_inbox || (streams_.empty() && !chain_publisher_.is_waiting())) return;
+  const bool is_blocked = !blocked_streams_.empty() && context_.client.is_owner(node_.id);
   poll_timer_.arm_after(is_blocked ? kBlockedPollInterval : kPendingPollInterval);
 }
 
 void NodePublisher::poll_log() {
-  if (context_.environment.cluster.list_nodes(Role::kArchive).size() < 2) return;
-  refresh_outcomes([this] {
-    for (const auto& [name, stream] : streams_) schedule_poll(stream);
-  });
+  if (context_.environment.cluster.list_nodes(Role::kArchive).size() > 1) refresh_outcomes([] {});
 }
 
 // The inbox has no other reader, so batches before the durable log position are never read again.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <ranges>
 
 #include "object_store/record_format.h"
@@ -10,7 +11,10 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kMaximumBatchesPerRead = 128;
-constexpr int kMaximumSnapshotAttempts = 8;
+constexpr int kAdjacentSnapshotAttempts = 8;
+constexpr std::size_t kStreamsPerSnapshotInterval = 1024;
+constexpr std::array kStatesByDecisionKind{TransferState::kVisible, TransferState::kAbandoned,
+                                           TransferState::kRecovered};
 constexpr std::string_view kIntent = "intent";
 constexpr std::string_view kCommit = "commit";
 constexpr std::string_view kSnapshot = "snapshot";
@@ -39,6 +43,40 @@ std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
 
 }  // namespace
 
+std::string format_decided_key(const std::string& node_name, const Manifest& manifest,
+                               std::uint64_t sequence) {
+  if (sequence == 0) return format_recovered_key(node_name, manifest.stream, manifest.id, manifest.name);
+  return format_object_key(manifest.direction == Direction::kPull ? "inbox" : "objects/" + node_name,
+                           manifest.stream, sequence, manifest.name);
+}
+
+std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std::string& node_name,
+                                             const ObjectStore& store) {
+  if (decision.kind == DecisionKind::kSkip) return std::nullopt;
+  PublicationOutcome outcome{.manifest = decision.manifest,
+                             .state = kStatesByDecisionKind.at(static_cast<std::size_t>(decision.kind)),
+                             .sequence = decision.sequence,
+                             .time = decision.time,
+                             .node_name = node_name,
+                             .is_order_unproven = decision.is_order_unproven,
+                             .is_missing = decision.is_missing};
+  if (decision.kind != DecisionKind::kAbandon)
+    outcome.path = store.format_location(format_decided_key(node_name, decision.manifest, decision.sequence));
+  return outcome;
+}
+
+Decision to_decision(const PublicationOutcome& outcome) {
+  const auto* const state = std::ranges::find(kStatesByDecisionKind, outcome.state);
+  OBT_CHECK(state != kStatesByDecisionKind.end());
+  return {outcome.manifest,          static_cast<DecisionKind>(state - kStatesByDecisionKind.begin()),
+          outcome.sequence,          outcome.time,
+          outcome.is_order_unproven, outcome.is_missing};
+}
+
+bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count) {
+  return next_index % (kSnapshotInterval * std::bit_ceil(stream_count / kStreamsPerSnapshotInterval)) == 0;
+}
+
 PublicationLog::PublicationLog(ObjectStore& store, const std::string& name, NodeId self)
     : store_(store), key_(fmt::format("{}/{}", kRecordsKey, name)), self_(self) {}
 
@@ -65,26 +103,6 @@ LogSegment PublicationLog::append_batch(std::uint64_t index, const IntentRecord&
   return {.commits = {finish_batch(index, intent, StagingOrigin::kThisProcess)}, .is_at_end = true};
 }
 
-std::vector<Decision> PublicationLog::find_decisions(std::uint64_t end_index,
-                                                     std::set<TransferId> ids) const {
-  std::vector<Decision> decisions;
-  if (ids.empty()) return decisions;
-  std::uint64_t index = bisect_indices(0, end_index, [&](std::uint64_t candidate) {
-    const std::optional<CommitRecord> commit = read_commit(candidate);
-    return !commit || commit->maximum_id < *ids.begin();
-  });
-  while (index < end_index && !ids.empty()) {
-    const std::vector<CommitRecord> commits = read_commits(index);
-    for (const CommitRecord& commit : commits | std::views::take(end_index - index)) {
-      for (const Decision& decision : commit.decisions) {
-        if (decision.sequence > 0 && ids.erase(decision.manifest.id) > 0) decisions.push_back(decision);
-      }
-    }
-    index += std::max<std::size_t>(commits.size(), 1);  // remove_batches() may have removed this batch.
-  }
-  return decisions;
-}
-
 void PublicationLog::write_snapshot(const SnapshotRecord& snapshot) const {
   store_.create_record(format_key(snapshot.position.next_index, kSnapshot), encode_record(snapshot));
 }
@@ -100,8 +118,7 @@ std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
   while (is_skippable(distance)) distance *= 2;
   std::uint64_t candidate =
       (index + bisect_indices(0, distance, is_skippable)) / kSnapshotInterval * kSnapshotInterval;
-  for (int count = 0; count < kMaximumSnapshotAttempts && candidate > index;
-       ++count, candidate -= kSnapshotInterval) {
+  for (int count = 1; candidate > index; ++count) {
     try {
       if (auto snapshot = load_record<SnapshotRecord>(store_, format_key(candidate, kSnapshot)))
         return snapshot;
@@ -109,6 +126,9 @@ std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
       if (error.get_code() != ErrorCode::kMalformedData) throw;
       spdlog::warn("ignoring a snapshot: {}", error.what());
     }
+    // Large snapshots are at multiples of higher powers of two.
+    candidate =
+        count < kAdjacentSnapshotAttempts ? candidate - kSnapshotInterval : candidate & (candidate - 1);
   }
   return std::nullopt;
 }
@@ -159,7 +179,7 @@ CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingO
     jobs.emplace_back([&] { stream.decided_count = expose_stream(store_, stream.proposals, origin); });
   store_.run_jobs(jobs);
 
-  CommitRecord commit{.maximum_id = intent.maximum_id};
+  CommitRecord commit{.chain_update = intent.chain_update};
   for (const auto& [proposals, decided_count] : std::views::values(streams)) {
     for (const Proposal* proposal : std::span(proposals).first(decided_count))
       commit.decisions.push_back(proposal->decision);

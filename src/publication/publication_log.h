@@ -5,74 +5,104 @@
 // holds the decisions that took effect. If a staged object is lost or corrupt, its decision and the later
 // ones of its stream are left out of the commit, and those transfers stay undecided.
 //
-// Every kSnapshotInterval batches, INDEX.snapshot holds the effect of all earlier batches, so that a gateway
-// which is far behind need not read them.
+// At multiples of kSnapshotInterval, INDEX.snapshot holds the effect of all earlier batches, so that a
+// gateway which is far behind need not read them.
 #pragma once
 
-#include <set>
-
-#include "manifest/manifest.h"
 #include "object_store/object_store.h"
-#include "order/stream_order.h"
+#include "publication/publisher.h"
 
 namespace obt {
 
 inline constexpr const char* kRecordsKey = "records";  // Its children are the names of the logs.
 inline constexpr std::uint64_t kSnapshotInterval = 256;
 
+enum class DecisionKind {
+  kPublish,
+  kAbandon,
+  kRecover,  // The push is superseded, and its file goes to recovered/.
+  kSkip,     // The push stays pending, and the cursor moves to just before it.
+  kMaximum = kSkip,
+};
+
 struct Decision {
   Manifest manifest;
-  bool is_abandoned = false;
+  DecisionKind kind = DecisionKind::kPublish;
   // 0 for an abandonment ahead of its predecessors. A second decision later gives it a sequence number.
   std::uint64_t sequence = 0;
   WallTime time;
+  bool is_order_unproven = false;
+  bool is_missing = false;
 
-  OBT_FIELDS(manifest, is_abandoned, sequence, time)
+  OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing)
+  OBT_VERSION_1_FIELDS(manifest, kind, sequence, time)
 };
 
 struct Proposal {
   Decision decision;
-  std::optional<StagedObject> object;  // Absent for an abandonment.
+  std::optional<StagedObject> object;
 
   OBT_FIELDS(decision, object)
 };
 
+struct ChainUpdate {
+  std::vector<ChainDecision> decisions;
+  SurveyOutcome survey = SurveyOutcome::kPartial;
+  std::map<std::string, std::vector<ChainEnd>> chain_ends;  // By stream.
+
+  OBT_FIELDS(decisions, survey, chain_ends)
+};
+
 struct IntentRecord {
   NodeId author = kNoNode;
-  TransferId maximum_id;  // No higher id has a sequence number in this batch or an earlier one.
   std::vector<Proposal> proposals;
+  std::optional<ChainUpdate> chain_update;
 
-  OBT_FIELDS(author, maximum_id, proposals)
+  bool is_empty() const { return proposals.empty() && !chain_update; }
+  OBT_FIELDS(author, proposals, chain_update)
+  OBT_VERSION_1_FIELDS(author, kRetiredField<TransferId>, proposals)
 };
 
 struct CommitRecord {
-  TransferId maximum_id;
   std::vector<Decision> decisions;
   std::vector<TransferId> lost_ids;  // Their staged objects could not be exposed.
+  std::optional<ChainUpdate> chain_update;
 
-  OBT_FIELDS(maximum_id, decisions, lost_ids)
+  OBT_FIELDS(decisions, lost_ids, chain_update)
+  OBT_VERSION_1_FIELDS(kRetiredField<TransferId>, decisions, lost_ids)
 };
 
 struct StreamSnapshot {
-  StreamPosition position;
+  StreamCursor cursor;
   std::vector<Manifest> abandonments;  // Those without a sequence number.
 
-  OBT_FIELDS(position, abandonments)
+  OBT_FIELDS(cursor, abandonments)
 };
 
 struct PublicationLogPosition {
   std::uint64_t next_index = 0;
-  TransferId maximum_id;  // That of batch next_index - 1.
 
-  OBT_FIELDS(next_index, maximum_id)
+  OBT_FIELDS(next_index)
+  OBT_VERSION_1_FIELDS(next_index, kRetiredField<TransferId>)
 };
 
 struct SnapshotRecord {
   PublicationLogPosition position;
   std::map<std::string, StreamSnapshot> streams;
+  ChainOrder chains;
 
-  OBT_FIELDS(position, streams)
+  OBT_FIELDS(position, streams, chains)
+  OBT_VERSION_1_FIELDS(position, streams)
 };
+
+// The key of a pull in the inbox, of a visible push, or of a recovered one if `sequence` is 0.
+std::string format_decided_key(const std::string& node_name, const Manifest& manifest,
+                               std::uint64_t sequence);
+std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std::string& node_name,
+                                             const ObjectStore& store);
+Decision to_decision(const PublicationOutcome& outcome);
+// Snapshots become rarer as they grow, so that their cost for each batch is bounded.
+bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count);
 
 struct LogSegment {
   std::vector<CommitRecord> commits;  // Consecutive batches.
@@ -91,8 +121,6 @@ class PublicationLog {
   LogSegment read_batches(std::uint64_t index, Takeover takeover = Takeover::kOwnBatch) const;
   // Decides batch `index`. If that batch exists, this equals read_batches().
   LogSegment append_batch(std::uint64_t index, const IntentRecord& intent) const;
-  // The decisions before batch end_index that gave sequence numbers to `ids`, in log order.
-  std::vector<Decision> find_decisions(std::uint64_t end_index, std::set<TransferId> ids) const;
   void write_snapshot(const SnapshotRecord& snapshot) const;
   // A snapshot after batch `index` that at least history_batch_count batches follow; normally the last such.
   std::optional<SnapshotRecord> find_snapshot(std::uint64_t index, std::uint64_t history_batch_count) const;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "object_store/directory/directory_store.h"
 #include "publication/archive.h"
 #include "publication/node_publisher.h"
@@ -17,23 +19,22 @@ class LogPublisher final : public Publisher {
                PublisherClient& client, bool is_inbox)
       : object_store_(std::move(object_store)),
         context_{environment, *object_store_, client, is_inbox},
+        stored_states_(load_log_states(environment.store, environment.cluster)),
         cleaner_(environment.loop, *object_store_),
         recovery_timer_(environment.loop, [this] { list_logs(); }) {
-    restore_records();
     recovery_timer_.arm_after(0s);
   }
 
   void add_manifest(const Manifest& manifest) override {
+    OBT_CHECK(context_.is_inbox == (manifest.direction == Direction::kPull));
     NodePublisher* node = find_node(manifest.orbital_node);
-    if (!node) return;
-    StreamPublisher& stream = node->get_stream(manifest.stream);
-    const StreamPublisher* pending_stream = find_stream(manifest.id);
+    const StreamPublisher* stream = find_stream(manifest.id);
     // A push that was abandoned before its stream was known has an outcome, but still needs a decision.
-    const bool is_placeholder = !context_.is_inbox && !manifest.content;
-    if (pending_stream ? pending_stream == &stream
-                       : is_placeholder || !context_.client.has_outcome(manifest.id)) {
-      stream.add_manifest(manifest);
-    }
+    const bool is_missing_push = !context_.is_inbox && !manifest.content;
+    const bool is_undecided = stream ? stream->get_node() == manifest.orbital_node &&
+                                           stream->get_manifest(manifest.id).stream == manifest.stream
+                                     : is_missing_push || !context_.client.has_outcome(manifest.id);
+    if (node && is_undecided) node->add_manifest(manifest);
   }
 
   void remove_manifest(const TransferId& id) override {
@@ -44,12 +45,13 @@ class LogPublisher final : public Publisher {
     if (StreamPublisher* stream = find_stream(id)) stream->notify_progress(id);
   }
 
-  void mark_orphaned(const TransferId& id) override {
-    if (StreamPublisher* stream = find_stream(id)) stream->mark_orphaned(id);
-  }
-
   void request_abandonment(const TransferId& id) override {
     if (StreamPublisher* stream = find_stream(id)) stream->request_abandonment(id);
+  }
+
+  void abandon_predecessors(const TransferId& id) override {
+    if (const StreamPublisher* stream = find_stream(id))
+      nodes_.at(stream->get_node()).abandon_predecessors(stream->get_manifest(id));
   }
 
   void supply_from_payload(const TransferId& id, const TransferId& source_id) override {
@@ -71,9 +73,43 @@ class LogPublisher final : public Publisher {
     loop.schedule_callback(loop.get_time(), std::move(callback));
   }
 
-  std::optional<TransferId> find_blocker(const TransferId& id) const override {
+  void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes) override {
+    if (NodePublisher* node = find_node(orbital_node)) node->restate_outcomes(outcomes);
+  }
+
+  std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) override {
+    NodePublisher* node = find_node(orbital_node);
+    return node ? node->exchange_lineage(lineage) : std::nullopt;
+  }
+
+  bool is_chain_open(NodeId orbital_node, const ChainId& chain) const override {
+    const auto node = nodes_.find(orbital_node);
+    return node != nodes_.end() && node->second.get_chains().find_epoch(chain) &&
+           !node->second.get_chains().awaits_survey(chain);
+  }
+
+  Obstacle find_obstacle(const TransferId& id) const override {
     const StreamPublisher* stream = find_stream(id);
-    return stream ? stream->find_blocker(id) : std::nullopt;
+    return stream ? stream->find_obstacle(id) : Obstacle{};
+  }
+
+  std::optional<MissingPush> find_missing_push(const TransferId& id) const override {
+    const auto stream = context_.blocked_streams.find(id);
+    if (stream == context_.blocked_streams.end()) return std::nullopt;
+    std::optional<MissingPush> missing = stream->second->find_missing_push();
+    return missing && missing->manifest.id == id ? missing : std::nullopt;
+  }
+
+  std::vector<TransferId> list_missing_ids() const override {
+    const auto ids = std::views::keys(context_.blocked_streams);
+    return {ids.begin(), ids.end()};
+  }
+
+  std::optional<std::string> find_error(const TransferId& id) const override {
+    const StreamPublisher* stream = find_stream(id);
+    if (!stream) return std::nullopt;
+    const std::optional<std::string>& staging_error = stream->get_staging_error(id);
+    return staging_error ? staging_error : nodes_.at(stream->get_node()).get_log_error();
   }
 
   bool has_read_logs() const override { return has_read_logs_; }
@@ -82,33 +118,16 @@ class LogPublisher final : public Publisher {
   // Null for a node that is not in the cluster.
   NodePublisher* find_node(NodeId id) {
     const NodeConfig* config = context_.environment.cluster.find_node(id);
-    return config ? &nodes_.try_emplace(id, context_, *config).first->second : nullptr;
+    if (config == nullptr) return nullptr;
+    if (const auto node = nodes_.find(id); node != nodes_.end()) return &node->second;
+    const auto state = stored_states_.extract(config->name);
+    return &nodes_.try_emplace(id, context_, *config, state ? state.mapped() : SnapshotRecord())
+                .first->second;
   }
 
   StreamPublisher* find_stream(const TransferId& id) const {
     const auto entry = context_.pending_streams.find(id);
     return entry == context_.pending_streams.end() ? nullptr : entry->second;
-  }
-
-  void restore_records() {
-    std::map<TransferId, Manifest> abandonments;
-    context_.environment.store.visit_records(
-        RecordTable::kPublisher, [&](ByteView encoded_key, ByteView value) {
-          const auto key = decode_value<PublisherRecordKey>(encoded_key);
-          NodePublisher* node = find_node(key.orbital_node);
-          if (!node) return;
-          switch (key.kind) {
-            case PublisherRecordKind::kLog:
-              return node->restore_position(decode_stored_value<PublicationLogPosition>(value));
-            case PublisherRecordKind::kStream:
-              return node->get_stream(key.stream).restore_position(decode_stream_position(value));
-            case PublisherRecordKind::kAbandonment:
-              abandonments[key.id] = decode_stored_value<Manifest>(value);
-          }
-        });
-    for (const auto& [id, manifest] : abandonments) {
-      nodes_.at(manifest.orbital_node).get_stream(manifest.stream).restore_abandonment(manifest);
-    }
   }
 
   void list_logs() {
@@ -141,6 +160,7 @@ class LogPublisher final : public Publisher {
 
   std::shared_ptr<ObjectStore> object_store_;
   PublisherContext context_;
+  std::map<std::string, SnapshotRecord> stored_states_;  // Of the nodes that are not yet in nodes_.
   std::map<NodeId, NodePublisher> nodes_;
   StagingCleaner cleaner_;
   Timer recovery_timer_;

@@ -3,23 +3,37 @@
 
 #include "config/cluster_config.h"
 #include "core/random.h"
-#include "manifest/manifest.h"
+#include "order/lineage.h"
+#include "order/stream_cursor.h"
 #include "store/custody_store.h"
 
 namespace obt {
 
 class Archive;
 
-// A decision that is durable in the write-once log. A visible outcome's object is exposed and durable.
+// A decision that is durable in the write-once log. Its object, if it has one, is exposed and durable.
 struct PublicationOutcome {
-  Manifest manifest;
-  TransferState state = TransferState::kVisible;  // kVisible or kAbandoned.
-  std::uint64_t sequence = 0;                     // 0 if abandoned before its predecessors were decided.
-  std::string path;                               // Absolute path or s3:// URL; empty if abandoned.
+  Manifest manifest;  // Its orbital_node may be an id that node_name no longer has.
+  TransferState state = TransferState::kVisible;  // kVisible, kAbandoned or kRecovered.
+  std::uint64_t sequence = 0;  // 0 if recovered, or abandoned before its predecessors were decided.
+  std::string path;            // Absolute path or s3:// URL; empty if abandoned.
   WallTime time;
+  std::string node_name;
+  bool is_order_unproven = false;
+  bool is_missing = false;  // The store has lost its object: see Publisher::restate_outcomes().
 };
 
-// Callbacks may call the Publisher, and never run from within one of its methods.
+// Which silent ground nodes a survey waits for.
+enum class SurveyScope { kReachableNodes, kUnrecordedPasses, kAllNodes };
+
+struct SurveyRequest {
+  NodeId orbital_node = kNoNode;
+  SurveyScope scope = SurveyScope::kAllNodes;
+  std::vector<ChainHeader> headers;  // Of the undecided chains.
+  std::function<void(bool have_all_answered)> callback;
+};
+
+// Callbacks never run from within a method of the Publisher. Those that are not const may call it.
 class PublisherClient {
  public:
   virtual ~PublisherClient() = default;
@@ -28,51 +42,75 @@ class PublisherClient {
   virtual void handle_outcome(const PublicationOutcome& outcome) = 0;
   // Whether handle_outcome() has reported `id`, in this or an earlier process.
   virtual bool has_outcome(const TransferId& id) const = 0;
-  // Archive only: how many outcomes it keeps. Older decisions in the logs may go unreported.
-  virtual std::size_t get_history_capacity() const { return 0; }
-  // Whether this process is the one that should finish the interrupted batches of the node's log.
-  virtual bool is_owner(NodeId /*orbital_node*/) const { return true; }
   // Stored bytes or the hash chain failed verification. The client releases and refetches these ranges.
   virtual void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) = 0;
   // The verified payload cannot be published (an invalid tar or zstd stream). It blocks until abandoned.
   virtual void handle_failure(const TransferId& id, const std::string& reason) = 0;
   virtual void handle_local_copy_mismatch(const TransferId& id) = 0;
-  // Archive only. Before a manifest with is_first_since_boot is published, the client passes the older
-  // manifests that stations hold to add_manifest(), then calls back. is_fork_evident: the log or the pending
-  // manifests already show another branch of the stream.
-  virtual void collect_manifests(const Manifest& manifest, bool is_fork_evident,
-                                 std::function<void()> callback) = 0;
-  // Archive only, for a transfer that does not descend from visible_id, the last visible file of its stream.
-  // Returns whether it is proven to be newer. Otherwise it waits, and add_manifest() repeats this call, which
-  // must not call the Publisher.
-  virtual bool verify_order(const TransferId& id, const TransferId& visible_id) { return id > visible_id; }
+
+  // An inbox needs none of the remaining methods.
+
+  // How many recent outcomes has_outcome() knows. Older decisions in the logs may go unreported.
+  virtual std::size_t get_history_capacity() const { return 0; }
+  // Calls back once has_outcome() covers `ids`, however old their decisions are.
+  virtual void load_outcomes(const std::vector<TransferId>& /*ids*/, const std::function<void()>& callback) {
+    callback();
+  }
+  // Whether this process is the one that should finish the interrupted batches of the node's log.
+  virtual bool is_owner(NodeId /*orbital_node*/) const { return true; }
+  virtual bool is_decommissioned(NodeId /*orbital_node*/) const { return false; }
+  // Passes the last manifest of each stream and chain that a ground node holds to add_manifest(), then calls
+  // back. It replaces the node's previous request.
+  virtual void start_survey(const SurveyRequest& request) { request.callback(true); }
+  virtual void cancel_survey(NodeId /*orbital_node*/) {}
+  virtual void handle_chain_decisions(NodeId /*orbital_node*/) {}
+  // `id` is the first pending transfer of its stream, and what it waits for has changed.
+  virtual void handle_obstacle(NodeId /*orbital_node*/, const TransferId& /*id*/,
+                               const Obstacle& /*obstacle*/) {}
+};
+
+// A push that a successor or a survey names, and whose manifest has not arrived.
+struct MissingPush {
+  Manifest manifest;  // Unsigned and without content. It serves only to abandon the push.
+  bool is_predecessor_known = false;
 };
 
 // Call it on the loop's thread only. It retries object store errors without limit. It keeps pending
 // transfers in memory only: the client repeats its calls after a restart.
 //
-// A transfer is published once all its transitive predecessors are decided. Of several such transfers in one
-// stream (a fork), the orphaned ones go first, then the lowest id, and the others wait.
+// The archive orders a stream by its manifests' positions, and an inbox by the calls of add_manifest().
 class Publisher {
  public:
   virtual ~Publisher() = default;
   // Adds or updates a pending transfer. A manifest without content only holds its position in the stream.
   virtual void add_manifest(const Manifest& manifest) = 0;
-  // Inbox only: takes a refused transfer out of its stream. It uses no sequence number. The client calls
-  // add_manifest() with the new predecessor of its successor.
+  // Inbox only: takes a refused transfer out of its stream. It uses no sequence number.
   virtual void remove_manifest(const TransferId& id) = 0;
   virtual void notify_progress(const TransferId& id) = 0;  // The store's durable ranges grew.
-  virtual void mark_orphaned(const TransferId& id) = 0;    // Its orbital node no longer knows it.
   // Competes with publication, and is decided without waiting for predecessors.
   virtual void request_abandonment(const TransferId& id) = 0;
+  // Abandons whatever is undecided before the push, and ends its wait for silent ground nodes.
+  virtual void abandon_predecessors(const TransferId& id) = 0;
   // Publishes `id` from the complete payload of pending transfer source_id, which has equal content.
   virtual void supply_from_payload(const TransferId& id, const TransferId& source_id) = 0;
   // Inbox only: publishes a verified copy of `path` instead of a payload.
   virtual void supply_from_file(const TransferId& id, const Path& path) = 0;
   // Reads what other gateways logged for the node. It finishes an interrupted publication soon afterwards.
   virtual void refresh_outcomes(NodeId orbital_node, std::function<void()> callback) = 0;
-  // The undecided transfer that `id` directly waits for. Its manifest may be unknown. Constant time.
-  virtual std::optional<TransferId> find_blocker(const TransferId& id) const = 0;
+  // Logs outcomes whose records the store has lost, before any other decision and without a guard.
+  virtual void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes) = 0;
+
+  // Takes the lineage of the node's running process. Returns nullopt while the log is being read.
+  virtual std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) = 0;
+  // Whether the chain is linked, and waits for no survey.
+  virtual bool is_chain_open(NodeId orbital_node, const ChainId& chain) const = 0;
+
+  virtual Obstacle find_obstacle(const TransferId& id) const = 0;
+  // Only for the obstacle that handle_obstacle() last reported for a stream.
+  virtual std::optional<MissingPush> find_missing_push(const TransferId& id) const = 0;
+  virtual std::vector<TransferId> list_missing_ids() const = 0;
+  // The object store error after which the transfer's staging or its node's log is being retried.
+  virtual std::optional<std::string> find_error(const TransferId& id) const = 0;
   virtual bool has_read_logs() const = 0;  // Whether every decision from before its creation is reported.
 };
 

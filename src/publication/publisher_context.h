@@ -17,24 +17,15 @@ struct PublisherContext {
   PublisherClient& client;
   bool is_inbox = false;
   std::unordered_map<TransferId, StreamPublisher*> pending_streams;  // The stream of each pending transfer.
+  std::map<TransferId, StreamPublisher*> blocked_streams;            // By the id of the missing manifest.
   // From the source_id of each supply_from_payload() call to its id, until the source has an outcome.
   std::map<TransferId, std::set<TransferId>> supplied_transfers;
   StagingQueue bulk_queue{environment.loop, WorkLane::kArchive, kMaximumRunningStagingJobs};
   StagingQueue small_upload_queue{environment.loop, WorkLane::kRequest, kMaximumRunningSmallUploadJobs};
-};
 
-// The values are a PublicationLogPosition, a StreamPosition, and the Manifest of an abandoned transfer that
-// has no sequence number yet.
-enum class PublisherRecordKind { kLog, kStream, kAbandonment, kMaximum = kAbandonment };
-
-// A key of RecordTable::kPublisher.
-struct PublisherRecordKey {
-  PublisherRecordKind kind = PublisherRecordKind::kLog;
-  NodeId orbital_node = kNoNode;
-  std::string stream;
-  TransferId id;
-
-  OBT_FIELDS(kind, orbital_node, stream, id)
+  void defer_callback(std::function<void()> callback) const {
+    environment.loop.schedule_callback(environment.loop.get_time(), std::move(callback));
+  }
 };
 
 // Exponential backoff.

@@ -1,388 +1,296 @@
 #include "publication/stream_publisher.h"
 
-#include <spdlog/spdlog.h>
+#include <ranges>
 
 namespace obt {
 namespace {
 
-// Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
-constexpr std::size_t kMaximumStagingTasks = 12;
-constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
 constexpr std::size_t kMaximumLocalProposals = 256;
 // Each remote object takes a round trip, and none is reported before its batch ends.
 constexpr std::size_t kMaximumRemoteProposals = 32;
-constexpr int kMaximumSkippedBlockers = 64;
-
-Bytes encode_abandonment_key(const Manifest& manifest) {
-  return encode_value(PublisherRecordKey{PublisherRecordKind::kAbandonment, manifest.orbital_node,
-                                         manifest.stream, manifest.id});
-}
-
-// The predecessor of a manifest without content is a guess, so it links no successor to the last visible
-// file.
-StreamEffect classify_abandonment(const Manifest& manifest, bool follows_predecessor) {
-  return follows_predecessor && manifest.content ? StreamEffect::kAbandonedSuccessor
-                                                 : StreamEffect::kAbandonedOnOtherBranch;
-}
+constexpr int kMaximumSkippedObstacles = 64;
 
 }  // namespace
 
-StreamPublisher::StreamPublisher(PublisherContext& context, std::string key_prefix,
+StreamPublisher::StreamPublisher(PublisherContext& context, NodeLogState& node, StreamCursor& cursor,
                                  std::function<void()> request_update)
     : context_(context),
-      key_prefix_(std::move(key_prefix)),
+      node_(node),
+      cursor_(cursor),
       request_update_(std::move(request_update)),
-      retry_timer_(context.environment.loop, request_update_) {}
-
-void StreamPublisher::restore_position(const StreamPosition& position) {
-  order_.set_position(position);
-  for (auto& [id, transfer] : transfers_) {
-    transfer.may_be_in_log = id <= position.maximum_id;
-    record_unknown_predecessor(transfer.manifest);
-  }
-}
+      retry_timer_(context.environment.loop, request_update_),
+      order_(node.chains, cursor, std::bind_front(&PublisherClient::has_outcome, &context.client)) {}
 
 void StreamPublisher::restore_abandonment(const Manifest& manifest) {
-  if (!transfers_.contains(manifest.id)) update_transfer(manifest, /*is_predecessor_decided=*/false);
+  if (!transfers_.contains(manifest.id)) add_manifest(manifest);
   Transfer& transfer = transfers_.at(manifest.id);
-  transfer.is_abandoned = true;
-  transfer.may_be_in_log = false;
   transfer.source = manifest.id;
-  abandonment_requests_.erase(manifest.id);
   reset_staging(transfer);
+  logged_abandonments_.insert(manifest.id);
+  abandonment_requests_.erase(manifest.id);
+  if (transfer.is_superseded) remove_manifest(manifest.id);
 }
 
-StreamSnapshot StreamPublisher::create_snapshot() const {
-  StreamSnapshot snapshot{.position = order_.get_position()};
-  for (const auto& [id, transfer] : transfers_) {
-    if (transfer.is_abandoned) snapshot.abandonments.push_back(transfer.manifest);
+void StreamPublisher::reopen_transfers(const std::function<void(const Manifest&)>& visitor) {
+  for (const Manifest& manifest : list_abandonments()) node_.writer.erase_abandonment(manifest);
+  abandonment_requests_.merge(logged_abandonments_);
+  recoverable_ids_.clear();
+  for (auto& [id, transfer] : transfers_) {
+    if (std::exchange(transfer.is_superseded, false)) order_.add_transfer(transfer.manifest);
+    visitor(transfer.manifest);
   }
-  std::ranges::sort(snapshot.abandonments, {}, &Manifest::id);
-  return snapshot;
+  request_update_();
+}
+
+std::vector<Manifest> StreamPublisher::list_abandonments() const {
+  std::vector<Manifest> manifests;
+  manifests.reserve(logged_abandonments_.size());
+  for (const TransferId& id : logged_abandonments_) manifests.push_back(get_manifest(id));
+  return manifests;
+}
+
+std::vector<ChainEnd> StreamPublisher::list_chain_ends(const ChainUpdate& update) const {
+  ChainId head = node_.chains.get_head().chain;
+  for (const ChainDecision& decision : update.decisions) {
+    if (decision.verdict == ChainVerdict::kLink) head = decision.chain;
+  }
+  std::vector<ChainEnd> ends = order_.list_chain_ends();
+  std::erase_if(ends, [&](const ChainEnd& end) { return end.position.chain == head; });
+  return ends;
 }
 
 void StreamPublisher::add_manifest(const Manifest& manifest) {
-  update_transfer(manifest, manifest.predecessor && context_.client.has_outcome(*manifest.predecessor));
-}
-
-void StreamPublisher::update_transfer(const Manifest& manifest, bool is_predecessor_decided) {
   const auto [entry, is_new] = transfers_.try_emplace(manifest.id);
   Transfer& transfer = entry->second;
   if (is_new) {
     context_.pending_streams[manifest.id] = this;
-    transfer.may_be_in_log = manifest.id <= order_.get_position().maximum_id;
+    order_.add_transfer(manifest);
+    // The cursor does not show whether a push of format version 1 is decided.
+    transfer.may_be_in_log = !context_.is_inbox && !manifest.position;
+    if (transfer.may_be_in_log) unchecked_ids_.push_back(manifest.id);
+  } else if (context_.is_inbox && logged_abandonments_.contains(manifest.id)) {
+    order_.remove_transfer(
+        manifest.id);  // It was restored, ahead of the pulls that the client added before it.
+    order_.add_transfer(manifest);
+  } else if (transfer.manifest == manifest) {
+    return;
   }
   if (is_new || (transfer.manifest.content && transfer.manifest.content != manifest.content)) {
     transfer.is_failed = false;
     transfer.source = manifest.id;
     reset_staging(transfer);
   }
-  if (is_new || transfer.manifest.predecessor != manifest.predecessor) {
-    order_.add_transfer(manifest.id, manifest.predecessor, is_predecessor_decided);
-    record_unknown_predecessor(manifest);
-  }
   transfer.manifest = manifest;
-  if (transfer.is_abandoned) store_abandonment(manifest);
   request_update_();
 }
 
-void StreamPublisher::record_unknown_predecessor(const Manifest& manifest) {
-  if (order_.is_blocked_root(manifest.id) && *manifest.predecessor <= order_.get_position().maximum_id)
-    unknown_predecessors_.insert(*manifest.predecessor);
-}
-
-// The client has forgotten an abandoned successor, so it cannot give that one a new predecessor.
 void StreamPublisher::remove_manifest(const TransferId& id) {
-  for (const TransferId& successor_id : order_.list_successors(id)) {
-    if (!transfers_.at(successor_id).is_abandoned) continue;
-    Manifest successor = transfers_.at(successor_id).manifest;
-    successor.predecessor = transfers_.at(id).manifest.predecessor;
-    add_manifest(successor);
-  }
-  erase_transfer(id);
-}
-
-void StreamPublisher::erase_transfer(const TransferId& id) {
-  Transfer& transfer = transfers_.at(id);
-  reset_staging(transfer);
-  if (transfer.is_abandoned) {
-    context_.environment.store.erase_record(RecordTable::kPublisher,
-                                            encode_abandonment_key(transfer.manifest));
-  }
-  order_.remove_transfer(id);
-  abandonment_requests_.erase(id);
+  const auto entry = transfers_.extract(id);
+  OBT_CHECK(entry);
+  reset_staging(entry.mapped());
+  if (logged_abandonments_.erase(id) > 0) node_.writer.erase_abandonment(entry.mapped().manifest);
+  for (std::set<TransferId>* ids : {&abandonment_requests_, &released_ids_, &recoverable_ids_})
+    ids->erase(id);
   context_.pending_streams.erase(id);
-  transfers_.erase(id);
-  request_update_();
-}
-
-void StreamPublisher::notify_progress(const TransferId& id) {
-  if (can_stage(transfers_.at(id))) request_update_();
-}
-
-void StreamPublisher::mark_orphaned(const TransferId& id) {
-  order_.mark_orphaned(id);
-  // The client has forgotten abandoned predecessors, but the first of them still ranks the whole branch.
-  auto predecessor = transfers_.at(id).manifest.predecessor;
-  for (std::size_t count = 0; predecessor && count < transfers_.size(); ++count) {
-    const auto entry = transfers_.find(*predecessor);
-    if (entry == transfers_.end() || !entry->second.is_abandoned) break;
-    order_.mark_orphaned(*predecessor);
-    predecessor = entry->second.manifest.predecessor;
-  }
+  order_.remove_transfer(id);
   request_update_();
 }
 
 void StreamPublisher::request_abandonment(const TransferId& id) {
-  if (!transfers_.at(id).is_abandoned && abandonment_requests_.insert(id).second) request_update_();
+  if (!logged_abandonments_.contains(id) && abandonment_requests_.insert(id).second) request_update_();
 }
 
-void StreamPublisher::set_source(const TransferId& id, StagingSource source) {
-  Transfer& transfer = transfers_.at(id);
-  if (transfer.task && is_source_complete(transfer)) return;
-  reset_staging(transfer);
-  transfer.source = std::move(source);
-  transfer.is_failed = false;
+void StreamPublisher::abandon_predecessors(const TransferId& id) {
+  if (released_ids_.insert(id).second) request_update_();
+}
+
+Obstacle StreamPublisher::find_obstacle(const TransferId& id) const {
+  Obstacle obstacle = order_.find_obstacle(id);
+  for (int count = 0;
+       count < kMaximumSkippedObstacles && obstacle.id && logged_abandonments_.contains(*obstacle.id);
+       ++count)
+    obstacle = order_.find_obstacle(*obstacle.id);
+  return obstacle;
+}
+
+std::optional<MissingPush> StreamPublisher::find_missing_push() const {
+  const StreamEntry* first = order_.find_first();
+  const Obstacle obstacle = first ? order_.find_obstacle(first->id) : Obstacle{};
+  if (obstacle.kind != ObstacleKind::kMissingManifest || !obstacle.id ||
+      context_.pending_streams.contains(*obstacle.id))
+    return std::nullopt;
+  const bool is_same_chain = obstacle.position && obstacle.position.chain == first->position.chain;
+  return MissingPush{{.id = *obstacle.id,
+                      .orbital_node = node_.id,
+                      .stream = get_manifest(first->id).stream,
+                      .position = obstacle.position,
+                      .base = is_same_chain ? first->base : ChainPosition()},
+                     obstacle.position.index > 1 || (is_same_chain && first->base != kVersion1Base)};
+}
+
+StreamProgress StreamPublisher::advance_stream() {
+  supersede_transfers();
+  start_lookup();
+  if (const std::optional<ChainId> chain = order_.find_chain_after_loss()) node_.chains.suspect_loss(*chain);
+  StagingLoad load;
+  const std::optional<Candidate> skip = skip_missing_pushes();
+  std::vector<Candidate> candidates = skip ? std::vector{*skip} : list_ordered_candidates(load);
+  prepend_unordered_candidates(candidates, load);
+  candidates.resize(std::min(candidates.size(), get_batch_size()));
+  report_obstacle();
+  return {std::move(candidates), load.has_complete_file,
+          reported_obstacle_.second.kind == ObstacleKind::kMissingManifest};
+}
+
+void StreamPublisher::supersede_transfers() {
+  for (const TransferId& id : order_.take_superseded_transfers()) {
+    if (logged_abandonments_.contains(id)) {
+      remove_manifest(id);
+      continue;
+    }
+    Transfer& transfer = transfers_.at(id);
+    reset_staging(transfer);
+    transfer.is_superseded = transfer.may_be_in_log = true;
+    unchecked_ids_.push_back(id);
+    const ChainPosition& position = transfer.manifest.position;
+    if (position && position.chain == cursor_.abandoned_through.chain &&
+        position <= cursor_.abandoned_through)
+      abandonment_requests_.insert(id);
+  }
+}
+
+// A manifest behind the cursor is usually a late copy of one whose outcome the client no longer has in
+// memory. The callbacks may outlive this stream.
+void StreamPublisher::start_lookup() {
+  if (unchecked_ids_.empty()) return;
+  context_.defer_callback([&context = context_, ids = std::exchange(unchecked_ids_, {})] {
+    context.client.load_outcomes(ids, [&context, ids] {
+      for (const TransferId& id : ids) {
+        if (context.pending_streams.contains(id)) context.pending_streams.at(id)->finish_lookup(id);
+      }
+    });
+  });
+}
+
+void StreamPublisher::finish_lookup(const TransferId& id) {
+  if (context_.client.has_outcome(id) && !logged_abandonments_.contains(id)) return remove_manifest(id);
+  transfers_.at(id).may_be_in_log = false;
+  notify_progress(id);
   request_update_();
 }
 
-std::optional<TransferId> StreamPublisher::find_blocker(const TransferId& id) const {
-  std::optional<TransferId> blocker = order_.find_blocker(id);
-  for (int count = 0; blocker && count < kMaximumSkippedBlockers; ++count) {
-    const auto entry = transfers_.find(*blocker);
-    if (entry == transfers_.end() || !entry->second.is_abandoned) break;
-    blocker = order_.find_blocker(*blocker);
-  }
-  return blocker;
+void StreamPublisher::report_obstacle() {
+  const StreamEntry* first = order_.find_first();
+  const auto current =
+      first ? std::pair(first->id, order_.find_obstacle(first->id)) : decltype(reported_obstacle_)();
+  const auto previous = std::exchange(reported_obstacle_, current);
+  if (previous == current || (previous.second == Obstacle{} && current.second == Obstacle{})) return;
+  if (previous.second.id) context_.blocked_streams.erase(*previous.second.id);
+  if (current.second.id) context_.blocked_streams[*current.second.id] = this;
+  if (first == nullptr) return;
+  context_.defer_callback([&client = context_.client, orbital_node = node_.id, current] {
+    client.handle_obstacle(orbital_node, current.first, current.second);
+  });
 }
 
-std::vector<OrderedTransfer> StreamPublisher::advance_stream() {
-  const std::size_t batch_size =
-      context_.object_store.is_remote() ? kMaximumRemoteProposals : kMaximumLocalProposals;
-  std::vector<OrderedTransfer> candidates;
-  std::set<TransferId> ordered_abandonments;
-  StagingLoad load;
-  std::size_t visited_count = 0;
-  is_waiting_for_lookup_ = false;
-  order_.visit_in_order([&](const OrderedTransfer& position) {
-    Transfer& transfer = transfers_.at(position.id);
-    if (!confirm_position(transfer, position)) return false;
-    const bool is_abandoned = transfer.is_abandoned || abandonment_requests_.contains(position.id);
-    if (!is_abandoned &&
-        !(verify_order(transfer, position) && advance_staging(transfer, position.sequence, load)))
-      return false;
-    if (load.task_count == 0) {
-      candidates.push_back(position);
-      if (is_abandoned) ordered_abandonments.insert(position.id);
-    }
-    if (is_abandoned && !context_.is_inbox &&
-        classify_abandonment(transfer.manifest, position.follows_predecessor) ==
-            StreamEffect::kAbandonedOnOtherBranch) {
-      return false;  // Its successor needs verify_order().
-    }
-    return ++visited_count < 2 * batch_size;  // One batch is staged while another is exposed.
-  });
-  std::vector<OrderedTransfer> early_abandonments;  // They go first, or a backlog would displace them.
-  for (const TransferId& id : abandonment_requests_) {
-    if (early_abandonments.size() == batch_size) break;
-    if (ordered_abandonments.contains(id)) continue;
-    if (transfers_.at(id).may_be_in_log) {
-      is_waiting_for_lookup_ = true;
-    } else {
-      early_abandonments.push_back({.id = id});
-    }
+bool StreamPublisher::precedes_released_push(const TransferId& id) const {
+  return std::ranges::any_of(released_ids_,
+                             [&](const TransferId& later) { return order_.is_before(id, later); });
+}
+
+bool StreamPublisher::is_to_be_abandoned(const TransferId& id) const {
+  return logged_abandonments_.contains(id) || abandonment_requests_.contains(id) ||
+         precedes_released_push(id);
+}
+
+// A missing push whose id is known gets an outcome of its own. The cursor then skips those that have none.
+std::optional<Candidate> StreamPublisher::skip_missing_pushes() {
+  const StreamEntry* first = released_ids_.empty() ? nullptr : order_.find_first();
+  if (first == nullptr || !(released_ids_.contains(first->id) || precedes_released_push(first->id)))
+    return std::nullopt;
+  if (const std::optional<MissingPush> missing = find_missing_push()) {
+    add_manifest(missing->manifest);
+    return skip_missing_pushes();
   }
-  candidates.insert(candidates.begin(), early_abandonments.begin(), early_abandonments.end());
-  candidates.resize(std::min(candidates.size(), batch_size));
+  const ObstacleKind obstacle = order_.find_obstacle(first->id).kind;
+  if (!first->position || !node_.chains.find_epoch(first->position.chain) ||
+      (obstacle != ObstacleKind::kMissingManifest && obstacle != ObstacleKind::kSurvey))
+    return std::nullopt;
+  return Candidate{{first->id}, DecisionKind::kSkip};
+}
+
+std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& load) {
+  std::vector<Candidate> candidates;
+  std::size_t visited_count = 0;
+  order_.visit_in_order([&](const OrderedTransfer& ordered) {
+    Transfer& transfer = transfers_.at(ordered.id);
+    const bool is_abandoned = is_to_be_abandoned(ordered.id);
+    if (transfer.may_be_in_log || !(is_abandoned || advance_staging(transfer, ordered.sequence, load)))
+      return false;
+    if (load.task_count == 0)
+      candidates.push_back({ordered, is_abandoned ? DecisionKind::kAbandon : DecisionKind::kPublish});
+    return ++visited_count < 2 * get_batch_size();  // One batch is staged while another is exposed.
+  });
   return candidates;
 }
 
-bool StreamPublisher::has_staging_jobs() const {
-  const std::shared_ptr<StagingTask> task = first_unfinished_task_.lock();
-  return task && task->has_unfinished_jobs();
-}
-
-// Returns whether the transfer is undecided and no older branch can precede it. Otherwise it finds out.
-bool StreamPublisher::confirm_position(Transfer& transfer, const OrderedTransfer& position) {
-  // A logged transfer has a later sequence number than its predecessor, so it cannot follow it here.
-  is_waiting_for_lookup_ = transfer.may_be_in_log && !position.follows_predecessor;
-  if (is_waiting_for_lookup_) return false;
-  if (context_.is_inbox || !transfer.manifest.is_first_since_boot) return true;
-  const bool is_fork_evident = position.has_competitor || !position.follows_predecessor;
-  if (transfer.collection >= (is_fork_evident ? Collection::kDoneForFork : Collection::kDone)) return true;
-  if (transfer.collection != Collection::kRunning) start_collection(transfer, is_fork_evident);
-  return false;
-}
-
-// Returns whether the transfer is newer than every file that has or will get a lower sequence number.
-bool StreamPublisher::verify_order(const Transfer& transfer, const OrderedTransfer& position) {
-  if (context_.is_inbox || position.follows_predecessor) return true;
-  const StreamPosition& decided = order_.get_position();
-  if (!transfer.manifest.content || position.sequence != decided.last_sequence + 1) return false;
-  return !decided.last_visible_id || transfer.manifest.predecessor == decided.last_visible_id ||
-         context_.client.verify_order(position.id, *decided.last_visible_id);
-}
-
-void StreamPublisher::start_collection(Transfer& transfer, bool is_fork_evident) {
-  transfer.collection = Collection::kRunning;
-  const auto finish_collection = [this, id = transfer.manifest.id, is_fork_evident] {
-    if (!transfers_.contains(id)) return;
-    transfers_.at(id).collection = is_fork_evident ? Collection::kDoneForFork : Collection::kDone;
-    request_update_();
-  };
-  // Deferred, because the client may change the order that is being visited.
-  EventLoop& loop = context_.environment.loop;
-  loop.schedule_callback(loop.get_time(),
-                         [this, manifest = transfer.manifest, is_fork_evident, finish_collection] {
-                           context_.client.collect_manifests(manifest, is_fork_evident, finish_collection);
-                         });
-}
-
-bool StreamPublisher::is_source_complete(const Transfer& transfer) const {
-  return !std::holds_alternative<TransferId>(transfer.source) ||
-         context_.environment.store.has_whole_payload(transfer.manifest.get_descriptor());
-}
-
-bool StreamPublisher::can_stage(const Transfer& transfer) const {
-  if (!transfer.manifest.content || transfer.is_failed) return false;
-  if (is_source_complete(transfer)) return true;
-  return context_.object_store.is_remote() &&
-         context_.environment.store.get_durable_ranges(transfer.manifest.id).count_bytes() >=
-             kMinimumPartBytes;
-}
-
-// Returns whether the transfer's successor may be staged too.
-bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load) {
-  if (transfer.staged_sequence != sequence) reset_staging(transfer);
-  if (transfer.object) return true;
-  if (!can_stage(transfer)) return false;
-  if (transfer.retry_time > context_.environment.loop.get_time()) {
-    retry_timer_.arm_at(*transfer.retry_time);
-    return false;
+// Decisions that need no sequence number go first, or a backlog would displace them.
+void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candidates, StagingLoad& load) {
+  std::vector<Candidate> unordered;
+  for (const TransferId& id : abandonment_requests_ | std::views::take(get_batch_size())) {
+    if (!transfers_.at(id).may_be_in_log && std::ranges::count(candidates, id, &Candidate::id) == 0)
+      unordered.push_back({{id}, DecisionKind::kAbandon});
   }
-  const Manifest& manifest = transfer.manifest;
-  if (!transfer.task) {
-    transfer.staged_sequence = sequence;
-    transfer.task = std::make_shared<StagingTask>(
-        context_, format_key(manifest, sequence), manifest, transfer.source,
-        std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
+  for (auto id = recoverable_ids_.begin();
+       id != recoverable_ids_.end() && unordered.size() < get_batch_size();) {
+    Transfer& transfer = transfers_.at(*id);
+    if (transfer.may_be_in_log || abandonment_requests_.contains(*id) || !can_stage(transfer) ||
+        !is_source_complete(transfer)) {
+      id = recoverable_ids_.erase(id);
+      continue;
+    }
+    if (!advance_staging(transfer, /*sequence=*/0, load)) break;
+    if (transfer.object) unordered.push_back({{*id}, DecisionKind::kRecover});
+    ++id;
   }
-  transfer.task->start_jobs();
-  if (load.task_count++ == 0) first_unfinished_task_ = transfer.task;
-  load.size_bytes += manifest.content->size_bytes;
-  return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
-         load.size_bytes < kMaximumStagingBytes;
+  candidates.insert(candidates.begin(), unordered.begin(), unordered.end());
 }
 
-void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& result) {
-  Transfer& transfer = transfers_.at(id);
-  request_update_();
-  if (const auto* object = std::get_if<StagedObject>(&result)) {
-    transfer.object = *object;
-    return;
-  }
-  retry_staging(transfer);
-  const auto* error = std::get_if<Error>(&result);
-  const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
-  if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
-    spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
-  } else if (transfer.fallback_path) {
-    transfer.source = *std::exchange(transfer.fallback_path, std::nullopt);
-  } else if (!std::holds_alternative<TransferId>(transfer.source)) {
-    transfer.source = id;
-    context_.client.handle_local_copy_mismatch(id);
-  } else if (error) {
-    transfer.is_failed = true;
-    context_.client.handle_failure(id, error->what());
-  } else {
-    context_.client.handle_corrupt_ranges(id, std::get<IntervalSet>(result));
-  }
+std::size_t StreamPublisher::get_batch_size() const {
+  return context_.object_store.is_remote() ? kMaximumRemoteProposals : kMaximumLocalProposals;
 }
 
-void StreamPublisher::reset_staging(Transfer& transfer) {
-  if (transfer.task) std::exchange(transfer.task, nullptr)->cancel_task();
-  transfer.object.reset();
-}
-
-void StreamPublisher::retry_staging(Transfer& transfer) {
-  reset_staging(transfer);
-  transfer.retry_time = context_.environment.loop.get_time() + transfer.retry_delay.take_delay();
-}
-
-Proposal StreamPublisher::make_proposal(const OrderedTransfer& candidate) const {
+Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   const Transfer& transfer = transfers_.at(candidate.id);
-  const bool is_abandoned = transfer.is_abandoned || abandonment_requests_.contains(candidate.id);
-  OBT_CHECK(is_abandoned || transfer.object);
-  return {{transfer.manifest, is_abandoned, candidate.sequence, context_.environment.loop.get_wall_time()},
-          is_abandoned ? std::nullopt : transfer.object};
+  const bool has_object =
+      candidate.kind == DecisionKind::kPublish || candidate.kind == DecisionKind::kRecover;
+  OBT_CHECK(!has_object || (transfer.object && transfer.staged_sequence == candidate.sequence));
+  OBT_CHECK(candidate.sequence == 0 ||
+            (candidate.sequence > cursor_.last_sequence && !transfer.is_superseded));
+  return {{transfer.manifest, candidate.kind, candidate.sequence, context_.environment.loop.get_wall_time(),
+           has_object && candidate.is_order_unproven},
+          has_object ? transfer.object : std::nullopt};
 }
 
 std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision& decision) {
   const Manifest& manifest = decision.manifest;
-  const bool is_pending = transfers_.contains(manifest.id);
-  const bool was_reported = is_pending && transfers_.at(manifest.id).is_abandoned;
-  if (decision.sequence == 0) {
+  const bool was_reported = logged_abandonments_.contains(manifest.id);
+  if (decision.kind == DecisionKind::kSkip) {
+    cursor_.skip_to(node_.chains, StreamEntry::from_manifest(manifest));
+  } else if (decision.kind == DecisionKind::kAbandon && decision.sequence == 0) {
+    node_.writer.put_abandonment(manifest);
     restore_abandonment(manifest);
-    store_abandonment(transfers_.at(manifest.id).manifest);
   } else {
-    if (is_pending) erase_transfer(manifest.id);
-    const bool follows_predecessor = manifest.predecessor == order_.get_position().last_id;
-    order_.assign_sequence(
-        manifest.id, decision.sequence,
-        decision.is_abandoned ? classify_abandonment(manifest, follows_predecessor) : StreamEffect::kVisible);
-    const PublisherRecordKey key{PublisherRecordKind::kStream, manifest.orbital_node, manifest.stream};
-    context_.environment.store.put_record(RecordTable::kPublisher, encode_value(key),
-                                          encode_stored_value(order_.get_position()));
+    if (transfers_.contains(manifest.id)) remove_manifest(manifest.id);
+    if (decision.sequence > cursor_.last_sequence)
+      cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
   }
+  node_.writer.put_cursor(manifest.stream, cursor_);
   request_update_();
-  if (was_reported) return std::nullopt;
-  PublicationOutcome outcome{manifest, TransferState::kAbandoned, decision.sequence, "", decision.time};
-  if (!decision.is_abandoned) {
-    outcome.state = TransferState::kVisible;
-    outcome.path = context_.object_store.format_location(format_key(manifest, decision.sequence));
-  }
-  record_fallback_paths(outcome);
+  std::optional<PublicationOutcome> outcome =
+      was_reported ? std::nullopt : to_outcome(decision, node_.name, context_.object_store);
+  if (outcome) record_fallback_paths(*outcome);
   return outcome;
-}
-
-// The client removes the payload of a decided transfer, although other transfers may still have to copy it.
-void StreamPublisher::record_fallback_paths(const PublicationOutcome& outcome) {
-  const auto entry = context_.supplied_transfers.extract(outcome.manifest.id);
-  if (!entry || outcome.path.empty()) return;
-  for (const TransferId& id : entry.mapped()) {
-    if (!context_.pending_streams.contains(id)) continue;
-    context_.pending_streams.at(id)->transfers_.at(id).fallback_path = outcome.path;
-  }
-}
-
-void StreamPublisher::store_abandonment(const Manifest& manifest) {
-  context_.environment.store.put_record(RecordTable::kPublisher, encode_abandonment_key(manifest),
-                                        encode_stored_value(manifest));
-}
-
-void StreamPublisher::handle_lost_object(const TransferId& id) {
-  retry_staging(transfers_.at(id));
-  request_update_();
-}
-
-std::set<TransferId> StreamPublisher::list_lookup_ids() const {
-  std::set<TransferId> ids = unknown_predecessors_;
-  for (const auto& [id, transfer] : transfers_) {
-    if (transfer.may_be_in_log) ids.insert(id);
-  }
-  return ids;
-}
-
-void StreamPublisher::finish_lookup(const std::set<TransferId>& ids) {
-  for (const TransferId& id : ids) {
-    unknown_predecessors_.erase(id);
-    if (transfers_.contains(id)) transfers_.at(id).may_be_in_log = false;
-  }
-  request_update_();
-}
-
-std::string StreamPublisher::format_key(const Manifest& manifest, std::uint64_t sequence) const {
-  return format_object_key(key_prefix_, manifest.stream, sequence, manifest.name);
 }
 
 }  // namespace obt

@@ -11,7 +11,7 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kFormatLine = "obt-keys 1";
-constexpr std::array<std::string_view, 3> kStateNames = {"active", "staged", "previous"};
+constexpr std::array<std::string_view, 4> kStateNames = {"active", "staged", "previous", "retired"};
 constexpr std::size_t kMinimumTokenLength = 16;
 
 void check_private_file(const Path& path) {
@@ -44,10 +44,10 @@ KeyRecord parse_key_record(std::string_view line) {
   return record;
 }
 
-std::vector<PublicKey> select_node_keys(const std::vector<KeyRecord>& records, NodeId node) {
+std::vector<PublicKey> select_node_keys(const std::vector<KeyRecord>& records, bool is_retired, NodeId node) {
   std::vector<PublicKey> keys;
   for (const KeyRecord& record : std::ranges::equal_range(records, node, {}, &KeyRecord::node)) {
-    keys.push_back(record.key);
+    if ((record.state == KeyState::kRetired) == is_retired) keys.push_back(record.key);
   }
   return keys;
 }
@@ -94,9 +94,13 @@ std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const Node
 
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node) {
   KeySet keys;
-  for (const KeyRecord& record : read_secret_keys(cluster, node)) keys.own_keys.emplace_back(record.key);
+  for (const KeyRecord& record : read_secret_keys(cluster, node)) {
+    if (record.state != KeyState::kRetired) keys.own_keys.emplace_back(record.key);
+  }
   const Path path = get_key_paths(cluster, node).public_keys;
-  keys.list_public_keys = std::bind_front(select_node_keys, read_key_records(path));
+  const std::vector<KeyRecord> records = read_key_records(path);
+  keys.list_public_keys = std::bind_front(select_node_keys, records, /*is_retired=*/false);
+  keys.list_retired_keys = std::bind_front(select_node_keys, records, /*is_retired=*/true);
   if (std::ranges::count(keys.list_public_keys(node.id), keys.own_keys.front().get_public_key()) == 0) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} does not list this secret key for node {} (id={}): the directory belongs to another "

@@ -7,8 +7,9 @@
 
 namespace obt {
 
-// A node sends and signs with its one kActive key. Keys in every state are accepted.
-enum class KeyState { kActive, kStaged, kPrevious };
+// A node sends and signs with its one kActive key. Staged and previous keys are accepted too. Of a retired
+// key only the public half remains, for KeyRing::verify_retired_signature().
+enum class KeyState { kActive, kStaged, kPrevious, kRetired };
 
 struct KeyRecord {
   NodeId node = kNoNode;

@@ -70,7 +70,9 @@ class KeyDirectory {
     std::vector<KeyRecord> records;
     for (const NodeConfig& node : cluster_.nodes) {
       for (const KeyRecord& secret : read_secret_keys(cluster_, node)) {
-        records.push_back({node.id, secret.state, KeyPair(secret.key).get_public_key()});
+        const bool is_public = secret.state == KeyState::kRetired;
+        records.push_back(
+            {node.id, secret.state, is_public ? secret.key : KeyPair(secret.key).get_public_key()});
       }
     }
     const std::string text = format_key_records(records);
@@ -124,6 +126,7 @@ bool stage_key(std::vector<KeyRecord>& records) {
 
 bool activate_staged_key(std::vector<KeyRecord>& records) {
   for (KeyRecord& record : records) {
+    if (record.state == KeyState::kRetired) continue;
     record.state = record.state == KeyState::kStaged ? KeyState::kActive : KeyState::kPrevious;
   }
   return true;
@@ -158,10 +161,13 @@ std::size_t retire_previous_keys(const ClusterConfig& cluster) {
   KeyDirectory directory(cluster);
   directory.update_public_keys();  // Fails on an incomplete directory before any key is deleted.
   directory.edit_secret_keys([&](std::vector<KeyRecord>& records) {
-    const std::size_t count =
-        std::erase_if(records, [](const KeyRecord& record) { return record.state == KeyState::kPrevious; });
-    retired_count += count;
-    return count > 0;
+    const std::size_t previous_count = retired_count;
+    for (KeyRecord& record : records) {
+      if (record.state != KeyState::kPrevious) continue;
+      record = {record.node, KeyState::kRetired, KeyPair(record.key).get_public_key()};
+      ++retired_count;
+    }
+    return retired_count > previous_count;
   });
   return retired_count;
 }

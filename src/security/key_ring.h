@@ -20,6 +20,11 @@ class KeyRing {
   virtual std::uint64_t get_generation() const = 0;  // Changes when get_pair_keys() may have changed.
   virtual Signature sign_message(ByteView message) const = 0;
   virtual bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const = 0;
+  // Checks the keys that `signer` had before its rotations.
+  virtual bool verify_retired_signature(NodeId /*signer*/, ByteView /*message*/,
+                                        const Signature& /*signature*/) const {
+    return false;
+  }
 };
 
 // End-to-end authentication, under the pair key, of a message that other nodes relay.

@@ -18,6 +18,12 @@ KeyPair derive_seeded_key_pair(NodeId node, std::uint64_t seed) {
   return KeyPair(key_seed);
 }
 
+bool is_signed_by_any(const std::vector<PublicKey>& keys, ByteView message, const Signature& signature) {
+  return std::ranges::any_of(keys, [&](const PublicKey& key) {
+    return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
+  });
+}
+
 }  // namespace
 
 KeyPair::KeyPair(const KeySeed& seed) {
@@ -70,9 +76,15 @@ Signature NodeKeyRing::sign_message(ByteView message) const {
 }
 
 bool NodeKeyRing::verify_signature(NodeId signer, ByteView message, const Signature& signature) const {
-  return std::ranges::any_of(list_public_keys(signer), [&](const PublicKey& key) {
-    return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
-  });
+  return is_signed_by_any(list_public_keys(signer), message, signature);
+}
+
+bool NodeKeyRing::verify_retired_signature(NodeId signer, ByteView message,
+                                           const Signature& signature) const {
+  std::unique_lock lock(mutex_);
+  const std::vector<PublicKey> retired_keys = keys_.list_retired_keys(signer);
+  lock.unlock();
+  return is_signed_by_any(retired_keys, message, signature);
 }
 
 std::vector<PublicKey> NodeKeyRing::list_public_keys(NodeId node) const {
@@ -80,10 +92,22 @@ std::vector<PublicKey> NodeKeyRing::list_public_keys(NodeId node) const {
   return keys_.list_public_keys(node);
 }
 
-KeySet create_seeded_key_set(NodeId self, std::uint64_t seed) {
-  return {.own_keys = {derive_seeded_key_pair(self, seed)}, .list_public_keys = [seed](NodeId node) {
-            return std::vector{derive_seeded_key_pair(node, seed).get_public_key()};
-          }};
+KeySet create_seeded_key_set(NodeId self, std::uint64_t seed, int rotation_step) {
+  using Seeds = std::vector<std::uint64_t>;
+  const std::array<Seeds, 4> accepted_seeds{{{seed}, {seed, ~seed}, {~seed, seed}, {~seed}}};
+  const auto list_keys = [](const Seeds& seeds, NodeId node) {
+    std::vector<PublicKey> keys;
+    keys.reserve(seeds.size());
+    for (const std::uint64_t key_seed : seeds)
+      keys.push_back(derive_seeded_key_pair(node, key_seed).get_public_key());
+    return keys;
+  };
+  const Seeds& seeds = accepted_seeds.at(rotation_step);
+  KeySet keys{.list_public_keys = std::bind_front(list_keys, seeds),
+              .list_retired_keys =
+                  std::bind_front(list_keys, &seeds == &accepted_seeds.back() ? Seeds{seed} : Seeds{})};
+  for (const std::uint64_t key_seed : seeds) keys.own_keys.push_back(derive_seeded_key_pair(self, key_seed));
+  return keys;
 }
 
 }  // namespace obt

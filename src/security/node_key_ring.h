@@ -30,6 +30,7 @@ class KeyPair {
 struct KeySet {
   std::vector<KeyPair> own_keys;
   std::function<std::vector<PublicKey>(NodeId)> list_public_keys;
+  std::function<std::vector<PublicKey>(NodeId)> list_retired_keys;
 };
 
 class NodeKeyRing final : public KeyRing {
@@ -42,6 +43,7 @@ class NodeKeyRing final : public KeyRing {
   std::uint64_t get_generation() const override { return generation_; }
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
+  bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;
 
  private:
   std::vector<PublicKey> list_public_keys(NodeId node) const;
@@ -53,6 +55,7 @@ class NodeKeyRing final : public KeyRing {
 };
 
 // For simulations and tests. Key sets with equal seeds trust each other, for every node id.
-KeySet create_seeded_key_set(NodeId self, std::uint64_t seed = 0);
+// rotation_step is 1 after staging a second key, 2 after activating it, and 3 after retiring the first.
+KeySet create_seeded_key_set(NodeId self, std::uint64_t seed = 0, int rotation_step = 0);
 
 }  // namespace obt

@@ -1,7 +1,6 @@
 #include "status/ground_reporter.h"
 
 #include "messaging/planned_rate.h"
-#include "store/node_records.h"
 
 namespace obt {
 namespace {
@@ -10,7 +9,6 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kLinkTimePerReport = 500us;  // Reports take 0.05% of the downlink.
 constexpr std::uint64_t kMinimumReportBytes = 300;
 constexpr std::uint64_t kMaximumReportBytes = 32 * kKibibyte;
-constexpr std::string_view kLastContactRecord = "last_contact_time";
 
 }  // namespace
 
@@ -23,25 +21,13 @@ GroundReporter::GroundReporter(NodeContext& context, PeerTable& peers, MessageRo
       ledger_(ledger),
       statuses_(statuses),
       refusals_(refusals),
-      summarize_node_(std::move(summarize_node)),
-      boot_report_{read_node_record<WallTime>(context.store, kLastContactRecord), context.get_wall_time()} {
+      summarize_node_(std::move(summarize_node)) {
   statuses_.update_observers.add_observer(
       [this](const TransferStatus& status) { unreported_ids_.insert(status.id); });
-  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    unreported_ids_.erase(entry.id);
-    has_released_transfer_ = true;
-  });
+  ledger_.release_observers.add_observer(
+      [this](const CustodyEntry& entry) { unreported_ids_.erase(entry.id); });
   peers_.status_observers.add_observer([this](NodeId, const PeerStatus&) { handle_gateway_change(); });
-  peers_.contact_observers.add_observer([this](NodeId, ContactState state) {
-    if (state == ContactState::kClosed) record_contact_end();
-    handle_gateway_change();
-  });
-}
-
-// An idle node writes nothing. An older time only makes a gateway wait for more stations.
-void GroundReporter::record_contact_end() {
-  if (std::exchange(has_released_transfer_, false) || !ledger_.get_entries().empty())
-    put_node_record(context_.store, kLastContactRecord, context_.get_wall_time());
+  peers_.contact_observers.add_observer([this](NodeId, ContactState) { handle_gateway_change(); });
 }
 
 void GroundReporter::handle_gateway_change() {
@@ -56,7 +42,7 @@ void GroundReporter::send_report() {
   const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
   std::uint64_t budget_bytes =
       std::clamp(compute_capacity_bytes(rate, kLinkTimePerReport), kMinimumReportBytes, kMaximumReportBytes);
-  NodeReport report{.summary = summarize_node_()};
+  NodeReport report{.summary = summarize_node_(), .repair_bytes = context_.counters.repair_bytes};
   while (!unreported_ids_.empty() && budget_bytes > 0) {
     // The cursor keeps the transfers that change often from starving the others.
     auto next_id = unreported_ids_.upper_bound(cursor_);
@@ -69,8 +55,6 @@ void GroundReporter::send_report() {
   }
   router_.send_message(gateway_, report);
   refusals_.send_refusals(gateway_);
-  boot_report_.repair_bytes = context_.counters.repair_bytes;
-  router_.send_message(gateway_, boot_report_);
   report_timer_.arm_after(kReportInterval);
 }
 
@@ -84,7 +68,6 @@ SourceStatus GroundReporter::describe_source_status(const CustodyEntry& entry) c
                              std::move(status.custodians),
                              status.eta,
                              status.deadline_status};
-  source_status.is_submitted_since_boot = entry.is_submitted_since_boot;
   source_status.blocking_predecessor = status.blocking_predecessor;
   if (entry.direction == Direction::kPush) {
     source_status.lost_ranges =

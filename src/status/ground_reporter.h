@@ -15,7 +15,6 @@ class GroundReporter {
                  std::function<NodeSummary()> summarize_node);
 
  private:
-  void record_contact_end();
   void handle_gateway_change();
   void send_report();
   SourceStatus describe_source_status(const CustodyEntry& entry) const;
@@ -27,8 +26,6 @@ class GroundReporter {
   StatusPublisher& statuses_;
   RefusalReporter& refusals_;
   std::function<NodeSummary()> summarize_node_;
-  BootReport boot_report_;
-  bool has_released_transfer_ = false;  // Since the last contact ended.
   NodeId gateway_ = kNoNode;
   std::set<TransferId> unreported_ids_;
   TransferId cursor_;

@@ -21,11 +21,10 @@ struct SourceStatus {
   DeadlineStatus deadline_status = DeadlineStatus::kNone;
   IntervalSet lost_ranges;  // Of a push: the node lacks them, and knows no custodian for them.
   std::optional<TransferId> blocking_predecessor;
-  bool is_submitted_since_boot = false;  // So it is newer than every transfer that the node has lost.
-  std::string loss_cause;                // Of lost_ranges, if the disk is at fault.
+  std::string loss_cause;  // Of lost_ranges, if the disk is at fault.
 
   OBT_FIELDS(id, state, reason, custody_bytes, single_copy_bytes, custodians, eta, deadline_status,
-             lost_ranges, blocking_predecessor, is_submitted_since_boot, loss_cause)
+             lost_ranges, blocking_predecessor, loss_cause)
 };
 
 // From an orbital node or a station to a gateway. A gateway passes an orbital node's summary to the others.
@@ -34,19 +33,9 @@ struct NodeReport {
   NodeSummary summary;
   std::vector<PassRecord> passes;
   std::vector<SourceStatus> source_statuses;
+  std::uint64_t repair_bytes = 0;  // Of an orbital node, since its boot.
 
-  OBT_FIELDS(summary, passes, source_statuses)
-};
-
-// From an orbital node to its gateway. If its disk was wiped or rolled back, it has forgotten the contacts
-// between these two times, which are on its own clock.
-struct BootReport {
-  static constexpr MessageType kType = MessageType::kBootReport;
-  WallTime last_contact_time;  // When the last contact that the disk recorded before the boot ended.
-  WallTime boot_time;
-  std::uint64_t repair_bytes = 0;  // Since the boot.
-
-  OBT_FIELDS(last_contact_time, boot_time, repair_bytes)
+  OBT_FIELDS(summary, passes, source_statuses, repair_bytes)
 };
 
 // Between gateways: transfers of the sender's orbital nodes. From an orbital node: its refusals.

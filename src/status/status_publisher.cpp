@@ -112,7 +112,10 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
 }
 
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
-  finalize_status(describe_manifest(outcome.manifest), outcome.state, outcome.sequence, outcome.time);
+  TransferStatus status = describe_manifest(outcome.manifest);
+  status.node_name = outcome.node_name;
+  status.is_order_unproven = outcome.is_order_unproven;
+  finalize_status(std::move(status), outcome.state, outcome.sequence, outcome.time);
 }
 
 void StatusPublisher::finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence,
@@ -122,6 +125,10 @@ void StatusPublisher::finalize_status(TransferStatus status, TransferState state
   if (state == TransferState::kVisible) {
     status.sequence = sequence;
     status.path = format_visible_path(context_.cluster, status);
+  } else if (state == TransferState::kRecovered) {
+    status.path = format_visible_path(context_.cluster, status);
+    status.reason = {ReasonCode::kOutOfOrder,
+                     "the file is intact, but it would be out of order: its stream has continued without it"};
   } else if (state == TransferState::kAbandoned) {
     status.reason = {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
   } else {

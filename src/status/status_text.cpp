@@ -12,7 +12,8 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .name = manifest.name,
           .content = manifest.content,
           .priority = manifest.priority,
-          .deadline = manifest.deadline};
+          .deadline = manifest.deadline,
+          .position = manifest.position};
 }
 
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges) {
@@ -21,6 +22,8 @@ void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& range
 }
 
 std::string format_file_key(const TransferStatus& status) {
+  if (status.state == TransferState::kRecovered)
+    return format_recovered_key(status.node_name, status.stream, status.id, status.name);
   return format_object_key(status.direction == Direction::kPush ? "objects/" + status.node_name : "inbox",
                            status.stream, status.sequence, status.name);
 }
@@ -54,6 +57,12 @@ std::string explain_overtaking(const TransferId& visible_id) {
 std::string explain_lost_predecessor(const TransferId& predecessor) {
   return fmt::format("{}: the node lost its disk, and the earlier pull {} was not recovered",
                      kOvertakenReason, to_string(predecessor));
+}
+
+std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes) {
+  std::string names;
+  for (const NodeId node : nodes) names += (names.empty() ? "" : ", ") + context.get_name(node);
+  return names;
 }
 
 Reason explain_blocking(const TransferId& predecessor) {

@@ -3,6 +3,7 @@
 
 #include "config/cluster_config.h"
 #include "custody/custody_entry.h"
+#include "messaging/node_context.h"
 #include "status/transfer_status.h"
 
 namespace obt {
@@ -19,6 +20,7 @@ std::string format_visible_path(const ClusterConfig& cluster, const TransferStat
 std::string format_file_key(
     const TransferStatus& status);  // That path within the store or the data directory.
 TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing);
+std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes);
 Reason explain_blocking(const TransferId& predecessor);
 std::string explain_overtaking(const TransferId& visible_id);
 std::string explain_lost_predecessor(const TransferId& predecessor);

@@ -34,16 +34,19 @@ struct TransferStatus {
   DeadlineStatus deadline_status = DeadlineStatus::kNone;
   std::optional<WallTime> remote_update_time;  // When the other end of the transfer last reported on it.
   std::optional<WallTime> final_time;
-  std::uint64_t sequence = 0;  // Set when visible, as is `path`.
-  std::string path;
+  std::uint64_t sequence = 0;  // Set when visible.
+  std::string path;            // Set when visible or recovered.
   std::string node_name;  // The catalog sets it. A file keeps it when its node is removed or gets another id.
   bool is_missing = false;  // The archive has lost the published file.
   bool is_deleted = false;  // A user has deleted the published file, or has abandoned the missing one.
+  ChainPosition position;
+  bool is_order_unproven = false;
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
-             remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted)
+             remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
+             is_order_unproven)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,

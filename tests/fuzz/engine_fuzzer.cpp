@@ -6,6 +6,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "node/hostile_fleet.h"
+#include "push/messages.h"
 
 namespace obt {
 namespace {
@@ -70,14 +71,21 @@ std::vector<Bytes> create_seed_inputs() {
           encode_message(PeerStatus{100, 0, Fleet::kGateway, 5, 5, BitRate{1000}}),
           encode_message(CustodySignal{
               9, 1, 100, {{id, false, 1, segments, segments, segments}}, {{Fleet::kStation, 5s}}}),
-          encode_message(CustodyQuery{1, {id}}), encode_message(Rejection{id, segments}),
+          encode_message(CustodyQuery{1, {id}}),
+          encode_message(Rejection{id, segments}),
           encode_message(FinalNotice{id, Fleet::kSatellite, TransferState::kVisible, 1, kSimulationEpoch}),
-          encode_message(ManifestList{1, {manifest}}), encode_message(Demand{Fleet::kSatellite, items}),
+          encode_message(ManifestList{{manifest}}),
+          encode_message(Demand{Fleet::kSatellite, items}),
           encode_message(PrefetchList{Fleet::kSatellite, items}),
-          encode_message(ManifestQuery{1, Fleet::kSatellite, "stream"}),
+          encode_message(SurveyQuery{1, Fleet::kSatellite}),
+          encode_message(SurveyReply{1, Fleet::kSatellite, {manifest}, id}),
           encode_message(NodeReport{{Fleet::kStation}, {{Fleet::kSatellite, Fleet::kStation}}, {{id}}}),
-          encode_message(CommandList{{{manifest, true, 3}}}), encode_message(StatusList{{status}}),
-          encode_message(BootReport{}), encode_message(StalledPullList{{{manifest.id}}}),
+          encode_message(CommandList{{{manifest, true, 3}}}),
+          encode_message(StatusList{{status}}),
+          encode_message(ChainReport{{{{1}}, {{2}, {{3}}}}}),
+          encode_message(ChainNotice{{{1}, {{2}}, {{3}}}}),
+          encode_message(PredecessorAbandonment{id}),
+          encode_message(StalledPullList{{{manifest.id}}}),
           encode_message(PullOfferList{{{manifest}}, {{manifest.id, manifest.id}}}),
           encode_message(PullLogNotice{manifest.orbital_node})}) {
       for (std::size_t index = 0; index < kRoutes.size(); ++index)

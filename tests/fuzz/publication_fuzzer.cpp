@@ -14,7 +14,7 @@ std::vector<Bytes> create_seed_inputs() {
   const Decision decision{.manifest = create_sample_manifest(), .sequence = 1};
   const IntentRecord intent{
       .proposals = {{decision, StagedObject{{"objects/sat/checkpoints/00000001/model.pt"}, "staged"}}}};
-  return {prepend_selector(0, encode_tagged(CommitRecord{{}, {decision}})),
+  return {prepend_selector(0, encode_tagged(CommitRecord{{decision}})),
           prepend_selector(1, encode_tagged(intent)), prepend_selector(3, encode_record(intent))};
 }
 

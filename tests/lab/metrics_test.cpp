@@ -92,7 +92,7 @@ TEST_F(MetricsTest, CountsPushesWhoseLatencyIsUnknown) {
 TEST_F(MetricsTest, ReportListsRowsAndCounts) {
   set_final_state(1, TransferState::kRefused);
   EXPECT_EQ(get_value("/transfers").dump(),
-            R"({"submitted":2,"visible":1,"refused":1,"abandoned":0,"pending":0,"failed":0})");
+            R"({"submitted":2,"visible":1,"refused":1,"abandoned":0,"pending":0,"failed":0,"recovered":0})");
   EXPECT_EQ(get_value("/rows/0/path"), "/objects/row-1.bin");
   EXPECT_EQ(get_value("/rows/0/visible_s"), 11.5);
   EXPECT_EQ(get_value("/rows/1/row"), 2);

@@ -151,7 +151,7 @@ TEST_F(PromiseCheckerTest, DetectsSuccessorVisibleFirst) {
   expect_violation("stream_order", "before row 1");
 }
 
-TEST_F(PromiseCheckerTest, OnlyForkWithUnreachableGroundNodeExcusesOvertaking) {
+TEST_F(PromiseCheckerTest, OnlyADiskLossWithAPartialSurveyExcusesOvertaking) {
   ObservedFile late_file = observation.files[0];
   set_final_state(0, TransferState::kFailed);
   observation.files[0].sequence = 1;
@@ -162,6 +162,9 @@ TEST_F(PromiseCheckerTest, OnlyForkWithUnreachableGroundNodeExcusesOvertaking) {
     expect_violation("stream_order", "before row 1");
   }
   observation.faults = {wipe, partition};
+  observation.fully_surveyed_nodes = {kSatellite};
+  expect_violation("stream_order", "before row 1");
+  observation.fully_surveyed_nodes.clear();
   expect_no_violation();
 
   late_file.time = 20s;
@@ -170,23 +173,21 @@ TEST_F(PromiseCheckerTest, OnlyForkWithUnreachableGroundNodeExcusesOvertaking) {
   expect_violation("stream_order", "before row 1");
 }
 
-TEST_F(PromiseCheckerTest, OnlyAClockRegressionDuringTwoDiskLossesExcusesAMisorder) {
+TEST_F(PromiseCheckerTest, MisorderNeedsTwoDiskLossesAWrongClockAndAMark) {
   observation.files[0].time = 20s;
   std::swap(observation.files[0].sequence, observation.files[1].sequence);
   observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
                         {FaultType::kDiskLoss, kSatellite, 15s, 16s}};
-  const auto set_clock_step = [&](Duration time, Duration offset) {
-    scenario.events = {
-        {.time = time, .action = EventAction::kClockSkew, .target = kSatellite, .clock_offset = offset}};
-  };
-  // A forward step, a step after both publications, and one that the clock has made up before the
-  // submissions.
-  for (const auto& [time, offset] : {std::pair(1500ms, 9000ms), {21s, -9s}, {100ms, -800ms}}) {
-    set_clock_step(time, offset);
-    expect_violation("stream_order", "before row 1");
-  }
-  set_clock_step(1500ms, -9s);
+  scenario.events = {
+      {.time = 1500ms, .action = EventAction::kClockSkew, .target = kSatellite, .clock_offset = -9s}};
+  expect_violation("stream_order", "before row 1");
+  observation.final_statuses[kSatellite][0].is_order_unproven = true;
   expect_no_violation();
+  const std::vector<ScenarioEvent> clock_steps = std::exchange(scenario.events, {});
+  expect_violation("stream_order", "before row 1");
+  scenario.events = clock_steps;
+  observation.faults.pop_back();
+  expect_violation("stream_order", "before row 1");
 }
 
 TEST_F(PromiseCheckerTest, OnlyEarlierAbandonmentUnblocksStream) {

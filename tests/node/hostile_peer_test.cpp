@@ -72,7 +72,7 @@ TEST(HostileStationTest, CannotSubmitAFileInAnOrbitalNodesName) {
   sign_manifest(signed_as_satellite, kSatellite, fleet.get_hostile_keys());
 
   ASSERT_TRUE(
-      fleet.send_message(kGateway, encode_message(ManifestList{0, {signed_as_itself, signed_as_satellite}})));
+      fleet.send_message(kGateway, encode_message(ManifestList{{signed_as_itself, signed_as_satellite}})));
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(signed_as_itself.get_descriptor(), content)));
   fleet.run_for(40s);
 
@@ -90,7 +90,7 @@ TEST(HostileStationTest, CannotReplaceTheContentOfAGenuineManifest) {
   const Catalog& catalog = fleet.get_engine(kGateway).get_catalog();
 
   ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ArchiveReply{})));
-  ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ManifestList{0, manifests})));
+  ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ManifestList{manifests})));
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(descriptor, Bytes(1000, 9))));
   fleet.run_for(40s);
   EXPECT_FALSE(catalog.has_final_status(id));
@@ -109,7 +109,7 @@ TEST(HostileStationTest, CannotAnswerAPullWithItsOwnContent) {
   reply.state = TransferState::kActive;
   sign_manifest(reply, kGateway, fleet.get_hostile_keys());
 
-  ASSERT_TRUE(fleet.send_message(kSatellite, encode_message(ManifestList{0, {reply}})));
+  ASSERT_TRUE(fleet.send_message(kSatellite, encode_message(ManifestList{{reply}})));
   ASSERT_TRUE(fleet.send_bundle(kSatellite, encode_whole_payload(reply.get_descriptor(), content)));
   fleet.run_for(5s);
 

@@ -11,12 +11,14 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+TestTransfer make_pull(auto... arguments) { return convert_to_pull(make_transfer(std::move(arguments)...)); }
+
 TestTransfer make_compressed_transfer(std::uint64_t number, ByteView content) {
   Bytes payload;
   Compressor compressor(append_to(payload));
   compressor.append_bytes(content);
   compressor.finish_stream();
-  TestTransfer transfer = make_transfer(number, number - 1, payload);
+  TestTransfer transfer = make_pull(number, number - 1, payload);
   transfer.manifest.content->compression = Compression::kZstd;
   transfer.manifest.content->size_bytes = content.size();
   transfer.manifest.content->sha256 = compute_sha256(content);
@@ -45,10 +47,10 @@ TEST_F(InboxTest, PublishesADecompressedShardUnderItsLastComponent) {
 TEST_F(InboxTest, FailsAPayloadThatDoesNotYieldItsContent) {
   std::vector<TestTransfer> transfers = {make_compressed_transfer(1, Bytes(32 * kMebibyte)),
                                          make_compressed_transfer(2, Bytes(100)),
-                                         make_transfer(3, 2),
-                                         make_transfer(4, 3, 2048),
-                                         make_transfer(5, 4),
-                                         make_transfer(6, 5, 0)};
+                                         make_pull(3, 2),
+                                         make_pull(4, 3, 2048),
+                                         make_pull(5, 4),
+                                         make_pull(6, 5, 0)};
   transfers[0].manifest.content->size_bytes = 100;
   transfers[2].manifest.content->compression = Compression::kZstd;
   transfers[3].manifest.content->is_directory = true;
@@ -66,22 +68,22 @@ TEST_F(InboxTest, FailsAPayloadThatDoesNotYieldItsContent) {
 }
 
 TEST_F(InboxTest, RequestHoldsItsPositionUntilItIsRemoved) {
-  Manifest request = make_transfer(1, 0).manifest;
+  Manifest request = make_pull(1, 0).manifest;
   request.content.reset();
   node->publisher->add_manifest(request);
-  node->deliver_transfer(make_transfer(2, 1));
+  node->deliver_transfer(make_pull(2, 1));
   scheduler.run_for(1s);
   EXPECT_THAT(node->outcomes, IsEmpty());
   node->publisher->remove_manifest(request.id);
-  node->publisher->add_manifest(make_transfer(2, 0).manifest);
+  node->publisher->add_manifest(make_pull(2, 0).manifest);
   scheduler.run_for(1s);
   EXPECT_THAT(list_names("/sat/inbox/s/00000001"), ElementsAre("f2"));
 }
 
 TEST_F(InboxTest, RemovingARequestUnblocksItsAbandonedSuccessor) {
   for (const std::uint64_t number : {1, 2})
-    node->publisher->add_manifest(make_transfer(number, number - 1).manifest);
-  node->deliver_transfer(make_transfer(3, 2));
+    node->publisher->add_manifest(make_pull(number, number - 1).manifest);
+  node->deliver_transfer(make_pull(3, 2));
   node->publisher->request_abandonment({2, 0});
   scheduler.run_for(1s);
   node->publisher->remove_manifest({1, 0});
@@ -90,13 +92,13 @@ TEST_F(InboxTest, RemovingARequestUnblocksItsAbandonedSuccessor) {
 }
 
 TEST_F(InboxTest, PublishesIndependentCopiesOfLocalContent) {
-  const TestTransfer first = make_transfer(1, 0, kLinkedPayloadBytes);
-  const TestTransfer blocker = make_transfer(2, 1);
-  const TestTransfer from_payload = make_transfer(3, 2, first.payload);
-  const TestTransfer from_file = make_transfer(4, 3, first.payload);
+  const TestTransfer first = make_pull(1, 0, kLinkedPayloadBytes);
+  const TestTransfer blocker = make_pull(2, 1);
+  const TestTransfer from_payload = make_pull(3, 2, first.payload);
+  const TestTransfer from_file = make_pull(4, 3, first.payload);
   node->write_payload(first);
   scheduler.run_for(1s);
-  for (const auto* transfer : {&first, &from_payload, &from_file})
+  for (const auto* transfer : {&first, &blocker, &from_payload, &from_file})
     node->publisher->add_manifest(transfer->manifest);
   node->publisher->supply_from_payload(from_payload.get_id(), first.get_id());
   scheduler.run_for(10s);  // The source payload is published and removed meanwhile.
@@ -108,7 +110,7 @@ TEST_F(InboxTest, PublishesIndependentCopiesOfLocalContent) {
 }
 
 TEST_F(InboxTest, FallsBackToThePayloadIfALocalCopyIsMissingOrEdited) {
-  const TestTransfer transfer = make_transfer(1, 0);
+  const TestTransfer transfer = make_pull(1, 0);
   node->publisher->add_manifest(transfer.manifest);
   replace_file_durably(disk, "/edited", Bytes(transfer.payload.size()));
   for (const char* path : {"/missing", "/edited"}) {
@@ -121,7 +123,7 @@ TEST_F(InboxTest, FallsBackToThePayloadIfALocalCopyIsMissingOrEdited) {
 }
 
 TEST_F(InboxTest, DoesNotPublishADeletedFileAgainAfterACrash) {
-  const TestTransfer transfer = make_transfer(1, 0);
+  const TestTransfer transfer = make_pull(1, 0);
   node->deliver_transfer(transfer);
   ASSERT_TRUE(scheduler.run_until([&] { return !list_names("/sat/inbox/s").empty(); }, 1s));
   ASSERT_THAT(node->outcomes, IsEmpty());
@@ -129,7 +131,7 @@ TEST_F(InboxTest, DoesNotPublishADeletedFileAgainAfterACrash) {
   disk.remove_path("/sat/inbox");
   node = start_process(kOrbitalNode);
   node->deliver_transfer(transfer);
-  node->deliver_transfer(make_transfer(2, 1));
+  node->deliver_transfer(make_pull(2, 1));
   scheduler.run_for(1s);
   EXPECT_THAT(node->list_visible_numbers(), ElementsAre(1, 2));
   EXPECT_THAT(list_names("/sat/inbox/s"), ElementsAre("00000002"));
@@ -137,7 +139,7 @@ TEST_F(InboxTest, DoesNotPublishADeletedFileAgainAfterACrash) {
 
 TEST_F(InboxTest, KeepsItsLogBoundedWhileTheUserEmptiesIt) {
   for (std::uint64_t number = 1; number <= 200; ++number) {
-    node->deliver_transfer(make_transfer(number, number - 1));
+    node->deliver_transfer(make_pull(number, number - 1));
     scheduler.run_for(1s);
     ASSERT_THAT(list_names("/sat/inbox/s"), ElementsAre(fmt::format("{:08}", number)));
     ASSERT_LE(list_names("/sat/records/sat").size(), 32U);

@@ -21,10 +21,11 @@ class LogSnapshotTest : public testing::Test, protected SimulatedMachine {
     gateway->publisher->request_abandonment({4, 0});
     scheduler.run_for(1s);
     for (std::uint64_t number = kFirstNumber; number < kEndNumber; ++number) {
-      const TestTransfer transfer = make_transfer(number, number == kFirstNumber ? 0 : number - 1);
+      const TestTransfer transfer = make_transfer(number, number - kFirstNumber);
       gateway->deliver_transfer(transfer);
       ASSERT_TRUE(gateway->wait_for_outcome(transfer));
     }
+    all_outcomes = gateway->outcomes;
   }
 
   static TestTransfer make_idle_transfer(std::uint64_t number) {
@@ -32,11 +33,14 @@ class LogSnapshotTest : public testing::Test, protected SimulatedMachine {
     transfer.manifest.stream = "idle";
     return transfer;
   }
+
+  std::map<TransferId, PublicationOutcome> all_outcomes;
 };
 
 TEST_F(LogSnapshotTest, NewGatewaySkipsOldBatchesAndKeepsEveryStreamInOrder) {
   const auto gateway = start_process(kSecondGateway);
-  gateway->deliver_transfer(make_transfer(kEndNumber, kEndNumber - 1));
+  gateway->unloaded_outcomes = all_outcomes;
+  gateway->deliver_transfer(make_transfer(kEndNumber, kFileCount));
   for (const std::uint64_t number : {1, 5}) gateway->deliver_transfer(make_idle_transfer(number));
   scheduler.run_for(2s);
   EXPECT_GE(gateway->outcomes.size(), kHistoryBatchCount);

@@ -31,6 +31,7 @@ class Workload : public SimulatedMachine {
     transfers = {make_transfer(1, 0, kLinkedPayloadBytes), make_transfer(2, 1), make_transfer(3, 2),
                  make_transfer(4, 3, read_path("/source")), make_transfer(5, 4, 0)};
     transfers[3].manifest.content->is_directory = true;
+    if (node_id == kOrbitalNode) std::ranges::transform(transfers, transfers.begin(), convert_to_pull);
     process = start_process(node_id);
     write_payloads();
     scheduler.run_for(1s);

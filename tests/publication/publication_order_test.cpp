@@ -1,4 +1,4 @@
-// Abandonment, forks, and manifests that are older than the client's history.
+// Abandonment, disk losses, and manifests that are older than the client's history.
 #include <gmock/gmock.h>
 
 #include "publication/simulated_machine.h"
@@ -16,8 +16,22 @@ class PublicationOrderTest : public testing::Test, protected SimulatedMachine {
     scheduler.run_for(1s);
   }
 
-  static TestTransfer mark_first_since_boot(TestTransfer transfer) {
-    transfer.manifest.is_first_since_boot = true;
+  // A push of the second process, whose disk is empty. It has heard of the first chain from a gateway.
+  static TestTransfer make_push_after_wipe(std::uint64_t number, std::uint64_t index,
+                                           const std::string& stream = "s") {
+    TestTransfer transfer = make_transfer(number, index == 1 ? 0 : number - 1);
+    transfer.manifest.stream = stream;
+    transfer.manifest.position = {{2}, index};
+    transfer.manifest.lineage = {{{2}, {kFirstChain}}};
+    return transfer;
+  }
+
+  // The first push of the second process, whose disk ends with push base_number.
+  static TestTransfer make_push_after_restart(std::uint64_t number, std::uint64_t base_number) {
+    TestTransfer transfer = make_transfer(number, base_number);
+    transfer.manifest.position = {{2}, 1};
+    transfer.manifest.base = {kFirstChain, base_number};
+    transfer.manifest.lineage = {{kFirstChain}, {{2}}};
     return transfer;
   }
 
@@ -44,7 +58,7 @@ TEST_F(PublicationOrderTest, AbandonmentAheadOfAPredecessorDoesNotLetASuccessorO
   gateway = start_process(kFirstGateway);
   deliver_transfers({make_transfer(3, 2)});
   EXPECT_THAT(gateway->list_visible_numbers(), IsEmpty());
-  EXPECT_EQ(gateway->publisher->find_blocker({3, 0}), (TransferId{1, 0}));
+  EXPECT_EQ(gateway->publisher->find_obstacle({3, 0}).id, (TransferId{1, 0}));
   deliver_transfers({make_transfer(1, 0)});
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000001", "00000003"));
 }
@@ -56,93 +70,126 @@ TEST_F(PublicationOrderTest, BlockedStreamDoesNotDelayAnother) {
   EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(3));
 }
 
-TEST_F(PublicationOrderTest, PublishesTheCollectedOlderBranchOfAForkFirst) {
+TEST_F(PublicationOrderTest, WaitsForASilentStationAfterAWipeAndPublishesItsFilesFirst) {
+  gateway->has_silent_station = true;
   deliver_transfers({make_transfer(1, 0)});
-  deliver_transfers({mark_first_since_boot(make_transfer(10, 0)), make_transfer(11, 10)});
-  ASSERT_EQ(gateway->collections.size(), 1U);
-  EXPECT_TRUE(gateway->collections[0].is_fork_evident);
-  gateway->publisher->add_manifest(make_transfer(2, 1).manifest);
+  deliver_transfers({make_push_after_wipe(10, 1), make_push_after_wipe(11, 2)});
+  scheduler.run_for(1h);
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1));
   gateway->deliver_transfer(make_transfer(3, 2));
-  gateway->collections[0].callback();
-  scheduler.run_for(1s);
-  EXPECT_EQ(gateway->publisher->find_blocker({10, 0}), (TransferId{2, 0}));
+  gateway->waiting_survey.value().callback(true);
   deliver_transfers({make_transfer(2, 1)});
   EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2, 3, 10, 11));
 }
 
-TEST_F(PublicationOrderTest, SeesNoForkAfterAPlainRestartOfTheSource) {
-  deliver_transfers({make_transfer(1, 0), mark_first_since_boot(make_transfer(2, 1))});
-  ASSERT_EQ(gateway->collections.size(), 1U);
-  EXPECT_FALSE(gateway->collections[0].is_fork_evident);
-  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1));
-  gateway->collections[0].callback();
-  EXPECT_TRUE(gateway->wait_for_outcome(make_transfer(2, 1)));
-}
-
-TEST_F(PublicationOrderTest, PublishesOrphansBeforeLowerIds) {
-  for (const TestTransfer& orphan : {make_transfer(10, 0), make_transfer(11, 10)}) {
-    gateway->deliver_transfer(orphan);
-    gateway->publisher->mark_orphaned(orphan.get_id());
-  }
+TEST_F(PublicationOrderTest, AnotherGatewayWaitsForThePushesThatTheSurveyFound) {
   deliver_transfers({make_transfer(1, 0)});
-  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(10, 11, 1));
-}
-
-TEST_F(PublicationOrderTest, LateBranchNeedsAProofAlsoAfterAnAbandonmentAndARestart) {
-  deliver_transfers({make_transfer(10, 0)});
-  gateway->unproven_ids = {{1, 0}, {2, 0}};
-  deliver_transfers({make_transfer(1, 0), make_transfer(2, 1)});
-  gateway->publisher->request_abandonment({1, 0});
-  scheduler.run_for(1s);
+  gateway->publisher->add_manifest(make_transfer(2, 1).manifest);
+  deliver_transfers({make_push_after_wipe(10, 1)});
   gateway.reset();
-  gateway = start_process(kFirstGateway);
-  gateway->unproven_ids = {{2, 0}, {11, 0}};
-  deliver_transfers({make_transfer(2, 1), make_transfer(11, 10)});
-  EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000001"));
-  gateway->publisher->request_abandonment({2, 0});
+  gateway = start_process(kSecondGateway);
+  deliver_transfers({make_push_after_wipe(10, 1)});
+  EXPECT_EQ(gateway->publisher->find_obstacle({10, 0}).id, (TransferId{2, 0}));
+  deliver_transfers({make_transfer(2, 1)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2, 10));
+}
+
+TEST_F(PublicationOrderTest, PlainRestartWaitsForNoSilentStation) {
+  gateway->has_silent_station = true;
+  deliver_transfers({make_transfer(1, 0), make_push_after_restart(10, 1)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 10));
+}
+
+TEST_F(PublicationOrderTest, BaseBehindTheCursorWaitsForASilentStation) {
+  gateway->has_silent_station = true;
+  deliver_transfers({make_transfer(1, 0), make_transfer(2, 1), make_push_after_restart(10, 1)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2));
+  gateway->waiting_survey.value().callback(true);
   scheduler.run_for(1s);
-  EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000001", "00000004"));
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2, 10));
 }
 
-TEST_F(PublicationOrderTest, SearchesTheLogForTransfersBeyondTheClientsHistory) {
-  for (const std::uint64_t number : {1, 2, 3, 4}) deliver_transfers({make_transfer(number, number - 1)});
-  gateway->outcomes.clear();
-  deliver_transfers({make_transfer(1, 0), make_transfer(3, 2)});
-  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2, 3));  // 2 is found as a predecessor.
-  EXPECT_EQ(list_names("/archive/objects/sat/s").size(), 4U);
-
-  gateway->outcomes.clear();
-  deliver_transfers({make_transfer(5, 2)});  // From a source that was rolled back.
-  EXPECT_EQ(gateway->outcomes.at({5, 0}).sequence, 5U);
+TEST_F(PublicationOrderTest, FileBehindTheCursorIsRecoveredAndBlocksNothing) {
+  deliver_transfers({make_transfer(1, 0)});
+  deliver_transfers({make_push_after_wipe(10, 1)});
+  gateway->publisher->add_manifest(make_transfer(2, 1).manifest);
+  deliver_transfers({make_transfer(3, 2), make_push_after_wipe(11, 2)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 10, 11));
+  EXPECT_EQ(gateway->outcomes.at({3, 0}).state, TransferState::kRecovered);
+  EXPECT_THAT(list_names("/archive/recovered/sat/s/" + to_string(TransferId{3, 0})), ElementsAre("f3"));
 }
 
-TEST_F(PublicationOrderTest, DoesNotAbandonAVisibleTransferBeyondTheClientsHistory) {
+TEST_F(PublicationOrderTest, AbandoningPredecessorsReleasesOnlyThatStream) {
+  gateway->has_silent_station = true;
+  deliver_transfers({make_transfer(1, 0)});
+  deliver_transfers({make_push_after_wipe(10, 1), make_push_after_wipe(20, 1, "other")});
+  gateway->publisher->abandon_predecessors({10, 0});
+  scheduler.run_for(1s);
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 10));
+  gateway.reset();
+  gateway = start_process(kSecondGateway);
+  gateway->has_silent_station = true;
+  deliver_transfers({make_push_after_wipe(20, 1, "other"), make_push_after_wipe(11, 2)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 10, 11));
+  gateway->waiting_survey.value().callback(true);
+  EXPECT_TRUE(gateway->wait_for_outcome(make_push_after_wipe(20, 1)));
+}
+
+TEST_F(PublicationOrderTest, AbandonsPredecessorsWhetherKnownOrNot) {
+  gateway->publisher->add_manifest(make_transfer(2, 1).manifest);
+  deliver_transfers({make_transfer(6, 5), make_transfer(7, 6)});
+  gateway->publisher->abandon_predecessors({6, 0});
+  scheduler.run_for(1s);
+  deliver_transfers({make_transfer(3, 2)});
+  EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000006", "00000007"));
+  for (const std::uint64_t number : {1, 2, 3, 5})
+    EXPECT_EQ(gateway->outcomes.at({number, 0}).state, TransferState::kAbandoned) << number;
+}
+
+TEST_F(PublicationOrderTest, NeitherRecoversNorAbandonsAVisibleFileBeyondTheClientsHistory) {
   deliver_transfers({make_transfer(1, 0), make_transfer(2, 1), make_transfer(3, 2)});
-  gateway->outcomes.erase({3, 0});
-  gateway->publisher->add_manifest(make_transfer(4, 3).manifest);
-  gateway->publisher->mark_orphaned({4, 0});
+  gateway->unloaded_outcomes = std::exchange(gateway->outcomes, {});
   gateway->publisher->add_manifest(make_transfer(3, 2).manifest);
   gateway->publisher->request_abandonment({3, 0});
-  scheduler.run_for(1s);
-  EXPECT_EQ(gateway->outcomes.at({3, 0}).state, TransferState::kVisible);
+  deliver_transfers({make_transfer(1, 0)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 3));
+  EXPECT_THAT(list_names("/archive/recovered"), IsEmpty());
 }
 
-TEST_F(PublicationOrderTest, LogsAPlaceholderThatTheClientAbandonedByItself) {
+TEST_F(PublicationOrderTest, LogsAMissingPushThatTheClientAbandonedByItself) {
   deliver_transfers({make_transfer(2, 1)});
-  Manifest placeholder = make_transfer(1, 0).manifest;
-  placeholder.content.reset();
-  gateway->outcomes[placeholder.id].state = TransferState::kAbandoned;
-  gateway->publisher->add_manifest(placeholder);
-  gateway->publisher->request_abandonment(placeholder.id);
+  const MissingPush missing = gateway->publisher->find_missing_push({1, 0}).value();
+  gateway->outcomes[missing.manifest.id].state = TransferState::kAbandoned;
+  gateway->publisher->add_manifest(missing.manifest);
+  gateway->publisher->request_abandonment(missing.manifest.id);
   scheduler.run_for(1s);
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000002"));
 }
 
-TEST_F(PublicationOrderTest, PublishesLowerIdsAfterTheSourcesClockStepsBack) {
-  for (const TestTransfer& transfer : {make_transfer(10, 0), make_transfer(5, 10), make_transfer(2, 0)}) {
-    deliver_transfers({transfer});
+TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {
+  deliver_transfers({make_transfer(7, 2), make_transfer(8, 1), make_transfer(9, 0)});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(9, 8, 7));
+}
+
+TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChain) {
+  gateway->publisher->restate_outcomes(
+      kOrbitalNode, {{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}});
+  TestTransfer successor = make_push_after_restart(10, 2);
+  successor.manifest.lineage.clear();
+  deliver_transfers({successor});
+  EXPECT_TRUE(gateway->outcomes.at({2, 0}).is_missing);
+  EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000003"));
+}
+
+TEST_F(PublicationOrderTest, PublishesMoreStreamsThanAreActiveAtOnce) {
+  constexpr std::uint64_t kCount = 2000;
+  for (std::uint64_t number = 1; number <= kCount; ++number) {
+    TestTransfer transfer = make_transfer(number, 0);
+    transfer.manifest.stream = std::to_string(number);
+    gateway->deliver_transfer(transfer);
   }
-  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(10, 5, 2));
+  scheduler.run_for(5s);
+  EXPECT_EQ(gateway->list_visible_numbers().size(), kCount);
 }
 
 TEST_F(PublicationOrderTest, LearnsThatAnotherGatewayPublishedThePredecessor) {

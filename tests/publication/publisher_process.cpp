@@ -24,13 +24,20 @@ TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_numbe
                     .content = Content{.size_bytes = payload.size(),
                                        .sha256 = digest,
                                        .payload_bytes = payload.size(),
-                                       .payload_sha256 = digest}};
+                                       .payload_sha256 = digest},
+                    .position = {kFirstChain, predecessor_number + 1}};
   if (predecessor_number > 0) manifest.predecessor = TransferId{predecessor_number, 0};
   return {manifest, std::move(payload)};
 }
 
 TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_number, std::uint64_t size_bytes) {
   return make_transfer(number, predecessor_number, SeededRandom(number).draw_bytes(size_bytes));
+}
+
+TestTransfer convert_to_pull(TestTransfer transfer) {
+  transfer.manifest.direction = Direction::kPull;
+  transfer.manifest.position = {};
+  return transfer;
 }
 
 PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterConfig& cluster, NodeId self,
@@ -111,9 +118,18 @@ void PublisherProcess::handle_corrupt_ranges(const TransferId& id, const Interva
   store->release_ranges(id, ranges);
 }
 
-void PublisherProcess::collect_manifests(const Manifest& /*manifest*/, bool is_fork_evident,
-                                         std::function<void()> callback) {
-  collections.push_back({is_fork_evident, std::move(callback)});
+void PublisherProcess::load_outcomes(const std::vector<TransferId>& ids,
+                                     const std::function<void()>& callback) {
+  for (const TransferId& id : ids) outcomes.insert(unloaded_outcomes.extract(id));
+  callback();
+}
+
+void PublisherProcess::start_survey(const SurveyRequest& request) {
+  if (has_silent_station && request.scope == SurveyScope::kAllNodes) {
+    waiting_survey = request;
+  } else {
+    request.callback(!has_silent_station);
+  }
 }
 
 }  // namespace obt

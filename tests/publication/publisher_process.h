@@ -12,6 +12,7 @@ namespace obt {
 inline constexpr NodeId kOrbitalNode = 1;  // Publishes to its inbox.
 inline constexpr NodeId kFirstGateway = 2;
 inline constexpr NodeId kSecondGateway = 3;
+inline constexpr ChainId kFirstChain{1};
 inline constexpr std::uint64_t kHistoryBatchCount = 2048;
 inline constexpr std::uint64_t kLinkedPayloadBytes = 300 * kKibibyte;  // Large enough to get its own file.
 
@@ -26,17 +27,14 @@ struct TestTransfer {
 };
 
 // The id is {number, 0}, the stream "s" and the name "fNUMBER". predecessor_number 0 means none.
+// Its index in kFirstChain is predecessor_number + 1.
 TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_number, Bytes payload);
 TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_number,
                            std::uint64_t size_bytes = 100);
+TestTransfer convert_to_pull(TestTransfer transfer);
 
 class PublisherProcess final : public PublisherClient {
  public:
-  struct Collection {
-    bool is_fork_evident = false;
-    std::function<void()> callback;
-  };
-
   PublisherProcess(VirtualScheduler& scheduler, const ClusterConfig& cluster, NodeId self,
                    FileSystem& file_system, SeededRandom& random);
   ~PublisherProcess() override { loop.stop(); }
@@ -55,20 +53,20 @@ class PublisherProcess final : public PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override { failures[id] = reason; }
   void handle_local_copy_mismatch(const TransferId& id) override { mismatches.push_back(id); }
-  void collect_manifests(const Manifest& manifest, bool is_fork_evident,
-                         std::function<void()> callback) override;
-  bool verify_order(const TransferId& id, const TransferId&) override { return !unproven_ids.contains(id); }
+  void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
+  void start_survey(const SurveyRequest& request) override;
 
   SimulatedEventLoop loop;
   std::unique_ptr<CustodyStore> store;
   std::unique_ptr<Archive> archive;
   std::unique_ptr<Publisher> publisher;
-  std::map<TransferId, PublicationOutcome> outcomes;  // Restored from the store.
-  std::set<TransferId> unproven_ids;
+  std::map<TransferId, PublicationOutcome> outcomes;           // Restored from the store.
+  std::map<TransferId, PublicationOutcome> unloaded_outcomes;  // For load_outcomes().
   std::map<TransferId, IntervalSet> corrupt_ranges;
   std::map<TransferId, std::string> failures;
   std::vector<TransferId> mismatches;
-  std::vector<Collection> collections;
+  bool has_silent_station = false;
+  std::optional<SurveyRequest> waiting_survey;  // It waits for that station.
   bool owns_orbital_node = true;
 
  private:

@@ -51,7 +51,7 @@ TEST_P(PublisherTest, PublishesInStreamOrderWhateverTheArrivalOrder) {
     gateway->deliver_transfer(transfers[index]);
   scheduler.run_for(1s);
   EXPECT_THAT(list_children(*gateway, "objects"), IsEmpty());
-  EXPECT_EQ(gateway->publisher->find_blocker(transfers[1].get_id()), transfers[0].get_id());
+  EXPECT_EQ(gateway->publisher->find_obstacle(transfers[1].get_id()).id, transfers[0].get_id());
 
   gateway->deliver_transfer(transfers[0]);
   for (std::size_t index = 0; index < transfers.size(); ++index)
@@ -210,7 +210,10 @@ TEST_P(PublisherTest, BacklogDelaysNeitherAnotherStreamNorAnAbandonment) {
   constexpr std::uint64_t kBacklogCount = 80;
   // The backlog is staged while this open batch blocks the log.
   const auto store = open_gateway("second")->get_object_store();
-  store->create_record("records/sat/000000000000.intent", encode_record(IntentRecord{kSecondGateway}));
+  store->create_record(
+      "records/sat/000000000000.commit",
+      encode_record(CommitRecord{.chain_update = ChainUpdate{{{.chain = kFirstChain, .epoch = 1}}}}));
+  store->create_record("records/sat/000000000001.intent", encode_record(IntentRecord{kSecondGateway}));
   const auto gateway = start_gateway();
   for (std::uint64_t number = 1; number <= kBacklogCount; ++number)
     gateway->deliver_transfer(make_transfer(number, number - 1));

@@ -114,6 +114,13 @@ TEST_F(KeyTest, NodesOneRotationStepApartCommunicateAndRetiredKeysFail) {
   }
   EXPECT_TRUE(is_accepted(steps[0].first, steps[2].second));
   EXPECT_FALSE(is_accepted(steps[0].first, steps[3].second));
+
+  const Signature old_signature = NodeKeyRing(steps[0].first).sign_message(as_bytes("manifest"));
+  EXPECT_EQ(rotate_keys(cluster), RotationStep::kStaged);
+  EXPECT_EQ(rotate_keys(cluster), RotationStep::kActivated);
+  const NodeKeyRing later_keys(load_keys(2));
+  EXPECT_FALSE(later_keys.verify_signature(1, as_bytes("manifest"), old_signature));
+  EXPECT_TRUE(later_keys.verify_retired_signature(1, as_bytes("manifest"), old_signature));
 }
 
 TEST_F(KeyTest, InterruptedStagingIsNotFollowedByActivation) {

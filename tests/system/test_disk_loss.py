@@ -3,10 +3,9 @@
 import os
 
 from command_support import push_path, read_tree, write_random_file
-from lab_support import wait_until
 
 
-def test_push_that_would_be_out_of_order_fails_and_can_be_saved(cluster, tmp_path):
+def test_push_that_would_be_out_of_order_is_recovered(cluster, tmp_path):
     data_directory = cluster.directory / cluster.nodes["sat-01"]["data_directory"]
     write_random_file(tmp_path / "older/run.sh", 3_000_000).chmod(0o755)
     newer_path = write_random_file(tmp_path / "newer")
@@ -23,15 +22,7 @@ def test_push_that_would_be_out_of_order_fails_and_can_be_saved(cluster, tmp_pat
     cluster.restart_node("sat-01")
 
     assert "out of order" in cluster.run_json("sat-01", "wait", older_id, expected_status=5)["reason"]
-
-    def has_whole_payload():
-        status = cluster.run_json("archive-1", "status", older_id)
-        held_bytes = {custodian["node"]: custodian["bytes"] for custodian in status["custodians"]}
-        return held_bytes.get("archive-1") == status["size_bytes"]
-
-    wait_until(has_whole_payload)
     cluster.run_command("archive-1", "get", older_id, tmp_path / "saved")
     assert read_tree(tmp_path / "saved") == read_tree(tmp_path / "older")
     assert os.access(tmp_path / "saved/run.sh", os.X_OK)
-    cluster.run_command("archive-1", "abandon", older_id)
-    assert push_path(cluster, newer_path, "--wait")["sequence"] == 3
+    assert push_path(cluster, newer_path, "--wait")["sequence"] == 2

@@ -2,6 +2,8 @@
 // Times are offsets from the scenario's start, on the observer's clock.
 #pragma once
 
+#include <set>
+
 #include "lab/scenario_network.h"
 #include "messaging/trace.h"
 #include "status/transfer_status.h"
@@ -14,6 +16,8 @@ struct ObservedTransfer {
   std::optional<TransferStatus> reply;  // To the submission; nullopt if no attempt got one.
   Duration reply_time{};
   std::optional<Duration> abandon_request_time;  // Taken before the first attempt is sent.
+  std::optional<Duration> overlap_time;   // When it was submitted, if that did not wait for earlier replies.
+  std::optional<Duration> recovery_time;  // Simulator only: when its file appeared below recovered/.
 };
 
 // A file that appeared below objects/ or an inbox. An observer that finds sequence N looks for the stream's
@@ -78,6 +82,9 @@ struct Observation {
   std::vector<ObservedFault> faults;
   std::map<NodeId, std::vector<TransferStatus>>
       final_statuses;  // Of the orbital and archive nodes that are up.
+  // Simulator only: the orbital nodes whose logs show that every ground node answered every survey.
+  std::set<NodeId> fully_surveyed_nodes;
+  bool has_operator_override = false;  // A node was decommissioned, or predecessors were abandoned.
   std::map<NodePair, ChannelCounters> space_channels;
   std::map<NodePair, ReportedTraffic>
       reported_traffic;                            // By sender and receiver. Of the senders that are up.

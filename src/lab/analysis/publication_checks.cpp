@@ -7,8 +7,6 @@
 namespace obt {
 namespace {
 
-constexpr Duration kReconnectionTime = 2s;
-
 // An inbox is part of its node's data directory, so a wipe or a rollback removes files from it.
 bool has_lost_inbox(const RunIndex& run, const ObservedFile& file, Duration start, Duration end) {
   return file.direction == Direction::kPull && run.has_fault(file.node, FaultType::kDiskLoss, start, end);
@@ -58,38 +56,48 @@ bool has_lost_abandonment(const RunIndex& run, std::size_t row_index, Duration t
          has_lost_inbox(run, *files.front(), time, files.front()->time);
 }
 
-bool has_unreachable_ground_node(const RunIndex& run, Duration start, Duration end) {
-  return std::ranges::any_of(run.observation.faults, [&](const ObservedFault& fault) {
-    return !run.is_orbital(fault.node) && fault.type != FaultType::kDiskError &&
-           fault.type != FaultType::kCorruption && fault.start <= end &&
-           fault.end + kReconnectionTime >= start;
+bool has_event(const RunIndex& run, NodeId node, EventAction action) {
+  return std::ranges::any_of(run.scenario.events, [&](const ScenarioEvent& event) {
+    return event.target == node && event.action == action;
   });
 }
 
-// Whether the later row may be visible although the earlier one was neither visible nor abandoned. The order
-// is on the submitter's disk, so this takes the loss of that disk between the two submissions.
+// Only a disk that was lost and has returned can do this. Its inbox lacks the later files. Its pushes are
+// marked, and even that takes a wrong clock.
+bool may_appear_after_successor(const RunIndex& run, std::size_t row_index) {
+  const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
+  if (run.count_faults(transfer.node, FaultType::kDiskLoss) < 2) return false;
+  const bool is_marked = std::ranges::any_of(run.rows[row_index].final_statuses, [](const NodeStatus& entry) {
+    return entry.status->is_order_unproven;
+  });
+  return transfer.direction == Direction::kPull ||
+         (is_marked && has_event(run, transfer.node, EventAction::kClockSkew));
+}
+
+// Whether the stream may continue without a lost row that never becomes visible. After one loss, a survey
+// that every ground node answers finds each push whose manifest is on the ground.
+bool may_be_passed(const RunIndex& run, std::size_t row_index) {
+  const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
+  const bool has_ground_fault = std::ranges::any_of(
+      run.observation.faults, [&](const ObservedFault& fault) { return !run.is_orbital(fault.node); });
+  return transfer.direction == Direction::kPull ||
+         run.count_faults(transfer.node, FaultType::kDiskLoss) > 1 || run.observation.has_operator_override ||
+         (has_ground_fault && !run.observation.fully_surveyed_nodes.contains(transfer.node));
+}
+
+// Whether the later row may be visible although the earlier one was neither visible nor abandoned.
 bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t later_index) {
+  const std::optional<Duration>& overlap_time = run.observation.transfers[later_index].overlap_time;
+  if (overlap_time && *overlap_time <= run.observation.transfers[earlier_index].reply_time) return true;
+  // A ground request reaches the disk some time after its reply.
   const ScenarioTransfer& earlier = run.scenario.transfers[earlier_index];
-  const Duration later_time = run.scenario.transfers[later_index].time;
-  const Duration reply_time = run.observation.transfers[later_index].reply_time;
-  const Duration visible_time = *run.rows[later_index].outcome.visible_time;
-  const bool is_order = earlier.ordered_by != kNoNode;
-  if (run.has_fault(earlier.ordered_by, FaultType::kDiskLoss, earlier.time, visible_time)) return true;
-  if (!run.has_fault(earlier.node, FaultType::kDiskLoss, earlier.time, is_order ? visible_time : reply_time))
-    return false;
-  const Duration earlier_visible_time =
-      run.rows[earlier_index].outcome.visible_time.value_or(kUnlimitedDuration);
-  const bool has_second_loss =
-      run.has_fault(earlier.node, FaultType::kDiskLoss, reply_time, earlier_visible_time);
-  const bool has_wrong_ids =
-      run.scenario.has_clock_regression(earlier.node, earlier.time, earlier_visible_time);
-  // A second loss can bring back the disk from before the first, with an inbox that lacks the later file. For
-  // pushes only the ids then tell which of the two disks is older.
-  if (!run.rows[earlier_index].files.empty())
-    return has_second_loss && (earlier.direction == Direction::kPull || has_wrong_ids);
-  // A row that never becomes visible leaves the visible files in order.
-  return has_second_loss || has_unreachable_ground_node(run, reply_time, visible_time) ||
-         (has_wrong_ids && run.has_fault(earlier.node, FaultType::kCrash, later_time));
+  const Duration later_time = earlier.ordered_by == kNoNode
+                                  ? run.observation.transfers[later_index].reply_time
+                                  : *run.rows[later_index].outcome.visible_time;
+  const bool are_on_one_disk = !run.has_fault(earlier.node, FaultType::kDiskLoss, earlier.time, later_time);
+  if (are_on_one_disk) return false;
+  return run.rows[earlier_index].files.empty() ? may_be_passed(run, earlier_index)
+                                               : may_appear_after_successor(run, earlier_index);
 }
 
 void check_submission_order(const RunIndex& run, const std::vector<std::size_t>& row_indexes,

@@ -10,7 +10,7 @@ namespace {
 using ReportJson = nlohmann::ordered_json;
 
 constexpr std::array kRowStates{RowState::kVisible, RowState::kRefused, RowState::kAbandoned,
-                                RowState::kPending, RowState::kFailed};
+                                RowState::kPending, RowState::kFailed,  RowState::kRecovered};
 constexpr std::size_t kMaximumSummaryViolations = 10;
 
 std::size_t count_rows(const Report& report, RowState state) {

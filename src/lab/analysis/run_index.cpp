@@ -5,7 +5,7 @@
 namespace obt {
 
 std::string_view to_string(RowState state) {
-  constexpr std::array kNames{"visible", "refused", "abandoned", "pending", "failed"};
+  constexpr std::array kNames{"visible", "refused", "abandoned", "pending", "failed", "recovered"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 
@@ -69,6 +69,10 @@ bool RunIndex::has_fault(NodeId node, FaultType type, Duration start, Duration e
   });
 }
 
+std::size_t RunIndex::count_faults(NodeId node, FaultType type) const {
+  return std::ranges::count(get_faults(node), type, &ObservedFault::type);
+}
+
 bool RunIndex::has_lost_submission(std::size_t row_index) const {
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
   return has_fault(transfer.node, FaultType::kDiskLoss, transfer.time) ||
@@ -86,7 +90,9 @@ bool RunIndex::is_decided(const ObservedTraceEvent& observed) const {
   const bool is_visible =
       outcome.visible_time && *outcome.visible_time <= observed.time + observation.maximum_detection_delay;
   const bool is_abandoned = transfer.abandon_request_time.value_or(kUnlimitedDuration) <= observed.time;
-  return !is_accepted || is_visible || is_abandoned;
+  const bool is_recovered = transfer.recovery_time ? *transfer.recovery_time <= observed.time
+                                                   : outcome.state == RowState::kRecovered;
+  return !is_accepted || is_visible || is_abandoned || is_recovered;
 }
 
 void RunIndex::index_status(const TransferStatus& status, std::size_t row_index) {
@@ -113,12 +119,14 @@ RowOutcome RunIndex::determine_outcome(std::size_t row_index) const {
   if (!row.files.empty()) return {RowState::kVisible, row.files.front()->time, row.files.front()->path};
   if (reply && reply->state == TransferState::kRefused)
     return {.state = RowState::kRefused, .reason = reply->reason.text};
-  constexpr std::array kStatesByPrecedence{std::pair(TransferState::kAbandoned, RowState::kAbandoned),
+  constexpr std::array kStatesByPrecedence{std::pair(TransferState::kRecovered, RowState::kRecovered),
+                                           std::pair(TransferState::kAbandoned, RowState::kAbandoned),
                                            std::pair(TransferState::kRefused, RowState::kRefused),
                                            std::pair(TransferState::kFailed, RowState::kFailed)};
   for (const auto& [transfer_state, row_state] : kStatesByPrecedence) {
     for (const auto& [node, status] : row.final_statuses) {
-      if (status->state == transfer_state) return {.state = row_state, .reason = status->reason.text};
+      if (status->state == transfer_state)
+        return {.state = row_state, .path = status->path, .reason = status->reason.text};
     }
   }
   if (!row.final_statuses.empty()) return {.reason = row.final_statuses.front().status->reason.text};

@@ -8,7 +8,7 @@
 
 namespace obt {
 
-enum class RowState { kVisible, kRefused, kAbandoned, kPending, kFailed };
+enum class RowState { kVisible, kRefused, kAbandoned, kPending, kFailed, kRecovered };
 std::string_view to_string(RowState state);
 
 struct RowOutcome {
@@ -52,6 +52,7 @@ class RunIndex {
   const std::vector<ObservedFault>& get_faults(NodeId node) const { return faults_by_node_.at(node); }
   // Whether such a fault of `node` overlaps the closed interval [start, end].
   bool has_fault(NodeId node, FaultType type, Duration start = {}, Duration end = kUnlimitedDuration) const;
+  std::size_t count_faults(NodeId node, FaultType type) const;
   // Whether a node that records the row's submission lost its disk after the row's time.
   bool has_lost_submission(std::size_t row_index) const;
   // Whether the transfer was visible, refused or being abandoned at the time of the event.

@@ -58,6 +58,10 @@ class StatusChecker {
     if (status.state == kAbandoned && !run_.observation.transfers[row_index].abandon_request_time) {
       return "although nobody abandoned it";
     }
+    if (status.state == kRecovered && !run_.has_fault(status.orbital_node, FaultType::kDiskLoss) &&
+        !run_.observation.has_operator_override) {
+      return "although its node lost no disk";
+    }
     if (status.state == kFailed && !has_destructive_fault_) {
       return fmt::format("({}) although no fault destroyed data", status.reason.text);
     }

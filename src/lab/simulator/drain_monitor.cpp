@@ -2,13 +2,13 @@
 
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
-#include "status/status_text.h"
 #include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kOperatorDelay = 200s;  // A failed transfer may still be supplied again before that.
+constexpr Duration kDecommissionDelay = 60s;
 
 void visit_pending_statuses(const SimulatedNodes& nodes,
                             const std::function<void(const NodeConfig&, const TransferStatus&)>& visitor) {
@@ -29,13 +29,31 @@ std::uint64_t count_pulled_bytes(const SimulationContext& context, NodeId node) 
   return size_bytes;
 }
 
+bool awaits_unknown_pushes(const TransferStatus& status) {
+  return status.reason.code == ReasonCode::kWaitingForManifest && status.position;
+}
+
 }  // namespace
+
+void DrainMonitor::decommission_destroyed_nodes() {
+  const auto gateway = std::ranges::find_if(nodes_, [](const auto& entry) {
+    return entry.second.is_running() && entry.second.get_config().role == Role::kArchive;
+  });
+  for (const ObservedFault& fault : context_.observation.faults) {
+    const bool is_destroyed = fault.type == FaultType::kCrash && fault.end == kUnlimitedDuration;
+    if (is_destroyed && gateway != nodes_.end() && context_.get_time() >= fault.start + kDecommissionDelay &&
+        decommissioned_nodes_.insert(fault.node).second)
+      client_.decommission_node(gateway->first, fault.node);
+  }
+}
 
 void DrainMonitor::abandon_failed_transfers() {
   const auto previous_times = std::exchange(failure_times_, {});
   std::vector<std::pair<NodeId, TransferStatus>> overdue;
   visit_pending_statuses(nodes_, [&](const NodeConfig& node, const TransferStatus& status) {
-    if (status.state != TransferState::kFailed || node.role == Role::kStation) return;
+    if ((status.state != TransferState::kFailed && !awaits_unknown_pushes(status)) ||
+        node.role == Role::kStation)
+      return;
     const auto previous = previous_times.find({node.id, status.id});
     const Duration failure_time = previous == previous_times.end() ? context_.get_time() : previous->second;
     if (context_.get_time() < failure_time + kOperatorDelay) {
@@ -45,7 +63,9 @@ void DrainMonitor::abandon_failed_transfers() {
     }
   });
   for (const auto& [node, status] : overdue) audit_failure(status);
-  for (const auto& [node, status] : overdue) client_.abandon_transfer(node, status);
+  for (const auto& [node, status] : overdue)
+    awaits_unknown_pushes(status) ? client_.abandon_predecessors(node, status)
+                                  : client_.abandon_transfer(node, status);
 }
 
 std::optional<std::string> DrainMonitor::find_pending_transfer() const {
@@ -85,8 +105,7 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
         Promise::kCustody, row_index,
         fmt::format("failed ({}) although the design tolerates its faults", status.reason.text));
   }
-  if (!status.content) return;  // Its manifest is lost.
-  if (status.reason.text.starts_with(kOvertakenReason) && is_order_in_doubt(status)) return;
+  if (!status.content || status.state != TransferState::kFailed) return;  // A manifest is lost.
   IntervalSet missing = Range{0, status.content->payload_bytes};
   for (const auto& [id, node] : nodes_) {
     if (node.is_running()) missing -= find_recoverable_ranges(node, status.id, missing);
@@ -95,20 +114,6 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
   context_.add_violation(
       Promise::kLiveness, row_index,
       fmt::format("failed ({}) although running nodes hold every byte", status.reason.text));
-}
-
-// Whether a later row of the stream is visible, or the faults leave no proof that none is.
-bool DrainMonitor::is_order_in_doubt(const TransferStatus& status) const {
-  const bool is_overtaken = std::ranges::any_of(context_.observation.files, [&](const ObservedFile& file) {
-    return file.node == status.orbital_node && file.direction == status.direction &&
-           file.stream == status.stream && parse_transfer_name(file.name) >= parse_transfer_name(status.name);
-  });
-  const auto disk_loss_count =
-      std::ranges::count_if(context_.observation.faults, [&](const ObservedFault& fault) {
-        return fault.node == status.orbital_node && fault.type == FaultType::kDiskLoss;
-      });
-  return is_overtaken || disk_loss_count > 1 ||
-         context_.scenario.has_clock_regression(status.orbital_node, 0s, context_.get_time());
 }
 
 // The design tolerates one lost ground machine or one bit flip, but not the loss of the source's disk.

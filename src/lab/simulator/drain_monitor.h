@@ -10,6 +10,7 @@ class DrainMonitor {
   DrainMonitor(SimulationContext& context, SimulatedNodes& nodes, SimulatedClient& client)
       : context_(context), nodes_(nodes), client_(client) {}
 
+  void decommission_destroyed_nodes();  // As an operator would, after some time.
   // As an operator would, abandons transfers that stay failed. Adds a violation if one need not have failed.
   void abandon_failed_transfers();
   std::optional<std::string> find_pending_transfer() const;
@@ -17,13 +18,13 @@ class DrainMonitor {
 
  private:
   void audit_failure(const TransferStatus& status);
-  bool is_order_in_doubt(const TransferStatus& status) const;
   bool could_faults_destroy(const TransferStatus& status) const;
 
   SimulationContext& context_;
   SimulatedNodes& nodes_;
   SimulatedClient& client_;
   std::map<std::pair<NodeId, TransferId>, Duration> failure_times_;
+  std::set<NodeId> decommissioned_nodes_;
 };
 
 }  // namespace obt

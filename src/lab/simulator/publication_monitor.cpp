@@ -27,11 +27,17 @@ std::optional<Sha256Digest> hash_file(const SimulatedFileSystem& disk, const Pat
 }  // namespace
 
 PublicationMonitor::PublicationMonitor(SimulationContext& context)
-    : context_(context), objects_directory_(Path(context.cluster.archive.store) / "objects") {}
+    : context_(context),
+      objects_directory_(Path(context.cluster.archive.store) / "objects"),
+      recovered_directory_(Path(context.cluster.archive.store) / kRecoveredKey) {}
 
 void PublicationMonitor::handle_created_path(const SimulatedNode& node, const Path& path) {
   const NodeConfig& config = node.get_config();
   const Path root = config.role == Role::kOrbital ? config.data_directory / "inbox" : objects_directory_;
+  if (is_below(path, recovered_directory_)) {
+    node.get_store_disk().visit_files(
+        path, [&](const Path& file_path, const SparseBytes&) { record_recovered_file(node, file_path); });
+  }
   if (!is_below(path, root)) return;
   node.get_file_system().select_disk(path).visit_files(
       path, [&](const Path& file_path, const SparseBytes&) { record_file(node, root, file_path); });
@@ -42,13 +48,13 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
   const auto entry =
       row_index ? unaudited_pushes_.extract(*row_index) : decltype(unaudited_pushes_)::node_type();
   if (!entry) return;
-  const ObservedFile& file = context_.observation.files[entry.mapped().file_index];
+  const StoredPush& file = entry.mapped();
   SimulatedFileSystem disk;
-  disk.restore_snapshot(entry.mapped().disk->take_durable_snapshot(file.path), "/object");
+  disk.restore_snapshot(node.get_store_disk().take_durable_snapshot(file.path), "/object");
   if (hash_file(disk, "/object") == file.sha256) return;
   context_.add_violation(
       Promise::kCustody, row_index,
-      fmt::format("{} released its copy before {} was durable", node.get_config().name, file.path));
+      fmt::format("{} released its copy before {} was durable", node.get_config().name, file.path.string()));
 }
 
 void PublicationMonitor::delete_pulled_files() {
@@ -83,8 +89,18 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   if (!recorded_files_.emplace(file->path, file->sha256).second) return;
   present_files_.push_back(present);
   if (const auto row_index = parse_transfer_name(file->name); row_index && is_push)
-    unaudited_pushes_[*row_index] = present;
+    unaudited_pushes_[*row_index] = {path, file->sha256};
   context_.observation.files.push_back(std::move(*file));
+}
+
+void PublicationMonitor::record_recovered_file(const SimulatedNode& node, const Path& path) {
+  spdlog::info("recovered {}", path.string());
+  const std::size_t row_index = parse_transfer_name(path.filename().string()).value();
+  ObservedTransfer& transfer = context_.observation.transfers.at(row_index);
+  if (hash_file(node.get_store_disk(), path) != transfer.source_sha256)
+    context_.add_violation(Promise::kIntegrity, row_index, path.string() + " differs from its source");
+  transfer.recovery_time = transfer.recovery_time.value_or(context_.get_time());
+  unaudited_pushes_[row_index] = {path, transfer.source_sha256};
 }
 
 void PublicationMonitor::verify_file(const PresentFile& present) {

@@ -23,14 +23,21 @@ class PublicationMonitor {
     SimulatedFileSystem* disk = nullptr;
   };
 
+  struct StoredPush {
+    Path path;
+    Sha256Digest sha256{};
+  };
+
+  void record_recovered_file(const SimulatedNode& node, const Path& path);
   void record_file(const SimulatedNode& node, const Path& root, const Path& path);
   void verify_file(const PresentFile& present);
 
   SimulationContext& context_;
   Path objects_directory_;
+  Path recovered_directory_;
   std::set<std::pair<std::string, Sha256Digest>> recorded_files_;
   std::vector<PresentFile> present_files_;
-  std::map<std::size_t, PresentFile> unaudited_pushes_;  // By row index.
+  std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
 };
 
 }  // namespace obt

@@ -33,7 +33,7 @@ void SimulatedClient::schedule_submissions() {
     const ScenarioTransfer& transfer = context_.scenario.transfers[index];
     const auto [entry, is_first] =
         last_indexes.try_emplace({transfer.node, transfer.direction, transfer.stream}, index);
-    if (is_first) {
+    if (is_first || context_.settings.overlaps_submissions) {
       schedule_submission(index);
     } else {
       successor_indexes_[std::exchange(entry->second, index)] = index;
@@ -44,6 +44,21 @@ void SimulatedClient::schedule_submissions() {
 void SimulatedClient::schedule_operator_actions() {
   for (const PriorityChange& change : context_.settings.priority_changes) {
     context_.scheduler.schedule_at(change.time, [this, &change] { change_priority(change); });
+  }
+  for (const Decommission& action : context_.settings.decommissions)
+    context_.scheduler.schedule_at(action.time,
+                                   [this, &action] { decommission_node(action.gateway, action.node); });
+  for (const StreamRelease& action : context_.settings.stream_releases) {
+    context_.scheduler.schedule_at(action.time, [this, &action] {
+      const std::optional<TransferStatus>& reply = context_.observation.transfers[action.row_index].reply;
+      if (reply) abandon_predecessors(action.node, *reply);
+    });
+  }
+  for (int step = 0; const Duration time : context_.settings.key_rotation_times) {
+    context_.scheduler.schedule_at(time, [this, step = ++step] {
+      spdlog::info("operator distributes step {} of a key rotation", step);
+      for (auto& [id, node] : nodes_) node.set_key_rotation_step(step);
+    });
   }
   const std::optional<StationDrain>& drain = context_.settings.station_drain;
   if (!drain) return;
@@ -95,6 +110,43 @@ void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status
   });
 }
 
+void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& status) {
+  context_.observation.has_operator_override = true;
+  const std::size_t row_index = parse_transfer_name(status.name).value();
+  const Duration reply_time = context_.observation.transfers[row_index].reply_time;
+  for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
+    const ScenarioTransfer& row = context_.scenario.transfers[index];
+    ObservedTransfer& observed = context_.observation.transfers[index];
+    // The row itself may have an earlier attempt, whose reply was lost.
+    const bool may_precede =
+        index <= row_index || observed.overlap_time.value_or(kUnlimitedDuration) <= reply_time;
+    if (may_precede && row.node == status.orbital_node && row.direction == status.direction &&
+        row.stream == status.stream)
+      observed.abandon_request_time = observed.abandon_request_time.value_or(context_.get_time());
+  }
+  send_request(node, [status](SimulatedNode& target, const Completion& completion) {
+    spdlog::info("client abandons the predecessors of {}", status.name);
+    try {
+      target.get_engine().abandon_predecessors(status.id,
+                                               [completion](const TransferStatus&) { completion(); });
+    } catch (const Error& error) {
+      spdlog::info("that was rejected: {}", error.what());
+      completion();
+    }
+  });
+}
+
+void SimulatedClient::decommission_node(NodeId gateway, NodeId node) {
+  context_.observation.has_operator_override = true;
+  send_request(gateway, [=, this](SimulatedNode& target, const Completion& completion) {
+    spdlog::info("client decommissions {}", context_.scenario.get_node(node).name);
+    target.get_engine().decommission_node(node, [=, this](const std::optional<Error>& error) {
+      completion();
+      if (error) context_.scheduler.schedule_after(1s, [=, this] { decommission_node(gateway, node); });
+    });
+  });
+}
+
 void SimulatedClient::load_plan(NodeId node, const std::vector<ScenarioContact>& plan) {
   send_request(node, [&plan](SimulatedNode& target, const Completion& completion) {
     target.get_engine().load_plan(
@@ -129,7 +181,11 @@ void SimulatedClient::schedule_submission(std::size_t row_index) {
         transfer.node, create_submission(context_.scenario, row_index, kSimulationEpoch), handle_reply);
   };
   const NodeId submitter = transfer.ordered_by == kNoNode ? transfer.node : transfer.ordered_by;
-  context_.scheduler.schedule_at(transfer.time, [=, this] { send_request(submitter, request); });
+  context_.scheduler.schedule_at(transfer.time, [=, this] {
+    if (context_.settings.overlaps_submissions)
+      context_.observation.transfers[row_index].overlap_time = context_.get_time();
+    send_request(submitter, request);
+  });
 }
 
 void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,

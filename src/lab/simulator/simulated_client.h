@@ -14,6 +14,8 @@ class SimulatedClient {
   void schedule_operator_actions();
   void abandon_transfer(NodeId node, std::size_t row_index);
   void abandon_transfer(NodeId node, const TransferStatus& status);
+  void abandon_predecessors(NodeId node, const TransferStatus& status);
+  void decommission_node(NodeId gateway, NodeId node);
   void load_plan(NodeId node, const std::vector<ScenarioContact>& plan);
   bool has_all_replies() const { return reply_count_ == context_.scenario.transfers.size(); }
 

@@ -29,7 +29,10 @@ class SimulatedNode final : private DatagramSocket, private TraceSink {
   void start_process();  // Throws Error if the engine cannot open its disk.
   void stop_process();   // Like SIGKILL.
   void receive_datagram(NodeId sender, Bytes datagram);
-  // Both also apply to later processes.
+  // These also apply to later processes.
+  void set_key_rotation_step(int step) {
+    keys_.replace_keys(create_seeded_key_set(config_.id, context_.scenario.seed, step));
+  }
   void set_clock_offset(Duration offset);
   void set_maximum_work_delay(Duration delay);
 

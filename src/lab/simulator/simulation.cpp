@@ -8,6 +8,8 @@
 #include "lab/simulator/event_log.h"
 #include "lab/simulator/publication_monitor.h"
 #include "lab/simulator/simulated_faults.h"
+#include "object_store/directory/directory_store.h"
+#include "publication/publication_log.h"
 
 namespace obt {
 namespace {
@@ -36,6 +38,7 @@ class Simulation final : private NodeObserver {
     while (context_.get_time() < end_time && context_.violations.empty() && find_remaining_work()) {
       if (context_.settings.must_drain) {
         publications_.delete_pulled_files();
+        drain_.decommission_destroyed_nodes();
         drain_.abandon_failed_transfers();
       }
       advance_time(end_time);
@@ -136,6 +139,27 @@ class Simulation final : private NodeObserver {
       if (node.role != Role::kStation) observation.final_statuses[node.id].push_back(status);
     });
     publications_.verify_files();
+    read_surveys();
+  }
+
+  void read_surveys() {
+    store_disk_->clear_failures();
+    const auto store =
+        create_directory_store({context_.cluster.archive.store, "lab"}, *store_disk_, context_.random);
+    for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+      const PublicationLog log(*store, context_.cluster.get_node(node).name, kNoNode);
+      bool is_fully_surveyed = true;
+      LogSegment segment;
+      for (std::uint64_t index = 0; !segment.is_at_end; index += segment.commits.size()) {
+        segment = log.read_batches(index);
+        for (const CommitRecord& commit : segment.commits) {
+          const std::optional<ChainUpdate>& update = commit.chain_update;
+          if (update && std::ranges::any_of(update->decisions, &ChainDecision::epoch))
+            is_fully_surveyed &= update->survey == SurveyOutcome::kComplete;
+        }
+      }
+      if (is_fully_surveyed) context_.observation.fully_surveyed_nodes.insert(node);
+    }
   }
 
   const SimulationOptions& options_;

@@ -41,6 +41,19 @@ struct PriorityChange {
   std::int32_t priority = 0;
 };
 
+struct Decommission {
+  NodeId gateway = kNoNode;  // Where the operator asks for it.
+  Duration time{};
+  NodeId node = kNoNode;
+};
+
+// The operator abandons the predecessors of a row.
+struct StreamRelease {
+  NodeId node = kNoNode;
+  Duration time{};
+  std::size_t row_index = 0;
+};
+
 // Returns the extra delay of a datagram that its channel delivers, or nullopt to drop it.
 using PacketFilter =
     std::function<std::optional<Duration>(NodePair pair, Duration time, std::size_t size_bytes)>;
@@ -50,6 +63,10 @@ struct SimulationCase {
   std::vector<DeviceFault> device_faults;
   std::optional<StationDrain> station_drain;
   std::vector<PriorityChange> priority_changes;
+  std::vector<Decommission> decommissions;
+  std::vector<StreamRelease> stream_releases;
+  std::vector<Duration> key_rotation_times;  // Of up to three steps, in order.
+  bool overlaps_submissions = false;  // A row does not wait for the reply to the previous row of its stream.
   double reorder_fraction = 0;
   double duplicate_fraction = 0;
   double ground_loss_fraction = 0;

@@ -40,7 +40,6 @@ class Inbox final : private PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId& id) override;
-  void collect_manifests(const Manifest&, bool, std::function<void()> callback) override { callback(); }
 
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);

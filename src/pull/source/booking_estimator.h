@@ -2,8 +2,8 @@
 #pragma once
 
 #include "custody/entry_table.h"
+#include "status/source_tracker.h"
 #include "status/status_publisher.h"
-#include "transfer/gateway/source_tracker.h"
 
 namespace obt {
 

@@ -6,7 +6,7 @@
 #include "pull/source/ground_requests.h"
 #include "pull/source/pull_log_follower.h"
 #include "pull/source/shard_server.h"
-#include "transfer/gateway/source_tracker.h"
+#include "status/source_tracker.h"
 
 namespace obt {
 

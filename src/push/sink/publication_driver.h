@@ -1,70 +1,71 @@
-// Feeds a gateway's pushes to the publisher, and finalizes transfers of both directions.
+// Feeds a gateway's pushes to the publisher, and releases them once they are decided.
 #pragma once
 
-#include "publication/publisher.h"
-#include "push/sink/fork_resolver.h"
-#include "push/sink/order_verifier.h"
-#include "transfer/gateway/failure_detector.h"
+#include "push/sink/failure_detector.h"
+#include "push/sink/ground_survey.h"
+#include "status/status_publisher.h"
 
 namespace obt {
 
 class PublicationDriver final : private PublisherClient {
  public:
-  PublicationDriver(const RoleServices& services, Archive& archive, StatusPublisher& statuses,
-                    SourceTracker& sources, FailureDetector& failures, ManifestCollector& collector);
+  PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
+                    PeerTable& peers, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
+                    FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions);
 
-  std::optional<TransferId> find_blocker(const TransferId& id) const { return publisher_->find_blocker(id); }
-  bool has_read_logs() const { return publisher_->has_read_logs(); }
-  // The stream of a push whose manifest is lost, as its successor names it; or empty.
-  std::string find_stream(const CustodyEntry& entry) const;
+  Publisher& get_publisher() const { return *publisher_; }
+  void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+
+  ObserverList<NodeId> chain_observers;  // The log has decided chains of the orbital node.
+  // The push is the first of its stream, and waits for this.
+  ObserverList<const CustodyEntry&, ObstacleKind> obstacle_observers;
+  ObserverList<const PublicationOutcome&> outcome_observers;
+  ObserverList<const CustodyEntry&> corruption_observers;  // Ranges failed verification and were dropped.
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
   bool has_outcome(const TransferId& id) const override { return catalog_.has_final_status(id); }
-  std::size_t get_history_capacity() const override { return Catalog::kDefaultHistoryLimit; }
-  bool is_owner(NodeId orbital_node) const override {
-    return agent_.peers.select_gateway(orbital_node) == agent_.context.self;
-  }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}
-  void collect_manifests(const Manifest& manifest, bool is_fork_evident,
-                         std::function<void()> callback) override {
-    forks_.resolve_fork(manifest, is_fork_evident, std::move(callback));
+  std::size_t get_history_capacity() const override { return Catalog::kDefaultHistoryLimit; }
+  void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
+  bool is_owner(NodeId orbital_node) const override {
+    return peers_.select_gateway(orbital_node) == context_.self;
   }
-  bool verify_order(const TransferId& id, const TransferId& visible_id) override {
-    return order_verifier_.verify_order(id, visible_id);
+  bool is_decommissioned(NodeId orbital_node) const override { return decommissions_.is_gone(orbital_node); }
+  void start_survey(const SurveyRequest& request) override { survey_.start_survey(request); }
+  void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
+  void handle_chain_decisions(NodeId orbital_node) override {
+    chain_observers.notify_observers(orbital_node);
   }
+  void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
-  void handle_change(const CustodyEntry& entry);
-  bool is_obsolete(const CustodyEntry& entry) const;
-  void release_if_obsolete(const TransferId& id);
-  void update_publisher(const CustodyEntry& entry);
-  void add_placeholder(const TransferId& id, NodeId orbital_node, const std::string& stream);
-  void supply_failed_pushes(const CustodyEntry& entry);
-  void add_missing_predecessors(NodeId orbital_node);
-  void finalize_later(const CustodyEntry& entry, TransferState state, std::uint64_t sequence);
+  void update_publisher(CustodyEntry& entry);
+  void update_missing_push(CustodyEntry& entry);
+  void track_missing_push(const TransferId& id);
+  void handle_failure_change(CustodyEntry& entry);
+  void supply_failed_pushes(const CustodyEntry& source);
   void release_transfer(const TransferId& id);
 
-  void refresh_outcomes(NodeId orbital_node);
-  void refresh_all_outcomes();
-
-  CustodyAgent& agent_;
+  const NodeContext& context_;
+  PeerTable& peers_;
+  Ledger& ledger_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
-  SourceTracker& sources_;
   FailureDetector& failures_;
-  ForkResolver forks_;
-  OrderVerifier order_verifier_{agent_, sources_, failures_};
+  GroundSurvey& survey_;
+  const DecommissionList& decommissions_;
+  StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
   std::unique_ptr<Publisher> publisher_;
-  std::set<TransferId> failed_ids_;
-
-  std::set<NodeId> unrefreshed_nodes_;
-  Timer refresh_timer_{agent_.context.loop, [this] {
-                         for (const NodeId node : std::exchange(unrefreshed_nodes_, {}))
-                           publisher_->refresh_outcomes(node, [] {});
-                       }};
+  std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
+  LedgerScan supply_scan_{context_.loop, ledger_,
+                          std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
+  LedgerScan ownership_scan_{context_.loop, ledger_,
+                             std::bind_front(&PublicationDriver::update_publisher, this)};
+  LedgerScan status_scan_{context_.loop, ledger_,
+                          [this](CustodyEntry& entry) { statuses_.schedule_update(entry.id); }};
 };
 
 }  // namespace obt

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "transfer/manifest_queries.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -110,16 +109,17 @@ IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, 
 
 // Covers a manifest that is stranded at a station which reaches no gateway, or has released the transfer.
 void DownlinkSelector::resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply) {
-  std::vector<CustodyEntry*> entries;
+  ManifestList list;
+  std::size_t size_bytes = 0;
   for (const Holding& holding : gateway_reply.holdings) {
+    if (size_bytes >= kMaximumControlMessageBytes / 4) break;  // The next audit finds the rest.
     CustodyEntry* entry = ledger_.find_entry(holding.id);
-    if (entry != nullptr && holding.manifest_revision < entry->get_manifest_revision() &&
+    if (entry != nullptr && !entry->is_tentative &&
+        holding.manifest_revision < entry->get_manifest_revision() &&
         select_manifest(*entry, kNoNode) == nullptr) {
-      entries.push_back(entry);
+      size_bytes += encode_tagged(list.manifests.emplace_back(*entry->manifest)).size();
     }
   }
-  ManifestList list;
-  append_manifests(list, entries);  // The next audit finds the rest.
   if (!list.manifests.empty()) router_.send_message(gateway, list);
 }
 

@@ -10,45 +10,40 @@ constexpr Duration kStorageTimeoutInContact = 3s;
 
 }  // namespace
 
-PushIntake::PushIntake(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule,
+PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage,
+                       ChainWriter& chain, StatusPublisher& statuses, TransferSchedule& schedule,
                        TransferRegistry& registry, InboxSpace& inbox_space)
-    : agent_(agent),
+    : context_(context),
+      peers_(peers),
+      storage_(storage),
+      chain_(chain),
       statuses_(statuses),
       schedule_(schedule),
       registry_(registry),
-      inbox_space_(inbox_space) {
-  agent_.context.store.visit_records(RecordTable::kStream, [this](ByteView key, ByteView value) {
-    const auto last_id = decode_value<TransferId>(value);
-    stream_tails_[decode_value<std::string>(key)] = {last_id, last_id};
-  });
-}
+      inbox_space_(inbox_space) {}
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
-  const auto tail = stream_tails_.find(submission.stream);
-  Manifest manifest =
-      registry_.create_manifest(Direction::kPush, submission,
-                                tail == stream_tails_.end() ? std::nullopt : tail->second.last_id_at_boot);
+  Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
   if (statuses_.reply_if_repeated(submission, callback)) return;
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
-  manifest.content = {
-      .size_bytes = size_bytes,
-      .is_directory = submission.is_directory,
-      .payload_bytes = size_bytes,
-      .segment_bytes = select_segment_bytes(agent_.context, agent_.context.self, Direction::kPush)};
+  manifest.content = {.size_bytes = size_bytes,
+                      .is_directory = submission.is_directory,
+                      .payload_bytes = size_bytes,
+                      .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto start_upload = [this, submission, manifest, callback] {
-    const Writer writer = agent_.context.store.begin_ingest(manifest.get_descriptor());
+    const Writer writer = context_.store.begin_ingest(manifest.get_descriptor());
     uploads_[writer] = {submission, manifest};
     callback(writer);
   };
-  request_storage({manifest, agent_.get_time(), start_upload, callback});
+  request_storage({manifest, context_.get_time(), start_upload, callback});
 }
 
 void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
                              const std::function<void(std::optional<TransferStatus>)>& callback) {
   Manifest& manifest = uploads_.at(writer).manifest;
   manifest.content->size_bytes = total_bytes;
-  request_storage({manifest, agent_.get_time(), [callback] { callback(std::nullopt); },
+  request_storage({manifest, context_.get_time(), [callback] { callback(std::nullopt); },
                    [this, writer, callback](const TransferStatus& status) {
                      cancel_push(writer);
                      callback(status);
@@ -63,15 +58,14 @@ void PushIntake::commit_push(const Writer& writer, const StatusCallback& callbac
   content.sha256 = content.payload_sha256 = writer->get_sha256();
   if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback)) return;
 
-  agent_.context.store.adopt_payload(writer);
-  append_to_stream(manifest);
+  context_.store.adopt_payload(writer);
+  chain_.assign_position(manifest);
   CustodyEntry& entry = registry_.register_transfer(manifest, submission.idempotency_key);
   statuses_.reply_when_durable(entry.id, callback);
 }
 
 void PushIntake::cancel_push(const Writer& writer) {
-  if (const auto upload = uploads_.extract(writer))
-    agent_.storage.set_upload_bytes(upload.mapped().manifest.id, 0);
+  if (const auto upload = uploads_.extract(writer)) storage_.set_upload_bytes(upload.mapped().manifest.id, 0);
 }
 
 bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback) {
@@ -99,20 +93,19 @@ void PushIntake::serve_storage_requests() {
 
 // Returns false if the request is to wait.
 bool PushIntake::serve_storage_request(const StorageRequest& request) {
-  StorageBudget& storage = agent_.storage;
   const Manifest& manifest = request.manifest;
   const std::uint64_t size_bytes = manifest.content->size_bytes;
-  const std::uint64_t reserved_bytes = storage.get_upload_bytes(manifest.id);
+  const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
   if (size_bytes <= kMaximumPayloadBytes &&
-      storage.evict_until_free(subtract_saturating(size_bytes, reserved_bytes))) {
-    storage.set_upload_bytes(manifest.id, size_bytes);
+      storage_.evict_until_free(subtract_saturating(size_bytes, reserved_bytes))) {
+    storage_.set_upload_bytes(manifest.id, size_bytes);
     request.grant_callback();
     return true;
   }
-  const bool is_in_pass = !agent_.peers.get_open_peers().empty() || !agent_.peers.get_blind_peers().empty();
-  const bool can_fit = size_bytes <= std::min(storage.get_capacity_bytes(), kMaximumPayloadBytes);
+  const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
+  const bool can_fit = size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
   if (can_fit &&
-      agent_.get_time() - request.start_time < (is_in_pass ? kStorageTimeoutInContact : kStorageTimeout)) {
+      context_.get_time() - request.start_time < (is_in_pass ? kStorageTimeoutInContact : kStorageTimeout)) {
     return false;
   }
   registry_.record_refusal(
@@ -120,19 +113,11 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
       {ReasonCode::kStorageExhausted,
        fmt::format("not enough storage: size_bytes={} exceeds the {} bytes available of storage_bytes={}",
                    size_bytes,
-                   std::min(storage.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
-                   storage.get_capacity_bytes())},
+                   std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
+                   storage_.get_capacity_bytes())},
       DeadlineStatus::kNone);
   statuses_.reply_when_durable(manifest.id, request.refusal_callback);
   return true;
-}
-
-void PushIntake::append_to_stream(Manifest& manifest) {
-  StreamTail& tail = stream_tails_[manifest.stream];
-  manifest.predecessor = std::exchange(tail.last_id, manifest.id);
-  manifest.is_first_since_boot = manifest.predecessor == tail.last_id_at_boot;
-  agent_.context.store.put_record(RecordTable::kStream, encode_value(manifest.stream),
-                                  encode_value(manifest.id));
 }
 
 }  // namespace obt

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "custody/custody_agent.h"
+#include "push/source/chain_writer.h"
 #include "transfer/orbital/inbox_space.h"
 #include "transfer/orbital/transfer_registry.h"
 
@@ -13,8 +13,9 @@ class PushIntake {
  public:
   using Writer = std::shared_ptr<IngestWriter>;
 
-  PushIntake(CustodyAgent& agent, StatusPublisher& statuses, TransferSchedule& schedule,
-             TransferRegistry& registry, InboxSpace& inbox_space);
+  PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage, ChainWriter& chain,
+             StatusPublisher& statuses, TransferSchedule& schedule, TransferRegistry& registry,
+             InboxSpace& inbox_space);
 
   void begin_push(const Submission& submission, const std::function<void(PushStart)>& callback);
   void extend_push(const Writer& writer, std::uint64_t total_bytes,
@@ -26,10 +27,6 @@ class PushIntake {
   struct Upload {
     Submission submission;
     Manifest manifest;
-  };
-  struct StreamTail {
-    std::optional<TransferId> last_id;
-    std::optional<TransferId> last_id_at_boot;
   };
 
   struct StorageRequest {
@@ -43,17 +40,18 @@ class PushIntake {
   void request_storage(StorageRequest request);
   void serve_storage_requests();
   bool serve_storage_request(const StorageRequest& request);
-  void append_to_stream(Manifest& manifest);
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  const PeerTable& peers_;
+  StorageBudget& storage_;
+  ChainWriter& chain_;
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
   InboxSpace& inbox_space_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;
-  std::map<std::string, StreamTail> stream_tails_;
-  Timer storage_timer_{agent_.context.loop, [this] { serve_storage_requests(); }};
+  Timer storage_timer_{context_.loop, [this] { serve_storage_requests(); }};
 };
 
 }  // namespace obt

@@ -1,7 +1,8 @@
 // Shares pending statuses and refusals, which no log has, so that each gateway can show the whole fleet.
 #pragma once
 
-#include "transfer/gateway/source_tracker.h"
+#include "status/source_tracker.h"
+#include "transfer/node_role.h"
 
 namespace obt {
 

@@ -39,20 +39,18 @@ void TransferRegistry::renew_signatures() {
   put_node_record(context_.store, kFingerprintRecord, fingerprint);
 }
 
-Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission,
-                                           const std::optional<TransferId>& earlier_id) {
+Manifest TransferRegistry::create_manifest(Direction direction, const Submission& submission) {
   if (ledger_.get_entries().size() >= kMaximumEntryCount) {
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
                 kMaximumEntryCount);
   }
-  return factory_.create_manifest(context_.self, direction, submission, earlier_id);
+  return factory_.create_manifest(context_.self, direction, submission);
 }
 
 CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::string& idempotency_key) {
   sign_manifest(manifest, context_.self, context_.keys);
   CustodyEntry& entry = *ledger_.ensure_entry(manifest.id, manifest.orbital_node, manifest.direction);
   entry.idempotency_key = idempotency_key;
-  entry.is_submitted_since_boot = true;
   entry.submission_index = factory_.allocate_submission_index();
 
   ledger_.merge_manifest(entry, manifest);

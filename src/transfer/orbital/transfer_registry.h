@@ -12,8 +12,7 @@ class TransferRegistry {
   TransferRegistry(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
                    StatusPublisher& statuses, TransferSchedule& schedule);
 
-  Manifest create_manifest(Direction direction, const Submission& submission,
-                           const std::optional<TransferId>& earlier_id = std::nullopt);
+  Manifest create_manifest(Direction direction, const Submission& submission);
   // Signs the manifest and books the transfer. Other nodes learn of it only once it is durable.
   CustodyEntry& register_transfer(Manifest manifest, const std::string& idempotency_key);
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);

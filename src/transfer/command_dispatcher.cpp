@@ -1,4 +1,4 @@
-#include "transfer/gateway/command_dispatcher.h"
+#include "transfer/command_dispatcher.h"
 
 #include <ranges>
 
@@ -11,8 +11,12 @@ constexpr Duration kRepeatInterval = 3s;
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(NodeContext& context, PeerTable& peers, MessageRouter& router,
-                                     Ledger& ledger, const FailureDetector& failures)
-    : context_(context), peers_(peers), router_(router), ledger_(ledger), failures_(failures) {
+                                     Ledger& ledger, FailureLookup find_failure)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      find_failure_(std::move(find_failure)) {
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&CommandDispatcher::update_command, this));
   ledger_.release_observers.add_observer(std::bind_front(&CommandDispatcher::remove_command, this));
@@ -39,11 +43,10 @@ void CommandDispatcher::remove_command(const CustodyEntry& entry) {
 std::optional<TransferCommand> CommandDispatcher::find_command(const CustodyEntry& entry) const {
   if (!entry.manifest || entry.is_closed() || entry.manifest->signer != entry.orbital_node)
     return std::nullopt;
-  const std::optional<std::string> failure = failures_.find_failure(entry.id);
+  const std::optional<Reason> failure = find_failure_(entry.id);
   const bool is_pull_abandonment = entry.direction == Direction::kPull && entry.is_abandonment_requested;
   if (!is_pull_abandonment && !entry.requested_priority && !failure) return std::nullopt;
-  return TransferCommand{*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
-                         failure.value_or("")};
+  return TransferCommand{*entry.manifest, entry.is_abandonment_requested, entry.requested_priority, failure};
 }
 
 CommandList CommandDispatcher::list_commands(NodeId orbital_node) const {

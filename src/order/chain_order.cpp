@@ -1,0 +1,33 @@
+#include "order/chain_order.h"
+
+namespace obt {
+
+void ChainOrder::apply_decision(const ChainDecision& decision) {
+  decisions_[decision.chain] = decision;
+  if (decision.verdict != ChainVerdict::kExclude) head_ = decision;
+}
+
+void ChainOrder::apply_survey(SurveyOutcome outcome) {
+  if (outcome == SurveyOutcome::kOverdue) suspected_epoch_ = surveyed_epoch_ + 1;
+  if (outcome != SurveyOutcome::kComplete) return;
+  surveyed_epoch_ = head_.epoch;
+  suspected_epoch_.reset();
+}
+
+void ChainOrder::suspect_loss(const ChainId& chain) {
+  if (find_epoch(chain) > surveyed_epoch_ && !awaits_survey(chain)) suspected_epoch_ = find_epoch(chain);
+}
+
+std::optional<std::uint64_t> ChainOrder::find_epoch(const ChainId& chain) const {
+  if (chain == kInitialChain) return 0;
+  const auto entry = decisions_.find(chain);
+  if (entry == decisions_.end() || entry->second.verdict == ChainVerdict::kExclude) return std::nullopt;
+  return entry->second.epoch;
+}
+
+bool ChainOrder::has_verdict(const ChainId& chain, ChainVerdict verdict) const {
+  const auto entry = decisions_.find(chain);
+  return entry != decisions_.end() && entry->second.verdict == verdict;
+}
+
+}  // namespace obt

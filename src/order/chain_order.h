@@ -1,0 +1,58 @@
+// The order of one orbital node's chains, as its publication log has decided it.
+#pragma once
+
+#include "manifest/chain.h"
+
+namespace obt {
+
+enum class ChainVerdict {
+  kLink,     // It becomes the head. Its header proves that it comes after the previous head.
+  kAdopt,    // It becomes the head, but only a descendant, linked in the same record, has that proof.
+  kExclude,  // It has no epoch, and all of its pushes are superseded.
+  kMaximum = kExclude,
+};
+
+struct ChainDecision {
+  ChainId chain{};
+  ChainVerdict verdict = ChainVerdict::kLink;
+  WallTime start_time;
+  std::uint64_t epoch = 0;  // Its index among the linked and adopted chains.
+
+  OBT_FIELDS(chain, verdict, start_time, epoch)
+};
+
+enum class SurveyOutcome {
+  kPartial,   // A ground node was silent, and nothing suggests a disk loss.
+  kComplete,  // Every ground node answered or is decommissioned.
+  kOverdue,   // A ground node was silent after a sign of disk loss, and an operator released one stream.
+  kMaximum = kOverdue,
+};
+
+class ChainOrder {
+ public:
+  void apply_decision(const ChainDecision& decision);
+  void apply_survey(SurveyOutcome outcome);
+  // A push shows that the disk was lost before `chain` started. No effect if a complete survey covers that.
+  void suspect_loss(const ChainId& chain);
+
+  const ChainDecision& get_head() const { return head_; }
+  std::optional<std::uint64_t> find_epoch(const ChainId& chain) const;
+  bool is_decided(const ChainId& chain) const { return chain == kInitialChain || decisions_.contains(chain); }
+  bool has_verdict(const ChainId& chain, ChainVerdict verdict) const;
+  bool is_loss_suspected() const { return suspected_epoch_.has_value(); }
+  // Whether streams must wait for a complete survey before they enter the linked chain.
+  bool awaits_survey(const ChainId& chain) const {
+    return suspected_epoch_ && find_epoch(chain) >= suspected_epoch_;
+  }
+
+ private:
+  std::map<ChainId, ChainDecision> decisions_;
+  ChainDecision head_;
+  std::uint64_t surveyed_epoch_ = 0;              // The head's at the last complete survey.
+  std::optional<std::uint64_t> suspected_epoch_;  // The first later one that may follow a disk loss.
+
+ public:
+  OBT_FIELDS(decisions_, head_, surveyed_epoch_, suspected_epoch_)
+};
+
+}  // namespace obt

@@ -1,0 +1,153 @@
+#include "order/chain_planner.h"
+
+namespace obt {
+namespace {
+
+// An ancestor without a proof may be adopted or excluded, and no stored state can tell which is right. A
+// plausible clock can only veto the adoption. `descendant` is known to come after the head.
+bool appears_older_than_head(const ChainHeader& ancestor, const ChainDecision& head,
+                             const ChainHeader& descendant) {
+  return kEarliestSetClock < ancestor.start_time && ancestor.start_time < head.start_time &&
+         head.start_time <= descendant.start_time;
+}
+
+}  // namespace
+
+bool ChainPlanner::add_lineage(const Lineage& lineage, LineageSource source) {
+  if (last_addition_.first == lineage && last_addition_.second == source) return false;
+  last_addition_ = {lineage, source};
+  bool has_new_chain = false;
+  std::vector<ChainId> ancestors;
+  std::set<ChainId> after;
+  for (const ChainHeader& header : lineage) {
+    after.insert(header.after.begin(), header.after.end());
+    if (after.contains(header.chain)) continue;  // No valid header comes after itself.
+    const bool is_decided = order_.is_decided(header.chain);
+    if (!is_decided || header.chain == order_.get_head().chain) {
+      const auto [entry, is_new] = statements_.try_emplace(header.chain, Statement{header, ancestors});
+      entry->second.after.insert(after.begin(), after.end());
+      entry->second.has_manifest |= source == LineageSource::kManifest;
+      if (ancestors.size() > entry->second.ancestors.size()) entry->second.ancestors = ancestors;
+      has_new_chain |= is_new && !is_decided;
+    }
+    ancestors.push_back(header.chain);
+    after.insert(header.chain);
+  }
+  return has_new_chain;
+}
+
+void ChainPlanner::erase_decided_chains() {
+  last_addition_ = {};
+  std::erase_if(statements_, [this](const auto& entry) {
+    return order_.is_decided(entry.first) && entry.first != order_.get_head().chain;
+  });
+}
+
+ChainSummary ChainPlanner::compose_summary(const Lineage& lineage) const {
+  ChainSummary summary{.head = order_.get_head().chain};
+  const std::vector<ChainId> named_chains = list_named_chains(lineage);
+  std::ranges::copy_if(named_chains, std::back_inserter(summary.decided),
+                       [this](const ChainId& chain) { return order_.is_decided(chain); });
+  for (const Statement* statement : list_undecided(order_)) {
+    if (std::ranges::count(named_chains, statement->header.chain) == 0)
+      summary.undecided.push_back(statement->header.chain);
+  }
+  return summary;
+}
+
+std::vector<ChainHeader> ChainPlanner::list_undecided_headers() const {
+  std::vector<ChainHeader> headers;
+  for (const Statement* statement : list_undecided(order_)) headers.push_back(statement->header);
+  return headers;
+}
+
+bool ChainPlanner::has_sign_of_loss() const {
+  const Statements undecided = list_undecided(order_);
+  if (undecided.empty()) return false;
+  const Statement* newest = find_newest();
+  const ChainId& head = order_.get_head().chain;
+  return newest == nullptr || (head != kInitialChain && !newest->has_ancestor(head)) ||
+         list_undecided_ancestors(order_, *newest).size() + 1 < undecided.size();
+}
+
+std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) const {
+  const Statement* newest = find_newest();
+  if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
+  ChainOrder order = order_;
+  std::vector<ChainDecision> decisions;
+  const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict) {
+    const std::uint64_t epoch = verdict == ChainVerdict::kExclude ? 0 : order.get_head().epoch + 1;
+    decisions.push_back({statement.header.chain, verdict, statement.header.start_time, epoch});
+    order.apply_decision(decisions.back());
+  };
+  while (const Statement* next = select_next_link(order, newest)) {
+    const Statements ancestors = list_undecided_ancestors(order, *next);
+    const auto last_vetoed =
+        std::find_if(ancestors.rbegin(), ancestors.rend(), [&](const Statement* ancestor) {
+          return appears_older_than_head(ancestor->header, order.get_head(), next->header);
+        });
+    for (auto ancestor = ancestors.begin(); ancestor != ancestors.end(); ++ancestor)
+      decide_chain(**ancestor, ancestor < last_vetoed.base() ? ChainVerdict::kExclude : ChainVerdict::kAdopt);
+    decide_chain(*next, ChainVerdict::kLink);
+  }
+  for (const Statement* statement : list_undecided(order)) decide_chain(*statement, ChainVerdict::kExclude);
+  return decisions;
+}
+
+ChainPlanner::Statements ChainPlanner::list_undecided(const ChainOrder& order) const {
+  Statements undecided;
+  for (const auto& [chain, statement] : statements_) {
+    if (!order.is_decided(chain)) undecided.push_back(&statement);
+  }
+  return undecided;
+}
+
+ChainPlanner::Statements ChainPlanner::list_undecided_ancestors(const ChainOrder& order,
+                                                                const Statement& statement) const {
+  Statements ancestors;
+  for (const ChainId& chain : statement.ancestors) {
+    if (!order.is_decided(chain) && statements_.contains(chain)) ancestors.push_back(&statements_.at(chain));
+  }
+  return ancestors;
+}
+
+const ChainPlanner::Statement* ChainPlanner::find_newest() const {
+  const Statements undecided = list_undecided(order_);
+  for (const auto& entry : statements_) {
+    const auto is_covered = [&](const ChainId& chain) {
+      return chain == entry.first || entry.second.is_after(chain);
+    };
+    if (is_covered(order_.get_head().chain) && std::ranges::all_of(undecided, [&](const Statement* other) {
+          return is_covered(other->header.chain);
+        }))
+      return &entry.second;
+  }
+  return nullptr;
+}
+
+// Any chain that passes the guard is safe to link. Of several, this takes the one that excludes least.
+const ChainPlanner::Statement* ChainPlanner::select_next_link(const ChainOrder& order,
+                                                              const Statement* newest) const {
+  const auto is_after_head = [&](const Statement* statement) {
+    return statement->is_after(order.get_head().chain);
+  };
+  const auto is_on_current_disk = [&](const Statement* statement) {
+    return newest != nullptr && (statement == newest || newest->has_ancestor(statement->header.chain));
+  };
+  Statements candidates = list_undecided(order);
+  std::erase_if(candidates, [&](const Statement* statement) {
+    const Statements ancestors = list_undecided_ancestors(order, *statement);
+    const bool has_pushes =
+        statement->has_manifest || std::ranges::any_of(ancestors, &Statement::has_manifest);
+    return !is_after_head(statement) || std::ranges::any_of(ancestors, is_after_head) ||
+           !(has_pushes || is_on_current_disk(statement));
+  });
+  const auto next = std::ranges::min_element(candidates, {}, [&](const Statement* statement) {
+    const auto older_count = std::ranges::count_if(
+        candidates, [&](const Statement* other) { return statement->is_after(other->header.chain); });
+    return std::tuple(older_count, is_on_current_disk(statement), statement->header.start_time);
+  });
+  return next == candidates.end() ? nullptr : *next;
+}
+
+}  // namespace obt

@@ -1,0 +1,52 @@
+// Collects the headers of one orbital node's undecided chains, and derives the decisions that they allow.
+#pragma once
+
+#include <set>
+
+#include "order/chain_order.h"
+#include "order/lineage.h"
+
+namespace obt {
+
+enum class LineageSource { kReport, kManifest };
+
+class ChainPlanner {
+ public:
+  explicit ChainPlanner(const ChainOrder& order) : order_(order) {}
+
+  // Returns whether it names an undecided chain that was unknown.
+  bool add_lineage(const Lineage& lineage, LineageSource source);
+  void erase_decided_chains();  // Call it when the order has changed.
+
+  ChainSummary compose_summary(const Lineage& lineage) const;
+  std::vector<ChainHeader> list_undecided_headers() const;
+  // Whether no single disk has both the head and every undecided chain.
+  bool has_sign_of_loss() const;
+  // Decides every undecided chain, or none: the running process is unknown until a header comes after all the
+  // others and the head. has_node_ended: an operator has declared that no process is running.
+  std::vector<ChainDecision> plan_decisions(bool has_node_ended) const;
+
+ private:
+  // The union of what a chain's process has stated.
+  struct Statement {
+    ChainHeader header;
+    std::vector<ChainId> ancestors;  // Oldest first.
+    std::set<ChainId> after;         // With the ancestors, and what they come after.
+    bool has_manifest = false;       // Of this chain or a descendant.
+
+    bool is_after(const ChainId& chain) const { return chain == kInitialChain || after.contains(chain); }
+    bool has_ancestor(const ChainId& chain) const { return std::ranges::count(ancestors, chain) > 0; }
+  };
+  using Statements = std::vector<const Statement*>;
+
+  Statements list_undecided(const ChainOrder& order) const;
+  Statements list_undecided_ancestors(const ChainOrder& order, const Statement& statement) const;
+  const Statement* find_newest() const;
+  const Statement* select_next_link(const ChainOrder& order, const Statement* newest) const;
+
+  const ChainOrder& order_;
+  std::map<ChainId, Statement> statements_;          // Of the undecided chains and the head.
+  std::pair<Lineage, LineageSource> last_addition_;  // Consecutive manifests usually repeat it.
+};
+
+}  // namespace obt

@@ -1,0 +1,46 @@
+#include "order/lineage.h"
+
+namespace obt {
+namespace {
+
+bool contains_chain(const std::vector<ChainId>& chains, const ChainId& chain) {
+  return std::ranges::find(chains, chain) != chains.end();
+}
+
+}  // namespace
+
+std::vector<ChainId> list_named_chains(const Lineage& lineage) {
+  std::vector<ChainId> chains;
+  for (const ChainHeader& header : lineage) {
+    chains.insert(chains.end(), header.after.begin(), header.after.end());
+    chains.push_back(header.chain);
+  }
+  return chains;
+}
+
+Lineage apply_summary(Lineage lineage, const ChainSummary& summary) {
+  OBT_CHECK(!lineage.empty());
+  const ChainId own_chain = lineage.back().chain;
+  const auto add_chain = [&](const ChainId& chain) {
+    if (chain != kInitialChain && !contains_chain(list_named_chains(lineage), chain))
+      lineage.back().after.push_back(chain);
+  };
+  add_chain(summary.head);
+  std::ranges::for_each(summary.undecided, add_chain);
+
+  const auto is_closed = [&](const ChainId& chain) { return is_chain_closed(chain, summary); };
+  for (ChainHeader& header : lineage) {
+    std::erase_if(header.after, is_closed);
+    if (header.chain == summary.head) header.recorded_time = header.start_time = {};
+  }
+  std::erase_if(lineage, [&](const ChainHeader& header) {
+    return header.chain != own_chain && is_closed(header.chain) && header.after.empty();
+  });
+  return lineage;
+}
+
+bool is_chain_closed(const ChainId& chain, const ChainSummary& summary) {
+  return chain != summary.head && contains_chain(summary.decided, chain);
+}
+
+}  // namespace obt

@@ -1,0 +1,74 @@
+#include "order/stream_cursor.h"
+
+#include "core/rounding.h"
+#include "wire/stored_value.h"
+
+namespace obt {
+
+StreamEntry StreamEntry::from_manifest(const Manifest& manifest) {
+  if (manifest.direction == Direction::kPull) return {.id = manifest.id};
+  return {manifest.id, manifest.position, manifest.base, manifest.predecessor, manifest.content.has_value()};
+}
+
+bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& other) const {
+  if (chains.has_verdict(other.chain, ChainVerdict::kExclude)) return true;
+  if (other.chain == position.chain) return other.index <= position.index;
+  return chains.find_epoch(other.chain).value_or(epoch) < epoch;
+}
+
+Obstacle StreamCursor::find_obstacle(const ChainOrder& chains, const StreamEntry& entry) const {
+  OBT_CHECK(entry.position);
+  const std::optional<std::uint64_t> entry_epoch = chains.find_epoch(entry.position.chain);
+  if (!entry_epoch) return {ObstacleKind::kUnlinkedChain};
+  if (position == entry.get_previous_index()) return {};
+
+  const ChainPosition predecessor = entry.get_predecessor();
+  if (predecessor.chain != kInitialChain && !has_passed(chains, predecessor))
+    return {ObstacleKind::kMissingManifest, entry.predecessor_id, predecessor};
+  for (const ChainEnd& end : chain_ends) {
+    if (chains.find_epoch(end.position.chain) < entry_epoch && !has_passed(chains, end.position))
+      return {ObstacleKind::kMissingManifest, end.id, end.position};
+  }
+  return {chains.awaits_survey(entry.position.chain) ? ObstacleKind::kSurvey : ObstacleKind::kNone};
+}
+
+void StreamCursor::add_chain_end(const ChainEnd& end) {
+  const auto known = std::ranges::find_if(
+      chain_ends, [&](const ChainEnd& other) { return other.position.chain == end.position.chain; });
+  if (known == chain_ends.end()) {
+    chain_ends.push_back(end);
+  } else if (known->position < end.position) {
+    *known = end;
+  }
+}
+
+void StreamCursor::move_to(const ChainOrder& chains, const StreamEntry& entry, std::uint64_t sequence) {
+  last_sequence = sequence;
+  last_id = entry.id;
+  if (entry.position.chain == kInitialChain) return;
+  position = entry.position;
+  // The chain is not linked if the store has lost that record.
+  epoch = chains.find_epoch(position.chain).value_or(chains.get_head().epoch + 1);
+  std::erase_if(chain_ends, [&](const ChainEnd& end) { return has_passed(chains, end.position); });
+}
+
+// Each skipped index of the entry's chain consumes a sequence number, like any abandoned push.
+void StreamCursor::skip_to(const ChainOrder& chains, const StreamEntry& entry) {
+  abandoned_through = entry.get_previous_index();
+  const std::uint64_t passed_count = position.chain == abandoned_through.chain ? position.index : 0;
+  move_to(chains, {.position = abandoned_through},
+          last_sequence + subtract_saturating(abandoned_through.index, passed_count));
+  last_id = entry.predecessor_id;
+}
+
+// A version 1 value has one or two further fields, depending on the release.
+StreamCursor decode_stream_cursor(ByteView stored_value) {
+  if (!is_version_1_value(stored_value)) return decode_stored_value<StreamCursor>(stored_value);
+  Decoder decoder(stored_value);
+  StreamCursor cursor;
+  decoder.read(cursor.last_sequence);
+  decoder.read(cursor.last_id);
+  return cursor;
+}
+
+}  // namespace obt

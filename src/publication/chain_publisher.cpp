@@ -1,0 +1,57 @@
+#include "publication/chain_publisher.h"
+
+namespace obt {
+
+bool ChainPublisher::add_lineage(const Lineage& lineage, LineageSource source) {
+  const bool has_new_chain = planner_.add_lineage(lineage, source);
+  is_survey_outdated_ |= has_new_chain;
+  if (has_new_chain || is_waiting()) request_update_();
+  return has_new_chain;
+}
+
+void ChainPublisher::force_link(const ChainId& chain) {
+  if (!chains_.is_decided(chain)) forced_chain_ = chain;
+  request_update_();
+}
+
+std::optional<ChainUpdate> ChainPublisher::propose_update() {
+  if (planner_.list_undecided_headers().empty() && !chains_.is_loss_suspected()) {
+    if (std::exchange(survey_, nullptr)) client_.cancel_survey(orbital_node_);
+    return std::nullopt;
+  }
+  ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
+  const bool has_link = std::ranges::any_of(update.decisions, &ChainDecision::epoch);
+  if (!has_link && !update.decisions.empty()) return update;  // No survey can change these exclusions.
+
+  const bool is_loss_suspected = chains_.is_loss_suspected() || planner_.has_sign_of_loss();
+  SurveyScope scope = is_loss_suspected ? SurveyScope::kAllNodes : SurveyScope::kUnrecordedPasses;
+  if (has_link && forced_chain_ && !chains_.is_decided(*forced_chain_)) scope = SurveyScope::kReachableNodes;
+  if (!survey_ || is_survey_outdated_ || (survey_->scope != scope && survey_->have_all_answered != true))
+    start_survey(scope);
+
+  if (!survey_->have_all_answered) return std::nullopt;
+  if (*survey_->have_all_answered) {
+    update.survey = SurveyOutcome::kComplete;
+  } else if (is_loss_suspected) {
+    update.survey = SurveyOutcome::kOverdue;
+  }
+  const bool ends_suspicion = chains_.is_loss_suspected() && update.survey == SurveyOutcome::kComplete;
+  return has_link || ends_suspicion ? std::optional(update) : std::nullopt;
+}
+
+void ChainPublisher::restart_planning() {
+  planner_.erase_decided_chains();
+  is_survey_outdated_ = true;
+}
+
+void ChainPublisher::start_survey(SurveyScope scope) {
+  is_survey_outdated_ = false;
+  survey_ = std::make_shared<Survey>(Survey{scope});
+  const auto finish_survey = [this, survey = survey_](bool have_all_answered) {
+    survey->have_all_answered = have_all_answered;
+    request_update_();
+  };
+  client_.start_survey({orbital_node_, scope, planner_.list_undecided_headers(), finish_survey});
+}
+
+}  // namespace obt

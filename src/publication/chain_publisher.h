@@ -1,0 +1,46 @@
+// Decides when one orbital node's chains are put in order: after a survey of the ground nodes.
+#pragma once
+
+#include "order/chain_planner.h"
+#include "publication/publication_log.h"
+
+namespace obt {
+
+class ChainPublisher {
+ public:
+  // request_update asks the owner to call propose_update() from a later callback.
+  ChainPublisher(const ChainOrder& chains, NodeId orbital_node, PublisherClient& client,
+                 std::function<void()> request_update)
+      : chains_(chains),
+        orbital_node_(orbital_node),
+        client_(client),
+        request_update_(std::move(request_update)) {}
+
+  bool add_lineage(const Lineage& lineage, LineageSource source);  // Returns whether it has a new chain.
+  ChainSummary compose_summary(const Lineage& lineage) const { return planner_.compose_summary(lineage); }
+  // An operator has released a stream of this undecided chain, so its link waits for no silent node.
+  void force_link(const ChainId& chain);
+  // Starts or cancels the survey. Returns the update that can be logged now, without its chain ends.
+  std::optional<ChainUpdate> propose_update();
+  void restart_planning();  // Call it when the log has changed the chains.
+  bool is_waiting() const { return survey_ != nullptr; }
+
+ private:
+  struct Survey {
+    SurveyScope scope = SurveyScope::kAllNodes;
+    std::optional<bool> have_all_answered;  // Unset while it runs.
+  };
+
+  void start_survey(SurveyScope scope);
+
+  const ChainOrder& chains_;
+  NodeId orbital_node_;
+  PublisherClient& client_;
+  std::function<void()> request_update_;
+  ChainPlanner planner_{chains_};
+  std::shared_ptr<Survey> survey_;
+  bool is_survey_outdated_ = false;  // A chain may have started since it began.
+  std::optional<ChainId> forced_chain_;
+};
+
+}  // namespace obt

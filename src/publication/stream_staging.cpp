@@ -1,0 +1,120 @@
+// The part of StreamPublisher that turns payloads into staged objects.
+#include <spdlog/spdlog.h>
+
+#include "publication/stream_publisher.h"
+
+namespace obt {
+namespace {
+
+// Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
+constexpr std::size_t kMaximumStagingTasks = 12;
+constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
+
+}  // namespace
+
+void StreamPublisher::notify_progress(const TransferId& id) {
+  const Transfer& transfer = transfers_.at(id);
+  if (!can_stage(transfer)) return;
+  if (transfer.is_superseded) recoverable_ids_.insert(id);
+  request_update_();
+}
+
+void StreamPublisher::set_source(const TransferId& id, StagingSource source) {
+  Transfer& transfer = transfers_.at(id);
+  if (transfer.task && is_source_complete(transfer)) return;
+  reset_staging(transfer);
+  transfer.source = std::move(source);
+  transfer.is_failed = false;
+  notify_progress(id);
+}
+
+bool StreamPublisher::is_source_complete(const Transfer& transfer) const {
+  return !std::holds_alternative<TransferId>(transfer.source) ||
+         context_.environment.store.has_whole_payload(transfer.manifest.get_descriptor());
+}
+
+bool StreamPublisher::can_stage(const Transfer& transfer) const {
+  if (!transfer.manifest.content || transfer.is_failed) return false;
+  if (is_source_complete(transfer)) return true;
+  return context_.object_store.is_remote() &&
+         context_.environment.store.get_durable_ranges(transfer.manifest.id).count_bytes() >=
+             kMinimumPartBytes;
+}
+
+// Returns whether the transfer's successor may be staged too.
+bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load) {
+  if (transfer.staged_sequence != sequence) reset_staging(transfer);
+  if (transfer.object) return true;
+  if (!can_stage(transfer)) return false;
+  if (transfer.retry_time > context_.environment.loop.get_time()) {
+    retry_timer_.arm_at(*transfer.retry_time);
+    return false;
+  }
+  const Manifest& manifest = transfer.manifest;
+  if (!transfer.task) {
+    transfer.staged_sequence = sequence;
+    transfer.task = std::make_shared<StagingTask>(
+        context_, format_decided_key(node_.name, manifest, sequence), manifest, transfer.source,
+        std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
+  }
+  transfer.task->start_jobs();
+  ++load.task_count;
+  load.has_complete_file |= is_source_complete(transfer);
+  load.size_bytes += manifest.content->size_bytes;
+  return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
+         load.size_bytes < kMaximumStagingBytes;
+}
+
+void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& result) {
+  Transfer& transfer = transfers_.at(id);
+  request_update_();
+  if (const auto* object = std::get_if<StagedObject>(&result)) {
+    transfer.object = *object;
+    transfer.staging_error.reset();
+    return;
+  }
+  retry_staging(transfer);
+  const auto* error = std::get_if<Error>(&result);
+  const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
+  if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
+    spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
+    transfer.staging_error = error->what();
+  } else if (transfer.fallback_path) {
+    transfer.source = *std::exchange(transfer.fallback_path, std::nullopt);
+  } else if (!std::holds_alternative<TransferId>(transfer.source)) {
+    transfer.source = id;
+    context_.client.handle_local_copy_mismatch(id);
+  } else if (error) {
+    transfer.is_failed = true;
+    context_.client.handle_failure(id, error->what());
+  } else {
+    context_.client.handle_corrupt_ranges(id, std::get<IntervalSet>(result));
+  }
+}
+
+void StreamPublisher::reset_staging(Transfer& transfer) {
+  if (transfer.task) std::exchange(transfer.task, nullptr)->cancel_task();
+  transfer.object.reset();
+}
+
+void StreamPublisher::retry_staging(Transfer& transfer) {
+  reset_staging(transfer);
+  transfer.retry_time = context_.environment.loop.get_time() + transfer.retry_delay.take_delay();
+}
+
+void StreamPublisher::handle_lost_object(const TransferId& id) {
+  retry_staging(transfers_.at(id));
+  request_update_();
+}
+
+// The client removes the payload of a decided transfer, although other transfers may still have to copy it.
+void StreamPublisher::record_fallback_paths(const PublicationOutcome& outcome) {
+  const auto entry = context_.supplied_transfers.extract(outcome.manifest.id);
+  if (!entry || outcome.path.empty()) return;
+  for (const TransferId& id : entry.mapped()) {
+    if (!context_.pending_streams.contains(id)) continue;
+    context_.pending_streams.at(id)->transfers_.at(id).fallback_path = outcome.path;
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,55 @@
+// The control messages that put pushes in order. docs/disk-loss.md describes their use.
+#pragma once
+
+#include "messaging/messages.h"
+#include "order/lineage.h"
+#include "status/reason.h"
+
+namespace obt {
+
+// From an orbital node to its gateway, throughout each contact.
+struct ChainReport {
+  static constexpr MessageType kType = MessageType::kChainReport;
+  Lineage lineage;
+
+  OBT_FIELDS(lineage)
+};
+
+// The answer, if it tells the node anything.
+struct ChainNotice {
+  static constexpr MessageType kType = MessageType::kChainNotice;
+  ChainSummary summary;
+  std::optional<Reason> wait_reason;  // Set while the node's streams wait for silent ground nodes.
+
+  OBT_FIELDS(summary, wait_reason)
+};
+
+// From a gateway to another ground node. It asks for one page of an orbital node's manifests.
+struct SurveyQuery {
+  static constexpr MessageType kType = MessageType::kSurveyQuery;
+  std::uint64_t nonce = 0;
+  NodeId orbital_node = kNoNode;
+  std::optional<TransferId> after_id;
+
+  OBT_FIELDS(nonce, orbital_node, after_id)
+};
+
+struct SurveyReply {
+  static constexpr MessageType kType = MessageType::kSurveyReply;
+  std::uint64_t nonce = 0;
+  NodeId orbital_node = kNoNode;
+  std::vector<Manifest> manifests;
+  std::optional<TransferId> last_id;  // Set if a further page may follow.
+
+  OBT_FIELDS(nonce, orbital_node, manifests, last_id)
+};
+
+// From a gateway to the push's owner: an operator has abandoned its predecessors.
+struct PredecessorAbandonment {
+  static constexpr MessageType kType = MessageType::kPredecessorAbandonment;
+  TransferId id;
+
+  OBT_FIELDS(id)
+};
+
+}  // namespace obt

@@ -1,0 +1,96 @@
+#include "push/sink/chain_service.h"
+
+namespace obt {
+namespace {
+
+constexpr ProblemKind kStreamsAwaitNode{"streams_await_node", Severity::kCritical};
+
+}  // namespace
+
+ChainService::ChainService(NodeContext& context, MessageRouter& router, Ledger& ledger,
+                           StatusPublisher& statuses, DecommissionList& decommissions, GroundSurvey& survey,
+                           PublicationDriver& publication)
+    : context_(context),
+      router_(router),
+      statuses_(statuses),
+      decommissions_(decommissions),
+      survey_(survey),
+      publisher_(publication.get_publisher()) {
+  router_.add_handler<ChainReport>(std::bind_front(&ChainService::handle_report, this));
+  survey.wait_observers.add_observer(std::bind_front(&ChainService::handle_wait_change, this));
+  publication.chain_observers.add_observer([this](NodeId orbital_node) {
+    send_notice(orbital_node);
+    history_observers.notify_observers(orbital_node);
+  });
+  publication.obstacle_observers.add_observer([this](const CustodyEntry& entry, ObstacleKind kind) {
+    std::set<TransferId>& waiting_ids = nodes_[entry.orbital_node].waiting_ids;
+    if (kind == ObstacleKind::kUnlinkedChain || kind == ObstacleKind::kSurvey) {
+      waiting_ids.insert(entry.id);
+    } else {
+      waiting_ids.erase(entry.id);
+    }
+  });
+  ledger.release_observers.add_observer(
+      [this](const CustodyEntry& entry) { nodes_[entry.orbital_node].waiting_ids.erase(entry.id); });
+}
+
+bool ChainService::is_history_known(NodeId orbital_node, const BootId& boot_id) const {
+  const auto node = nodes_.find(orbital_node);
+  return node != nodes_.end() && node->second.boot_id == boot_id && !node->second.lineage.empty() &&
+         publisher_.is_chain_open(orbital_node, node->second.lineage.back().chain);
+}
+
+Reason ChainService::explain_wait(NodeId orbital_node) const {
+  return explain_silent_nodes(orbital_node)
+      .value_or(Reason{ReasonCode::kWaitingForReport,
+                       fmt::format("waiting for {} to confirm the order of its transfers",
+                                   context_.get_name(orbital_node))});
+}
+
+std::optional<Reason> ChainService::explain_silent_nodes(NodeId orbital_node) const {
+  const std::vector<NodeId> silent_nodes = survey_.list_awaited_silent_nodes(orbital_node);
+  if (silent_nodes.empty()) return std::nullopt;
+  return Reason{ReasonCode::kWaitingForSilentNode,
+                fmt::format("waiting for {}, which may hold earlier transfers that {} lost with its disk",
+                            format_node_names(context_, silent_nodes), context_.get_name(orbital_node))};
+}
+
+void ChainService::handle_report(const MessageOrigin& origin, const ChainReport& report) {
+  if (!context_.is_orbital(origin.node) || report.lineage.empty()) return;
+  decommissions_.handle_node_heard(origin.node);
+  NodeState& node = nodes_[origin.node];
+  node.lineage = report.lineage;
+  const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
+  node.was_told_to_wait |= is_new_boot;  // Perhaps by another gateway or an earlier process.
+  send_notice(origin.node);
+  if (!is_new_boot) return;
+  publisher_.refresh_outcomes(origin.node, [this, orbital_node = origin.node] { send_notice(orbital_node); });
+  history_observers.notify_observers(origin.node);
+}
+
+void ChainService::send_notice(NodeId orbital_node) {
+  NodeState& node = nodes_[orbital_node];
+  if (node.lineage.empty()) return;
+  const std::optional<ChainSummary> summary = publisher_.exchange_lineage(orbital_node, node.lineage);
+  if (!summary) return;
+  const ChainNotice notice{*summary, explain_silent_nodes(orbital_node)};
+  const bool was_told_to_wait = std::exchange(node.was_told_to_wait, notice.wait_reason.has_value());
+  if (was_told_to_wait || notice.wait_reason || is_chain_closed(node.lineage.back().chain, *summary) ||
+      apply_summary(node.lineage, *summary) != node.lineage)
+    router_.send_message(orbital_node, notice);
+}
+
+void ChainService::handle_wait_change(NodeId orbital_node) {
+  for (const TransferId& id : nodes_[orbital_node].waiting_ids) statuses_.schedule_update(id);
+  const std::string name = context_.get_name(orbital_node);
+  const std::optional<Reason> reason = explain_silent_nodes(orbital_node);
+  if (!reason) return context_.problems.clear_problem(kStreamsAwaitNode, name);
+  context_.problems.report_problem(
+      kStreamsAwaitNode,
+      {name, orbital_node, fmt::format("the streams of {} are {}", name, reason->text),
+       fmt::format("restore {0}, or if it is gone for good run: obt decommission {0} --node {1}",
+                   context_.get_name(survey_.list_awaited_silent_nodes(orbital_node).front()),
+                   context_.get_name(context_.self))});
+}
+
+}  // namespace obt

@@ -1,0 +1,138 @@
+#include "push/sink/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr ProblemKind kCopyAwaitsNode{"copy_awaits_node", Severity::kCritical};
+constexpr Duration kRefreshInterval = 2s;
+
+}  // namespace
+
+FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+                                 ClaimAuditor& auditor, SourceTracker& sources,
+                                 DecommissionList& decommissions)
+    : context_(context),
+      peers_(peers),
+      ledger_(ledger),
+      auditor_(auditor),
+      sources_(sources),
+      decommissions_(decommissions) {
+  ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated},
+                    std::bind_front(&FailureDetector::evaluate_entry, this));
+  sources.knowledge_observers.add_observer(std::bind_front(&FailureDetector::evaluate_entry, this));
+  claims.signal_observers.add_observer([this](NodeId, const CustodySignal& signal) {
+    for (const Holding& holding : signal.holdings) {
+      if (searches_.contains(holding.id)) evaluate_entry(*ledger_.find_entry(holding.id));
+    }
+  });
+  peers_.contact_observers.add_observer([this](NodeId, ContactState) {
+    if (!searches_.empty()) scan_.start();
+  });
+  decommissions_.change_observers.add_observer([this] { scan_.start(); });
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
+    searches_.erase(entry.id);
+    set_waiting(entry, std::nullopt);
+  });
+}
+
+bool FailureDetector::has_source_lost(const CustodyEntry& entry) const {
+  return sources_.get_knowledge(entry.id).is_orphaned || decommissions_.is_gone(entry.orbital_node);
+}
+
+std::optional<Reason> FailureDetector::find_failure(const TransferId& id) const {
+  if (permanent_failures_.contains(id)) return permanent_failures_.get(id);
+  return searches_.contains(id) && !waiting_ids_.contains(id) ? searches_.at(id).result : std::nullopt;
+}
+
+std::optional<Reason> FailureDetector::find_wait_reason(const TransferId& id) const {
+  return waiting_ids_.contains(id) ? searches_.at(id).result : std::nullopt;
+}
+
+void FailureDetector::record_permanent_failure(CustodyEntry& entry, const Reason& reason) {
+  permanent_failures_.edit(entry) = reason;
+  change_observers.notify_observers(entry);
+}
+
+void FailureDetector::evaluate_entry(CustodyEntry& entry) {
+  if (entry.direction != Direction::kPush) return;
+  const std::optional<SourceStatus>& source_status = sources_.get_knowledge(entry.id).source_status;
+  const bool is_source_lost = has_source_lost(entry);
+  if (!is_source_lost && (!source_status || source_status->lost_ranges.empty())) {
+    if (searches_.erase(entry.id) == 0) return;
+    set_waiting(entry, std::nullopt);
+    return change_observers.notify_observers(entry);
+  }
+  const auto [search, is_new] = searches_.try_emplace(entry.id);
+  for (const NodeId node : is_new ? peers_.list_other_ground_nodes() : std::vector<NodeId>())
+    auditor_.request_audit(entry, node);
+  const CopySearch current{is_source_lost, entry.manifest.has_value(), explain_missing_ranges(entry)};
+  if (std::exchange(search->second, current) == current) return;
+  const bool has_failed = current.result && current.result->code == ReasonCode::kDataLost;
+  if (has_failed)
+    spdlog::error("event=transfer_failed id={} reason=\"{}\"", to_string(entry.id), current.result->text);
+  set_waiting(entry, has_failed ? std::nullopt : current.result);
+  change_observers.notify_observers(entry);
+}
+
+// Returns nullopt if reachable nodes have everything, or may yet answer that they do.
+std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry& entry) const {
+  IntervalSet missing = has_source_lost(entry) ? entry.get_payload_range()
+                                               : sources_.get_knowledge(entry.id).source_status->lost_ranges;
+  missing -= ledger_.get_held_ranges(entry) | entry.receiving;
+  bool has_manifest = entry.manifest.has_value();
+  std::vector<NodeId> silent_nodes;
+  for (const NodeId node : peers_.list_other_ground_nodes()) {
+    const PeerProgress& progress = entry.get_progress(node);
+    if (peers_.is_open(node)) {
+      if (progress.is_audit_due) return std::nullopt;
+      missing -= progress.claim.ranges;
+      has_manifest = has_manifest || progress.claim.manifest_revision != 0;
+    } else if (!decommissions_.is_gone(node)) {
+      silent_nodes.push_back(node);
+    }
+  }
+  if (missing.empty() && has_manifest) return std::nullopt;
+  std::erase_if(silent_nodes, [&](NodeId node) {
+    const PeerProgress& progress = entry.get_progress(node);
+    return !progress.is_audit_due && (progress.claim.ranges & missing).empty() &&
+           (has_manifest || progress.claim.manifest_revision == 0);
+  });
+  const std::string lost_part =
+      has_manifest ? fmt::format("{} bytes of the file", missing.count_bytes()) : "the file and its manifest";
+  if (!silent_nodes.empty()) {
+    return Reason{ReasonCode::kWaitingForSilentNode,
+                  fmt::format("waiting for {}, which may hold the only copy of {}",
+                              format_node_names(context_, silent_nodes), lost_part)};
+  }
+  const std::optional<SourceStatus>& source = sources_.get_knowledge(entry.id).source_status;
+  const std::string cause =
+      source && !source->loss_cause.empty() ? fmt::format(" ({})", source->loss_cause) : "";
+  return Reason{ReasonCode::kDataLost, fmt::format("{} has lost {}{}, and no ground node has a copy",
+                                                   context_.get_name(entry.orbital_node), lost_part, cause)};
+}
+
+void FailureDetector::set_waiting(const CustodyEntry& entry, const std::optional<Reason>& reason) {
+  if (!reason) {
+    if (waiting_ids_.erase(entry.id) > 0)
+      context_.problems.clear_problem(kCopyAwaitsNode, to_string(entry.id));
+    return;
+  }
+  waiting_ids_.insert(entry.id);
+  refresh_timer_.arm_after(0s);
+  context_.problems.report_problem(
+      kCopyAwaitsNode, {to_string(entry.id), entry.orbital_node,
+                        fmt::format("push {} is {}", to_string(entry.id), reason->text),
+                        "restore each of those nodes, or declare it gone for good with obt decommission"});
+}
+
+void FailureDetector::refresh_decommissions() {
+  if (waiting_ids_.empty()) return;
+  decommissions_.schedule_refresh();
+  refresh_timer_.arm_after(kRefreshInterval);
+}
+
+}  // namespace obt

@@ -1,0 +1,143 @@
+#include "push/sink/ground_survey.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kRepeatInterval = 1s;
+// A node counts as silent once its contact has been closed, or a query has been open, for this long.
+constexpr Duration kContactOpeningTime = 1s;
+constexpr Duration kReplyTime = 10s;
+constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
+constexpr std::size_t kMaximumSearchedContacts = 256;
+
+}  // namespace
+
+GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router,
+                           Ledger& ledger, BundleReceiver& receiver, DecommissionList& decommissions)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      receiver_(receiver),
+      decommissions_(decommissions) {
+  router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
+  decommissions_.change_observers.add_observer([this] { evaluation_timer_.arm_after(0s); });
+  peers_.contact_observers.add_observer([this](NodeId node, ContactState) {
+    for (auto& [orbital_node, survey] : surveys_) {
+      if (!survey.open_queries.contains(node)) continue;
+      survey.open_queries.at(node).start_time = context_.get_time();
+      send_query(node, survey.open_queries.at(node));
+      evaluation_timer_.arm_after(0s);
+    }
+  });
+}
+
+void GroundSurvey::start_survey(const SurveyRequest& request) {
+  Survey& survey = surveys_[request.orbital_node];
+  survey.request = request;
+  for (const NodeId node : peers_.list_other_ground_nodes())
+    send_query(node,
+               survey.open_queries[node] = {{++last_nonce_, request.orbital_node}, context_.get_time()});
+  evaluation_timer_.arm_after(0s);
+  repeat_timer_.arm_after(kRepeatInterval);
+}
+
+void GroundSurvey::cancel_survey(NodeId orbital_node) {
+  const auto survey = surveys_.extract(orbital_node);
+  if (survey && !survey.mapped().awaited_silent_nodes.empty()) wait_observers.notify_observers(orbital_node);
+}
+
+std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node) const {
+  const auto survey = surveys_.find(orbital_node);
+  return survey == surveys_.end() ? std::vector<NodeId>() : survey->second.awaited_silent_nodes;
+}
+
+void GroundSurvey::send_query(NodeId node, const SurveyQuery& query) {
+  if (peers_.is_open(node)) router_.send_message(node, query);
+}
+
+void GroundSurvey::repeat_queries() {
+  for (const auto& [orbital_node, survey] : surveys_) {
+    for (const auto& [node, query] : survey.open_queries) send_query(node, query);
+    decommissions_.schedule_refresh();
+    repeat_timer_.arm_after(kRepeatInterval);
+  }
+}
+
+GroundSurvey::OpenQuery* GroundSurvey::find_query(NodeId node, const SurveyReply& reply) {
+  const auto survey = surveys_.find(reply.orbital_node);
+  if (survey == surveys_.end()) return nullptr;
+  const auto query = survey->second.open_queries.find(node);
+  return query != survey->second.open_queries.end() && query->second.nonce == reply.nonce ? &query->second
+                                                                                          : nullptr;
+}
+
+void GroundSurvey::handle_reply(const MessageOrigin& origin, const SurveyReply& reply) {
+  if (find_query(origin.node, reply) == nullptr) return;
+  const SurveyReply page{.nonce = reply.nonce, .orbital_node = reply.orbital_node, .last_id = reply.last_id};
+  receiver_.receive_manifests(origin.node, reply.manifests, [this, node = origin.node, page] {
+    OpenQuery* query = find_query(node, page);
+    if (query == nullptr) return;
+    if (page.last_id > query->after_id)
+      return send_query(node,
+                        *query = {{++last_nonce_, page.orbital_node, page.last_id}, context_.get_time()});
+    surveys_.at(page.orbital_node).open_queries.erase(node);
+    evaluation_timer_.arm_after(0s);
+  });
+}
+
+bool GroundSurvey::is_awaited(const SurveyRequest& request, NodeId silent_node) const {
+  if (request.scope != SurveyScope::kUnrecordedPasses) return request.scope == SurveyScope::kAllNodes;
+  return std::ranges::any_of(request.headers, [&](const ChainHeader& header) {
+    return has_unrecorded_pass(request.orbital_node, header, silent_node);
+  });
+}
+
+// Whether the plan has a whole pass over the station, during its silence, of which the disk knows nothing.
+bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const {
+  const WallTime now = context_.get_wall_time();
+  const Duration silence = peers_.get_silence(station);
+  // A silence that this process has not seen begin may be of any age. But a new node's plan may have old
+  // passes.
+  const bool is_silence_older =
+      silence >= context_.get_time() - start_time_ && header.recorded_time != WallTime();
+  const WallTime silence_start =
+      is_silence_older ? header.recorded_time : now - silence - kSilenceDetectionDelay;
+  const WallTime start_time =
+      header.start_time < std::max(header.recorded_time, kEarliestSetClock) ? now : header.start_time;
+  const std::vector<Contact> contacts = context_.plan->list_upcoming_contacts(
+      orbital_node, std::max(silence_start, header.recorded_time), kMaximumSearchedContacts);
+  return std::ranges::any_of(contacts, [&](const Contact& contact) {
+    return contact.station == station && contact.start > header.recorded_time && contact.end <= start_time;
+  });
+}
+
+void GroundSurvey::evaluate_surveys() {
+  for (auto next = surveys_.begin(); next != surveys_.end();) {
+    auto& [orbital_node, survey] = *next++;
+    std::vector<NodeId> silent_nodes;
+    bool have_all_answered = true;
+    bool is_reply_due = false;
+    for (const auto& [node, query] : survey.open_queries) {
+      if (decommissions_.is_gone(node)) continue;
+      have_all_answered = false;
+      const Duration time_to_silence = peers_.is_open(node)
+                                           ? query.start_time + kReplyTime - context_.get_time()
+                                           : kContactOpeningTime - peers_.get_silence(node);
+      if (time_to_silence > 0s) {
+        is_reply_due = true;
+        evaluation_timer_.arm_after(time_to_silence);
+      } else if (is_awaited(survey.request, node)) {
+        silent_nodes.push_back(node);
+      }
+    }
+    if (!is_reply_due && silent_nodes.empty()) {
+      ledger_.call_after_events(std::bind_front(survey.request.callback, have_all_answered));
+      cancel_survey(orbital_node);
+    } else if (std::exchange(survey.awaited_silent_nodes, silent_nodes) != silent_nodes) {
+      wait_observers.notify_observers(orbital_node);
+    }
+  }
+}
+
+}  // namespace obt

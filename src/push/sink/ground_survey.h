@@ -1,0 +1,55 @@
+// Fetches from the other ground nodes the manifests that show how far an orbital node's chains reach.
+// No timeout ends the wait for a node that may hold older pushes: only its answer or an operator does.
+#pragma once
+
+#include "custody/bundle_receiver.h"
+#include "publication/publisher.h"
+#include "push/messages.h"
+#include "push/sink/decommission_list.h"
+
+namespace obt {
+
+class GroundSurvey {
+ public:
+  GroundSurvey(const NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+               BundleReceiver& receiver, DecommissionList& decommissions);
+
+  // See PublisherClient. The ledger has delivered the events of the manifests when the callback runs.
+  void start_survey(const SurveyRequest& request);
+  void cancel_survey(NodeId orbital_node);
+  std::vector<NodeId> list_awaited_silent_nodes(NodeId orbital_node) const;
+
+  ObserverList<NodeId> wait_observers;  // That list has changed for the orbital node.
+
+ private:
+  struct OpenQuery : SurveyQuery {
+    MonotonicTime start_time;
+  };
+  struct Survey {
+    SurveyRequest request;
+    std::map<NodeId, OpenQuery> open_queries;
+    std::vector<NodeId> awaited_silent_nodes;
+  };
+
+  void send_query(NodeId node, const SurveyQuery& query);
+  void repeat_queries();
+  void handle_reply(const MessageOrigin& origin, const SurveyReply& reply);
+  OpenQuery* find_query(NodeId node, const SurveyReply& reply);
+  bool is_awaited(const SurveyRequest& request, NodeId silent_node) const;
+  bool has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const;
+  void evaluate_surveys();
+
+  const NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  BundleReceiver& receiver_;
+  DecommissionList& decommissions_;
+  MonotonicTime start_time_ = context_.get_time();
+  std::map<NodeId, Survey> surveys_;
+  std::uint64_t last_nonce_ = 0;
+  Timer evaluation_timer_{context_.loop, [this] { evaluate_surveys(); }};
+  Timer repeat_timer_{context_.loop, [this] { repeat_queries(); }};
+};
+
+}  // namespace obt

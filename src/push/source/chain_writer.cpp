@@ -1,0 +1,111 @@
+#include "push/source/chain_writer.h"
+
+#include "store/node_records.h"
+
+namespace obt {
+namespace {
+
+constexpr std::string_view kChainRecord = "chain";
+constexpr std::string_view kVersion1TimeRecord = "last_contact_time";
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kMaximumPassCheckInterval = 30s;  // The plan may change, and the wall clock may step.
+// After this many passes without a push, only those that reach no gateway are recorded.
+constexpr std::size_t kMaximumIdlePassCount = 100;
+constexpr std::size_t kCheckedContactCount = 16;
+
+}  // namespace
+
+ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      record_(read_node_record<ChainRecord>(context.store, kChainRecord)),
+      lineage_(record_.lineage) {
+  if (record_.recorded_time == WallTime())
+    record_.recorded_time = read_node_record<WallTime>(context.store, kVersion1TimeRecord);
+  context_.store.visit_records(RecordTable::kStream, [this](ByteView key, ByteView value) {
+    tails_[decode_value<std::string>(key)] = decode_stored_value<StreamTail>(value);
+  });
+  start_chain();
+  router_.add_handler<ChainNotice>(std::bind_front(&ChainWriter::handle_notice, this));
+  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
+    if (status.gateway != kNoNode) gateway_times_[station] = context_.get_wall_time();
+    if (!report_timer_.is_armed()) report_timer_.arm_after(0s);
+  });
+  pass_timer_.arm_after(0s);
+}
+
+void ChainWriter::start_chain() {
+  lineage_.push_back({.chain = context_.random.draw_value<ChainId>(),
+                      .recorded_time = record_.recorded_time,
+                      .start_time = context_.get_wall_time()});
+  durability_ = Durability::kUnwritten;
+}
+
+void ChainWriter::store_lineage() {
+  record_.lineage = lineage_;
+  record_.recorded_time = context_.get_wall_time();
+  put_node_record(context_.store, kChainRecord, record_);
+  if (durability_ != Durability::kUnwritten) return;
+  durability_ = Durability::kWritten;
+  context_.store.request_commit([this] {
+    durability_ = Durability::kDurable;
+    report_timer_.arm_after(0s);
+  });
+}
+
+void ChainWriter::assign_position(Manifest& manifest) {
+  if (durability_ == Durability::kUnwritten) store_lineage();
+  idle_pass_count_ = 0;
+  const ChainId& chain = lineage_.back().chain;
+  const auto [entry, is_new_stream] = tails_.try_emplace(manifest.stream, StreamTail{.position = {}});
+  StreamTail& tail = entry->second;
+  if (!is_new_stream) manifest.predecessor = tail.id;
+  if (tail.position.chain != chain) tail.base = std::exchange(tail.position, {chain, 0});
+  tail.id = manifest.id;
+  ++tail.position.index;
+  manifest.position = tail.position;
+  manifest.base = tail.base;
+  if (lineage_ != Lineage{{chain}}) manifest.lineage = lineage_;
+  context_.store.put_record(RecordTable::kStream, encode_value(manifest.stream), encode_stored_value(tail));
+}
+
+// A pass that began while this process ran hides nothing from the disk, even if no contact came of it.
+void ChainWriter::record_passes() {
+  const WallTime now = context_.get_wall_time();
+  pass_timer_.arm_after(kMaximumPassCheckInterval);
+  const WallTime since = std::min(std::exchange(pass_check_time_, now), now);
+  bool is_record_due = durability_ != Durability::kUnwritten && now < record_.recorded_time;
+  for (const Contact& contact :
+       context_.plan->list_upcoming_contacts(context_.self, since, kCheckedContactCount)) {
+    const WallTime midpoint = contact.start + (contact.end - contact.start) / 2;
+    if (midpoint > now) {
+      pass_timer_.arm_after(std::min(midpoint - now, kMaximumPassCheckInterval));
+    } else if (midpoint > since) {
+      is_record_due |=
+          ++idle_pass_count_ <= kMaximumIdlePassCount || gateway_times_[contact.station] < contact.start;
+    }
+  }
+  if (is_record_due) store_lineage();
+}
+
+void ChainWriter::send_report() {
+  const NodeId gateway = peers_.select_gateway(context_.self);
+  if (gateway == kNoNode) return;
+  if (durability_ == Durability::kUnwritten) store_lineage();
+  if (durability_ == Durability::kDurable) router_.send_message(gateway, ChainReport{lineage_});
+  report_timer_.arm_after(kReportInterval);
+}
+
+void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& notice) {
+  if (!context_.is_gateway(origin.node) || durability_ != Durability::kDurable) return;
+  if (std::exchange(wait_reason_, notice.wait_reason) != notice.wait_reason)
+    wait_observers.notify_observers();
+  lineage_ = apply_summary(lineage_, notice.summary);
+  if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
+  if (lineage_ == record_.lineage) return;
+  store_lineage();
+  report_timer_.arm_after(0s);
+}
+
+}  // namespace obt

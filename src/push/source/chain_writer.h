@@ -1,0 +1,58 @@
+// Gives this process's pushes their positions, and tells the gateway what its chain comes after.
+#pragma once
+
+#include "messaging/message_router.h"
+#include "push/messages.h"
+
+namespace obt {
+
+class ChainWriter {
+ public:
+  ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router);
+
+  // Appends the push to its stream. The caller must store the manifest in the same loop callback.
+  void assign_position(Manifest& manifest);
+  const std::optional<Reason>& get_wait_reason() const { return wait_reason_; }  // As the gateway last said.
+
+  ObserverList<> wait_observers;
+
+ private:
+  struct ChainRecord {
+    Lineage lineage;
+    WallTime recorded_time;  // The disk knows of every pass that began before this.
+
+    OBT_FIELDS(lineage, recorded_time)
+  };
+  struct StreamTail {
+    TransferId id;
+    ChainPosition position = kVersion1Base;
+    ChainPosition base;
+
+    OBT_FIELDS(id, position, base)
+    OBT_VERSION_1_FIELDS(id)
+  };
+  // No other node may hear of a chain before the disk has it, or a restart would look like a disk loss.
+  enum class Durability { kUnwritten, kWritten, kDurable };
+
+  void start_chain();
+  void store_lineage();
+  void record_passes();
+  void send_report();
+  void handle_notice(const MessageOrigin& origin, const ChainNotice& notice);
+
+  NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  ChainRecord record_;  // Its lineage lacks this process until that has a push, a pass or a contact.
+  Lineage lineage_;
+  Durability durability_ = Durability::kUnwritten;
+  WallTime pass_check_time_ = context_.get_wall_time();
+  std::size_t idle_pass_count_ = 0;
+  std::map<NodeId, WallTime> gateway_times_;  // When each station last said that it reaches a gateway.
+  std::unordered_map<std::string, StreamTail> tails_;
+  std::optional<Reason> wait_reason_;
+  Timer report_timer_{context_.loop, [this] { send_report(); }};
+  Timer pass_timer_{context_.loop, [this] { record_passes(); }};
+};
+
+}  // namespace obt

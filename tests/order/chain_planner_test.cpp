@@ -1,0 +1,133 @@
+// Explicit histories of processes and disks, and the chain decisions that follow from them.
+#include "order/chain_planner.h"
+
+#include <gmock/gmock.h>
+
+namespace obt {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Chain N starts N hours after the clock was set.
+ChainHeader make_header(std::uint8_t number, std::vector<ChainId> after = {}) {
+  return {.chain = {number}, .after = std::move(after), .start_time = kEarliestSetClock + number * 1h};
+}
+
+class ChainPlannerTest : public testing::Test {
+ protected:
+  void add_push(const Lineage& lineage) { planner.add_lineage(lineage, LineageSource::kManifest); }
+
+  // One round trip of the running process. Returns its new lineage.
+  Lineage exchange_lineage(Lineage lineage) {
+    planner.add_lineage(lineage, LineageSource::kReport);
+    lineage = apply_summary(lineage, planner.compose_summary(lineage));
+    planner.add_lineage(lineage, LineageSource::kReport);
+    return lineage;
+  }
+
+  std::vector<std::string> log_decisions(bool has_node_ended = false) {
+    constexpr std::array kVerdictNames{"link", "adopt", "exclude"};
+    std::vector<std::string> texts;
+    for (const ChainDecision& decision : planner.plan_decisions(has_node_ended)) {
+      order.apply_decision(decision);
+      texts.push_back(fmt::format("{} {}", kVerdictNames.at(static_cast<std::size_t>(decision.verdict)),
+                                  decision.chain[0]));
+    }
+    planner.erase_decided_chains();
+    return texts;
+  }
+
+  void link_first_chain(std::uint8_t number = 1) {
+    add_push({make_header(number)});
+    EXPECT_FALSE(planner.has_sign_of_loss());
+    ASSERT_THAT(log_decisions(), ElementsAre(fmt::format("link {}", number)));
+  }
+
+  ChainOrder order;
+  ChainPlanner planner{order};
+};
+
+TEST_F(ChainPlannerTest, RestartsNeedNoRoundTrip) {
+  link_first_chain();
+  add_push({make_header(1), make_header(2), make_header(3)});
+  EXPECT_FALSE(planner.has_sign_of_loss());
+  EXPECT_THAT(log_decisions(), ElementsAre("link 2", "link 3"));
+  EXPECT_EQ(order.find_epoch({3}), 3);
+}
+
+TEST_F(ChainPlannerTest, WipedNodeIsLinkedOnceItHasHeardOfTheHead) {
+  link_first_chain();
+  add_push({make_header(2)});
+  EXPECT_THAT(log_decisions(), IsEmpty());
+  exchange_lineage({make_header(2)});
+  EXPECT_TRUE(planner.has_sign_of_loss());
+  EXPECT_THAT(log_decisions(), ElementsAre("link 2"));
+}
+
+TEST_F(ChainPlannerTest, ChainThatARollbackForgotGoesFirstWhateverItsClock) {
+  link_first_chain();
+  add_push({make_header(1), make_header(9)});
+  add_push({make_header(1), make_header(3)});
+  EXPECT_TRUE(planner.has_sign_of_loss());
+  EXPECT_THAT(log_decisions(), IsEmpty());
+  exchange_lineage({make_header(1), make_header(3)});
+  EXPECT_THAT(log_decisions(), ElementsAre("link 9", "link 3"));
+}
+
+TEST_F(ChainPlannerTest, AdoptsAnAncestorThatBootedWithAnUnsetClock) {
+  link_first_chain();
+  exchange_lineage({{.chain = {2}}, make_header(3)});
+  EXPECT_THAT(log_decisions(), ElementsAre("adopt 2", "link 3"));
+}
+
+TEST_F(ChainPlannerTest, ExcludesAncestorsOnADiskThatReturned) {
+  link_first_chain(5);
+  exchange_lineage({{.chain = {1}}, make_header(2), make_header(6), make_header(7)});
+  EXPECT_THAT(log_decisions(), ElementsAre("exclude 1", "exclude 2", "adopt 6", "link 7"));
+}
+
+TEST_F(ChainPlannerTest, ClockThatIsEvidentlyBehindVetoesNoAdoption) {
+  link_first_chain(5);
+  exchange_lineage({make_header(2), make_header(3)});
+  EXPECT_THAT(log_decisions(), ElementsAre("adopt 2", "link 3"));
+}
+
+TEST_F(ChainPlannerTest, ExcludesALateChainOnlyOnceAnotherProcessHasHeardOfIt) {
+  link_first_chain(2);
+  add_push({make_header(1)});
+  EXPECT_THAT(log_decisions(), IsEmpty());
+  exchange_lineage({make_header(2)});
+  EXPECT_THAT(log_decisions(), ElementsAre("exclude 1"));
+}
+
+TEST_F(ChainPlannerTest, LostChainWithoutPushesDisplacesNoOther) {
+  planner.add_lineage({make_header(1)}, LineageSource::kReport);
+  add_push({make_header(2)});
+  exchange_lineage({make_header(3)});
+  EXPECT_THAT(log_decisions(), ElementsAre("link 2", "link 3", "exclude 1"));
+}
+
+TEST_F(ChainPlannerTest, DecidesTheChainsOfADecommissionedNodeWithoutIt) {
+  link_first_chain();
+  add_push({make_header(1), make_header(2)});
+  add_push({make_header(3)});
+  EXPECT_THAT(log_decisions(/*has_node_ended=*/true), ElementsAre("link 2", "exclude 3"));
+}
+
+TEST_F(ChainPlannerTest, LineageShrinksOnceLinkedAndSurvivesAStaleSummary) {
+  link_first_chain();
+  const ChainSummary stale_summary = planner.compose_summary({make_header(2)});
+  Lineage lineage = exchange_lineage({make_header(2)});
+  ASSERT_THAT(log_decisions(), ElementsAre("link 2"));
+  lineage = exchange_lineage(lineage);
+  EXPECT_EQ(lineage, Lineage{{.chain = {2}}});
+
+  lineage.push_back(make_header(3));
+  add_push(apply_summary(lineage, stale_summary));
+  EXPECT_FALSE(planner.has_sign_of_loss());
+  EXPECT_THAT(log_decisions(), ElementsAre("link 3"));
+}
+
+}  // namespace
+}  // namespace obt
