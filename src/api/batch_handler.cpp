@@ -1,5 +1,6 @@
 // Submits many small transfers in order, so that they share disk syncs instead of waiting for one each.
 #include "api/submission_steps.h"
+#include "content/containers/input_stream.h"
 
 namespace obt {
 namespace {
@@ -83,11 +84,8 @@ bool submit_item(const ApiCall& call, const BatchItem& item, const std::shared_p
     call.node.run_on_engine([&](Engine&) { ReplyList::append_slot(replies)(*status); });
     return status->state == TransferState::kRefused;
   }
-  const auto& writer = std::get<std::shared_ptr<IngestWriter>>(start);
-  cancel_push_on_error(call, writer, [&] {
-    writer->append_bytes(*item.content);
-    writer->finish_writing();
-  });
+  const auto& writer = std::get<std::shared_ptr<PushWriter>>(start);
+  cancel_push_on_error(call, writer, [&] { writer->write_file(create_memory_source(*item.content)); });
   call.node.run_on_engine(
       [&](Engine& engine) { engine.commit_push(writer, ReplyList::append_slot(replies)); });
   return may_miss_deadline;

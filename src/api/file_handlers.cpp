@@ -2,7 +2,7 @@
 #include "api/byte_range.h"
 #include "api/handlers.h"
 #include "manifest/hash_chain.h"
-#include "publication/chain_verifier.h"
+#include "publication/payload_file.h"
 
 namespace obt {
 namespace {
@@ -51,11 +51,12 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
       call.node.call_engine<std::shared_ptr<PayloadReader>>([&](Engine& engine, const auto& callback) {
         callback(engine.open_payload(status.id, *status.content));
       });
-  return [reader, status](const ByteSink& sink) {
-    const Range payload{0, status.content->payload_bytes};
-    if (!payload.empty() && !ChainVerifier(*status.content).verify_part(*reader, payload, sink))
-      throw Error(ErrorCode::kMalformedData, "the stored bytes of transfer {} are corrupt",
-                  to_string(status.id));
+  std::optional<BasePins> pins;
+  if (status.content->base)
+    pins.emplace(*call.node.get_archive().get_object_store(),
+                 "objects/" + call.get_name_lookup()(status.orbital_node), status.stream);
+  return [reader, pins, content = *status.content](const ByteSink& sink) {
+    read_payload_as_file(reader, content, pins, sink);
   };
 }
 
@@ -74,6 +75,7 @@ CatalogQuery parse_file_query(const ApiCall& call) {
 }
 
 HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::vector<TransferStatus> files) {
+  std::erase_if(files, [](const TransferStatus& file) { return is_supply_stream(file.stream); });
   std::ranges::sort(files, {}, [](const TransferStatus& file) {
     return std::tie(file.node_name, file.stream, file.sequence);
   });

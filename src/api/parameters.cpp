@@ -66,6 +66,7 @@ Submission parse_submission(const QueryParameters& query) {
                         .is_directory = get_boolean_parameter(query, "directory"),
                         .priority = get_integer_parameter<std::int32_t>(query, "priority", 0),
                         .idempotency_key = get_parameter(query, "idempotency_key")};
+  reject_reserved_name(submission.stream);
   if (query.contains("deadline")) submission.deadline = parse_parameter(query, "deadline", parse_time);
   if (query.contains("if_infeasible")) {
     submission.if_infeasible =

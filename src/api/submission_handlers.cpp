@@ -1,43 +1,44 @@
 // Requests that bring data into the system: push, pull and put.
 #include "api/submission_steps.h"
+#include "content/containers/input_stream.h"
+#include "content/payload/byte_codecs.h"
 
 namespace obt {
 namespace {
 
+// Whether the file's start compresses. An incompressible file that does not fit is refused without reading
+// it.
+bool has_compressible_start(InputStream& body, std::uint64_t size_bytes) {
+  constexpr std::size_t kSampleBytes = 16 * kKibibyte;
+  return size_bytes >= kSampleBytes && size_bytes <= kMaximumPayloadBytes &&
+         is_compressible(body.peek_bytes(kSampleBytes));
+}
+
 // A retry succeeds only with the original content, because its caller may delete the source afterwards.
-void check_retried_push(const ApiCall& call, const TransferStatus& existing, const Submission& submission) {
+void check_retried_push(InputStream& body, const TransferStatus& existing, const Submission& submission) {
   check_push_reply(existing, submission, /*sha256=*/std::nullopt);
-  check_push_reply(existing, submission, compute_streamed_sha256([&](const ByteSink& sink) {
-                     read_body_to_end(call.request, sink);
-                   }));
+  Sha256Hasher hasher;
+  for (Bytes chunk(kMebibyte); !body.is_at_end();)
+    hasher.append_bytes({chunk.data(), body.read_bytes(chunk)});
+  check_push_reply(existing, submission, hasher.get_digest());
 }
 
-// Returns the refusal of a body of unknown size that outgrew the storage.
-std::optional<TransferStatus> write_body(const ApiCall& call, const std::shared_ptr<IngestWriter>& writer) {
-  std::optional<TransferStatus> refusal;
-  std::uint64_t total_bytes = 0;
-  writer->append_source([&](MutableByteView buffer) {
-    const std::size_t count = call.request.read_body(buffer);
-    total_bytes += count;
-    if (count > 0 && !call.request.body_bytes) {
-      refusal = call.node.call_engine<std::optional<TransferStatus>>(
-          [&](Engine& engine, const auto& callback) { engine.extend_push(writer, total_bytes, callback); });
-    }
-    return refusal ? 0 : count;
-  });
-  if (!refusal) writer->finish_writing();
-  return refusal;
-}
-
-TransferStatus ingest_body(const ApiCall& call, const std::shared_ptr<IngestWriter>& writer,
+TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::shared_ptr<PushWriter>& writer,
                            const Submission& submission) {
   std::optional<TransferStatus> refusal;
-  cancel_push_on_error(call, writer, [&] { refusal = write_body(call, writer); });
+  const auto request_storage = [&](std::uint64_t total_bytes) {
+    refusal = call.node.call_engine<std::optional<TransferStatus>>(
+        [&](Engine& engine, const auto& callback) { engine.extend_push(writer, total_bytes, callback); });
+    return !refusal;
+  };
+  cancel_push_on_error(call, writer, [&] {
+    writer->write_file(std::bind_front(&InputStream::read_bytes, &body), request_storage);
+  });
   if (refusal) return *std::move(refusal);
   auto status = call.node.call_engine<TransferStatus>(
       [&](Engine& engine, const auto& callback) { engine.commit_push(writer, callback); });
   // A concurrent push with the same key may have won.
-  check_push_reply(status, submission, writer->get_sha256());
+  check_push_reply(status, submission, writer->get_content().sha256);
   return status;
 }
 
@@ -52,12 +53,14 @@ HttpResponse push_file(const ApiCall& call) {
   Submission submission = parse_submission(call.query);
   check_body_declared(call.request);
   submission.size_bytes = call.request.body_bytes;
+  InputStream body(call.request.read_body);
+  submission.is_compressible = has_compressible_start(body, submission.size_bytes.value_or(0));
   const PushStart start = begin_push(call, submission);
-  if (const auto* writer = std::get_if<std::shared_ptr<IngestWriter>>(&start)) {
-    return make_submission_response(call, ingest_body(call, *writer, submission));
+  if (const auto* writer = std::get_if<std::shared_ptr<PushWriter>>(&start)) {
+    return make_submission_response(call, ingest_body(call, body, *writer, submission));
   }
   const auto& status = std::get<TransferStatus>(start);
-  if (status.state != TransferState::kRefused) check_retried_push(call, status, submission);
+  if (status.state != TransferState::kRefused) check_retried_push(body, status, submission);
   return make_submission_response(call, status);
 }
 
@@ -74,10 +77,9 @@ HttpResponse pull_shard(const ApiCall& call) {
 HttpResponse put_shard(const ApiCall& call) {
   const std::string object = get_required_parameter(call.query, "name");
   validate_object_name(object);
-  const auto writer =
-      call.node.get_archive().begin_shard(object, get_boolean_parameter(call.query, "directory"));
-  read_body_to_end(call.request, [&](ByteView bytes) { writer->append_bytes(bytes); });
-  const Content content = writer->commit_shard();
+  const Content content =
+      call.node.get_archive().put_shard({object, get_boolean_parameter(call.query, "directory"),
+                                         call.request.read_body, count_encoder_threads()});
   return make_json_response({{"object", object},
                              {"size_bytes", content.size_bytes},
                              {"sha256", format_hex(content.sha256)},

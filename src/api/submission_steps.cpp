@@ -23,7 +23,7 @@ PushStart begin_push(const ApiCall& call, const Submission& submission) {
       [&](Engine& engine, const auto& callback) { engine.begin_push(submission, callback); });
 }
 
-void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<IngestWriter>& writer,
+void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content) {
   try {
     write_content();

@@ -7,7 +7,7 @@
 namespace obt {
 
 PushStart begin_push(const ApiCall& call, const Submission& submission);
-void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<IngestWriter>& writer,
+void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content);
 NodeId get_pull_destination(const ApiCall& call);
 

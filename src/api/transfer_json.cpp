@@ -48,6 +48,10 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
                      to_string(has_version_1_reason ? ReasonCode::kUnknown : status.reason.code));
   transfer.add_field("is_directory", content && content->is_directory);
   transfer.add_field("payload_bytes", content ? std::optional(content->payload_bytes) : std::nullopt);
+  if (has_sha256 && content->payload_bytes > 0)
+    transfer.add_field("compression_ratio",
+                       std::round(1000.0 * content->size_bytes / content->payload_bytes) / 1000);
+  if (content && content->base) transfer.add_field("base_sequence", content->base->sequence);
   transfer.add_field("custody_bytes", status.custody_bytes);
   transfer.add_field("eta", status.eta);
   transfer.add_field("priority", status.priority);

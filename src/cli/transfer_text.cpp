@@ -39,6 +39,13 @@ std::string describe_progress(const Json& transfer) {
                      format_size(transfer["custody_bytes"]), format_size(transfer["payload_bytes"]));
 }
 
+std::string describe_compression(const Json& transfer) {
+  return fmt::format(
+      "{} (ratio {:.2f}{})", format_size(transfer["payload_bytes"]),
+      transfer["compression_ratio"].get<double>(),
+      transfer.contains("base_sequence") ? ", against sequence " + transfer["base_sequence"].dump() : "");
+}
+
 std::string describe_state(const Json& transfer) {
   const std::string reason = transfer["reason"];
   return transfer["state"].get<std::string>() + (reason.empty() ? "" : ": " + reason);
@@ -82,6 +89,8 @@ std::string format_transfer_details(const Json& transfer) {
   std::vector<TableRow> rows;
   for (const char* key : {"id", "node", "direction", "stream", "name"}) rows.push_back({key, transfer[key]});
   rows.push_back({"size", format_size(transfer["size_bytes"])});
+  if (transfer.value("compression_ratio", 1.0) > 1)
+    rows.push_back({"compressed", describe_compression(transfer)});
   if (has_value(transfer, "sha256")) rows.push_back({"sha256", transfer["sha256"]});
   if (transfer["priority"] != 0) rows.push_back({"priority", transfer["priority"].dump()});
   if (has_value(transfer, "deadline")) {

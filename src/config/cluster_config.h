@@ -25,6 +25,7 @@ struct NodeConfig {
   std::string space_address;   // Where peers across a space link reach this node. Empty: `listen`.
   std::string ground_address;  // Where ground peers reach this node. Empty: `listen`.
   TransmitPolicy transmit = TransmitPolicy::kAlways;
+  bool uses_compression = true;  // Of an orbital node's pushes.
 };
 
 struct LinkConfig {

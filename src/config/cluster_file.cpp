@@ -81,7 +81,7 @@ class ClusterReader {
   void read_node(const toml::table& table) {
     const TomlSection section(
         table, {"name", "id", "role", "listen", "api", "data_directory", "storage_bytes", "backhaul_mbps",
-                "space_address", "ground_address", "transmit"});
+                "space_address", "ground_address", "transmit", "compression"});
     NodeConfig node;
     node.name = section.parse_required("name", [](const std::string& name) {
       validate_node_name(name);
@@ -97,6 +97,9 @@ class ClusterReader {
     node.space_address = section.parse_optional("space_address", parse_address).value_or("");
     node.ground_address = section.parse_optional("ground_address", parse_address).value_or("");
     node.transmit = section.parse_optional("transmit", parse_transmit_policy).value_or(node.transmit);
+    node.uses_compression = section.find_boolean("compression").value_or(true);
+    if (!node.uses_compression && node.role != Role::kOrbital)
+      throw section.create_error("compression", "applies only to orbital nodes");
     if (node.backhaul == BitRate{}) throw section.create_error("backhaul_mbps", "must be greater than 0");
     if (!node_ids_.emplace(to_lower_case(node.name), node.id).second) {
       throw section.create_error("name", fmt::format("duplicate node name '{}'", node.name));
@@ -153,6 +156,7 @@ std::string format_node(const NodeConfig& node) {
   if (node.transmit != TransmitPolicy::kAlways)
     text += format_string_key("transmit", to_string(node.transmit));
   if (node.storage_bytes) text += fmt::format("storage_bytes = {}\n", *node.storage_bytes);
+  if (!node.uses_compression) text += "compression = false\n";
   if (node.backhaul) text += fmt::format("backhaul_mbps = {}\n", node.backhaul->to_mbps());
   return text;
 }

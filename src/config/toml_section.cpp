@@ -42,6 +42,11 @@ std::vector<const toml::table*> TomlSection::list_tables(std::string_view key) c
   return tables;
 }
 
+std::optional<bool> TomlSection::find_boolean(std::string_view key) const {
+  if (table_.contains(key) && !table_[key].is_boolean()) throw create_error(key, "expected true or false");
+  return table_[key].value<bool>();
+}
+
 Error TomlSection::create_error(std::string_view key, std::string_view cause) const {
   const toml::source_region& source = table_.contains(key) ? table_.get(key)->source() : table_.source();
   return {ErrorCode::kInvalidArgument,

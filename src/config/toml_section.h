@@ -30,6 +30,7 @@ class TomlSection {
     if (!table_.contains(key)) throw create_error(key, "this key is required");
     return *parse_optional(key, parse);
   }
+  std::optional<bool> find_boolean(std::string_view key) const;
   const toml::table& get_table(std::string_view key) const;                 // [key], required.
   std::vector<const toml::table*> list_tables(std::string_view key) const;  // [[key]], possibly none.
   Error create_error(std::string_view key, std::string_view cause) const;

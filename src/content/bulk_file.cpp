@@ -38,14 +38,20 @@ BulkWriter::BulkWriter(FileSystem& file_system, const Path& path)
 
 void BulkWriter::write_at(std::uint64_t offset, ByteView bytes) {
   const std::size_t aligned_size = bytes.size() / kDirectIoAlignment * kDirectIoAlignment;
-  const Buffer buffer = Buffer::allocate_aligned(compute_buffer_size(aligned_size));
-  for (std::size_t position = 0; position < aligned_size; position += buffer.size()) {
-    const ByteView chunk = bytes.subspan(position, std::min(aligned_size - position, buffer.size()));
+  if (aligned_size > 0) write_whole_blocks(offset, bytes.first(aligned_size));
+  if (aligned_size < bytes.size())
+    buffered_file_->write_at(offset + aligned_size, bytes.subspan(aligned_size));
+}
+
+void BulkWriter::write_whole_blocks(std::uint64_t offset, ByteView bytes) {
+  if (reinterpret_cast<std::uintptr_t>(bytes.data()) % kDirectIoAlignment == 0)
+    return direct_file_->write_at(offset, bytes);
+  const Buffer buffer = Buffer::allocate_aligned(compute_buffer_size(bytes.size()));
+  for (std::size_t position = 0; position < bytes.size(); position += buffer.size()) {
+    const ByteView chunk = bytes.subspan(position, std::min(bytes.size() - position, buffer.size()));
     std::memcpy(buffer.data(), chunk.data(), chunk.size());
     direct_file_->write_at(offset + position, buffer.get_view().first(chunk.size()));
   }
-  if (aligned_size < bytes.size())
-    buffered_file_->write_at(offset + aligned_size, bytes.subspan(aligned_size));
 }
 
 void ChunkAssembler::append_bytes(ByteView bytes) {

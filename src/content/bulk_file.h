@@ -37,6 +37,8 @@ class BulkWriter {
   void sync_data() { buffered_file_->sync_data(); }
 
  private:
+  void write_whole_blocks(std::uint64_t offset, ByteView bytes);
+
   std::unique_ptr<File> buffered_file_;  // For the last, partial block.
   std::unique_ptr<File> direct_file_;
 };

@@ -35,8 +35,9 @@ void StorageBudget::set_upload_bytes(const TransferId& id, std::uint64_t size_by
 // Uploads have written an unknown part of their reservations, which must not count twice.
 std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
   const CustodyStore& store = context_.store;
-  const std::uint64_t measured_bytes =
-      store.get_used_bytes() + external_file_bytes_ + store.get_available_disk_bytes();
+  const std::uint64_t measured_bytes = store.get_used_bytes() + external_file_bytes_ +
+                                       store.get_available_disk_bytes() +
+                                       (cache_ ? cache_->get_stored_bytes() : 0);
   return std::clamp(disk_capacity_before_uploads_, measured_bytes, measured_bytes + uploads_.get_total());
 }
 
@@ -46,7 +47,7 @@ std::uint64_t StorageBudget::get_capacity_bytes() const {
 
 std::uint64_t StorageBudget::get_used_bytes() const {
   return context_.store.get_used_bytes() + external_file_bytes_ + reserved_.get_total() +
-         uploads_.get_total();
+         uploads_.get_total() + (cache_ ? cache_->get_required_bytes() : 0);
 }
 
 std::uint64_t StorageBudget::get_free_bytes() const {
@@ -58,7 +59,12 @@ std::uint64_t StorageBudget::get_obtainable_bytes() const {
 }
 
 bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
-  if (size_bytes <= get_free_bytes()) return true;
+  if (size_bytes > get_free_bytes() && !evict_ranges(size_bytes)) return false;
+  if (cache_) cache_->limit_disposable_bytes(subtract_saturating(get_free_bytes(), size_bytes));
+  return true;
+}
+
+bool StorageBudget::evict_ranges(std::uint64_t size_bytes) {
   if (size_bytes > get_obtainable_bytes()) return false;
   const std::uint64_t required_bytes = get_used_bytes() + size_bytes - get_capacity_bytes();
   const std::uint64_t target_bytes =

@@ -7,6 +7,15 @@
 
 namespace obt {
 
+// Files whose storage counts as free, except for a required part.
+class StorageCache {
+ public:
+  virtual ~StorageCache() = default;
+  virtual std::uint64_t get_stored_bytes() const = 0;
+  virtual std::uint64_t get_required_bytes() const = 0;
+  virtual void limit_disposable_bytes(std::uint64_t limit_bytes) = 0;  // Removes files that are not required.
+};
+
 class StorageBudget {
  public:
   StorageBudget(NodeContext& context, Ledger& ledger);
@@ -23,6 +32,7 @@ class StorageBudget {
   // Evicts until size_bytes are free. Returns false, and evicts nothing, if that is not obtainable.
   bool evict_until_free(std::uint64_t size_bytes);
 
+  void set_cache(StorageCache& cache) { cache_ = &cache; }
   // Storage in use outside the custody store: files on the disk, and reservations.
   void set_external_file_bytes(std::uint64_t size_bytes) { external_file_bytes_ = size_bytes; }
   void set_reservation(const TransferId& id, std::uint64_t size_bytes) {
@@ -37,10 +47,12 @@ class StorageBudget {
   ByteTotal& get_evictable_total(Direction direction) {
     return direction == Direction::kPull ? evictable_pulls_ : evictable_pushes_;
   }
+  bool evict_ranges(std::uint64_t size_bytes);
   std::uint64_t get_disk_capacity_bytes() const;
 
   NodeContext& context_;
   Ledger& ledger_;
+  StorageCache* cache_ = nullptr;
   std::uint64_t configured_bytes_;
   std::uint64_t external_file_bytes_ = 0;
   ByteTotal reserved_;

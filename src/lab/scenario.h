@@ -35,7 +35,7 @@ struct ScenarioContact {
   bool operator==(const ScenarioContact&) const = default;
 };
 
-enum class ContentKind { kRandom, kText };
+enum class ContentKind { kRandom, kText, kCheckpoint };
 
 struct ScenarioTransfer {
   Duration time{};
@@ -48,6 +48,7 @@ struct ScenarioTransfer {
   std::int32_t priority = 0;
   ContentKind content = ContentKind::kRandom;
   NodeId ordered_by = kNoNode;  // Pulls only: the archive node that orders it. kNoNode: `node` requests it.
+  Path file;                    // If not empty: the absolute path of the content.
 
   bool operator==(const ScenarioTransfer&) const = default;
 };

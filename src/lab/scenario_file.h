@@ -11,7 +11,7 @@ void write_scenario(const Scenario& scenario, const Path& directory);
 // The keywords of the format, indexed by enumerator.
 inline constexpr std::array<std::string_view, 9> kEventActionNames = {
     "kill", "pause", "partition", "wipe", "rollback", "corrupt", "clock_skew", "load_plan", "abandon"};
-inline constexpr std::array<std::string_view, 2> kContentKindNames = {"random", "text"};
+inline constexpr std::array<std::string_view, 3> kContentKindNames = {"random", "text", "checkpoint"};
 
 inline std::string_view to_string(EventAction action) {
   return kEventActionNames.at(static_cast<int>(action));

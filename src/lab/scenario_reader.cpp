@@ -179,6 +179,22 @@ class ScenarioReader {
     if (first_part.start < first_part.end) scenario_.contacts.push_back(first_part);
   }
 
+  void read_content_source(const CsvRow& row, ScenarioTransfer& transfer) const {
+    if (row.get_text("file").empty()) {
+      transfer.size_bytes = row.get_count("size_bytes");
+      return;
+    }
+    transfer.file = std::filesystem::absolute(directory_ / row.get_text("file"));
+    if (!std::filesystem::is_regular_file(transfer.file))
+      throw Error(ErrorCode::kInvalidArgument, "column file: {} is not a regular file",
+                  transfer.file.string());
+    transfer.size_bytes = std::filesystem::file_size(transfer.file);
+    if (!row.get_text("size_bytes").empty() && row.get_count("size_bytes") != transfer.size_bytes) {
+      throw Error(ErrorCode::kInvalidArgument, "column size_bytes must be empty or {}, the size of {}",
+                  transfer.size_bytes, transfer.file.string());
+    }
+  }
+
   void add_transfer(const CsvRow& row) {
     row.parse_field("stream", validate_stream_name);
     ScenarioTransfer transfer{
@@ -186,10 +202,10 @@ class ScenarioReader {
         .node = read_node(row, "node", Role::kOrbital),
         .direction = row.parse_field("direction", parse_enum<Direction, kDirectionNames>),
         .stream = std::string(row.get_text("stream")),
-        .size_bytes = row.get_count("size_bytes"),
         .deadline = read_optional_seconds(row, "deadline"),
         .if_infeasible = read_keyword<InfeasiblePolicy, kInfeasiblePolicyNames>(row, "if_infeasible"),
         .content = read_keyword<ContentKind, kContentKindNames>(row, "content")};
+    read_content_source(row, transfer);
     if (!row.get_text("priority").empty())
       transfer.priority = row.parse_field("priority", parse_integer<std::int32_t>);
     if (!row.get_text("ordered_by").empty())

@@ -44,6 +44,7 @@ class HashChainBuilder {
   std::vector<ChainState> take_begin_states() { return std::exchange(begin_states_, {}); }
   Sha256Digest get_digest() const { return hasher_.get_digest(); }
   ChainState get_state() const { return hasher_.get_state(); }  // Requires a segment boundary.
+  const Sha256Hasher& get_hasher() const { return hasher_; }
   std::uint64_t get_size() const { return size_bytes_; }
 
  private:

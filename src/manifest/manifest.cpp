@@ -47,6 +47,7 @@ void validate_content(const Manifest& manifest) {
     throw Error(ErrorCode::kInvalidArgument, "payload_bytes={} or segment_bytes={} is out of range",
                 content.payload_bytes, content.segment_bytes);
   }
+  if (content.base) validate_file_name(content.base->name);
   if (content.compression == Compression::kNone &&
       (content.payload_bytes != content.size_bytes || content.payload_sha256 != content.sha256)) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -129,6 +130,7 @@ void validate_manifest(const Manifest& manifest) {
   } else {
     validate_file_name(manifest.name);
   }
+  if (manifest.offered_base) validate_file_name(manifest.offered_base->name);
   if (manifest.predecessor == manifest.id) {
     throw Error(ErrorCode::kInvalidArgument, "transfer {} is its own predecessor", to_string(manifest.id));
   }

@@ -1,6 +1,7 @@
 // The signed description of a transfer.
 #pragma once
 
+#include "manifest/base_file.h"
 #include "manifest/chain.h"
 #include "manifest/fragment.h"
 #include "manifest/ticket.h"
@@ -19,7 +20,7 @@ enum class TransferState {
   kMaximum = kRecovered
 };
 enum class InfeasiblePolicy { kQueue, kRefuse, kMaximum = kRefuse };
-enum class Compression { kNone, kZstd, kMaximum = kZstd };
+enum class Compression { kNone, kZstd, kBlocks, kMaximum = kBlocks };
 
 inline constexpr std::array<std::string_view, 2> kDirectionNames = {"push", "pull"};
 inline constexpr std::array<std::string_view, 7> kTransferStateNames = {
@@ -39,10 +40,16 @@ struct Content {
   std::uint64_t payload_bytes = 0;
   Sha256Digest payload_sha256{};
   std::uint32_t segment_bytes = kMaximumSegmentBytes;
+  // The remaining fields are for kBlocks.
+  std::uint64_t verbatim_bytes = 0;  // The payload starts with this much of the file.
+  std::optional<BaseFile> base;
+  bool can_be_base = false;                // The archive pins such a push before it becomes visible.
+  std::uint64_t oldest_base_sequence = 0;  // No later push of the stream has an older base.
   Bytes unknown_fields;
 
   bool operator==(const Content&) const = default;
-  OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes)
+  OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
+             verbatim_bytes, base, can_be_base, oldest_base_sequence)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };
@@ -74,13 +81,14 @@ struct Manifest {
   ChainPosition base;  // The stream's last position on the disk when the chain started.
   Lineage lineage;     // It ends with the header of position.chain. Empty once that is known to be linked.
   bool abandons_predecessors = false;
+  std::optional<BaseFile> offered_base;  // Of a pull's request: the reply may be a delta against this file.
   Bytes unknown_fields;
 
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
-             position, base, lineage, abandons_predecessors)
+             position, base, lineage, abandons_predecessors, offered_base)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

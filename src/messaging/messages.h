@@ -32,6 +32,8 @@ enum class MessageType {
   kPullLogNotice,
   kDiskReport,
   kDiskReportReply,
+  kBaseRequest,
+  kBaseLoss,
   kChainReport,
   kChainNotice,
   kPredecessorAbandonment,

@@ -11,6 +11,8 @@ class CustodyPolicy;
 
 struct CustodyCounters {
   std::uint64_t stored_bytes = 0;
+  std::uint64_t pushed_file_bytes = 0;
+  std::uint64_t pushed_payload_bytes = 0;
   std::uint64_t duplicate_bytes = 0;
   std::uint64_t repair_bytes = 0;
   std::uint64_t orbital_repair_bytes = 0;  // As orbital nodes reported them to this gateway.

@@ -52,14 +52,14 @@ class NodeEngine final : public Engine {
   void begin_push(const Submission& submission, std::function<void(PushStart)> callback) override {
     get_push_intake().begin_push(submission, callback);
   }
-  void extend_push(const std::shared_ptr<IngestWriter>& writer, std::uint64_t total_bytes,
+  void extend_push(const std::shared_ptr<PushWriter>& writer, std::uint64_t total_bytes,
                    std::function<void(std::optional<TransferStatus>)> callback) override {
     get_push_intake().extend_push(writer, total_bytes, callback);
   }
-  void commit_push(const std::shared_ptr<IngestWriter>& writer, StatusCallback callback) override {
+  void commit_push(const std::shared_ptr<PushWriter>& writer, StatusCallback callback) override {
     get_push_intake().commit_push(writer, callback);
   }
-  void cancel_push(const std::shared_ptr<IngestWriter>& writer) override {
+  void cancel_push(const std::shared_ptr<PushWriter>& writer) override {
     get_push_intake().cancel_push(writer);
   }
 
@@ -129,6 +129,8 @@ class NodeEngine final : public Engine {
         .links = agent_.link->list_statuses(),
         .rejected_packets = agent_.link->get_rejected_packet_counts(),
         .counters = {{"stored_bytes", counters.stored_bytes},
+                     {"pushed_file_bytes", counters.pushed_file_bytes},
+                     {"pushed_payload_bytes", counters.pushed_payload_bytes},
                      {"duplicate_bytes", counters.duplicate_bytes},
                      {"repair_bytes", counters.repair_bytes},
                      {"orbital_repair_bytes", counters.orbital_repair_bytes},
@@ -155,8 +157,13 @@ class NodeEngine final : public Engine {
     } else {
       archive_witness_.emplace(agent_.context, agent_.router);
     }
-    const RoleServices services{
-        agent_, catalog_, plans_, passes_, environment.file_system, archive_monitor_.get()};
+    const RoleServices services{agent_,
+                                catalog_,
+                                plans_,
+                                passes_,
+                                environment.file_system,
+                                archive_monitor_.get(),
+                                environment.use_ingest_threads ? count_encoder_threads() : 0};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);

@@ -4,6 +4,7 @@
 #include "link/link_layer.h"
 #include "messaging/trace.h"
 #include "publication/archive.h"
+#include "push/source/push_writer.h"
 #include "status/catalog.h"
 #include "status/fleet_records.h"
 #include "status/submission.h"
@@ -49,15 +50,15 @@ class Engine {
 
   virtual ~Engine() = default;
 
-  // A push is begin_push(), the writer's append_bytes() and finish_writing() on another thread, and then
+  // A push is begin_push(), the writer's write_file() on another thread, and then
   // commit_push() or cancel_push(). begin_push() reserves size_bytes, and may wait briefly for releases.
   virtual void begin_push(const Submission& submission, std::function<void(PushStart)> callback) = 0;
-  // For a push of unknown size: raises its reservation to total_bytes before that much is appended. Calls
+  // For a compressible push or one of unknown size: raises its reservation to total_bytes. Calls
   // back with nullopt on success, or with the refused status, which ends the push.
-  virtual void extend_push(const std::shared_ptr<IngestWriter>& writer, std::uint64_t total_bytes,
+  virtual void extend_push(const std::shared_ptr<PushWriter>& writer, std::uint64_t total_bytes,
                            std::function<void(std::optional<TransferStatus>)> callback) = 0;
-  virtual void commit_push(const std::shared_ptr<IngestWriter>& writer, StatusCallback callback) = 0;
-  virtual void cancel_push(const std::shared_ptr<IngestWriter>& writer) = 0;
+  virtual void commit_push(const std::shared_ptr<PushWriter>& writer, StatusCallback callback) = 0;
+  virtual void cancel_push(const std::shared_ptr<PushWriter>& writer) = 0;
 
   // On an orbital node, orbital_node is the node itself. On an archive node, this orders a shard for it.
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) = 0;

@@ -14,13 +14,15 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
       archive_monitor_(*services.archive_monitor),
-      shards_(agent_.context, agent_.ledger, replies_, archive),
+      shards_(agent_.context, agent_.ledger, replies_, archive, services.encoder_thread_count),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
                catalog_, services.passes),
       decommissions_(agent_.context, agent_.peers, archive.get_object_store()),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
                    catalog_, statuses_, failures_, survey_, decommissions_),
       recovered_files_(agent_.context, archive.get_object_store()),
+      bases_(agent_.context, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
+             archive.get_object_store()),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
              sources_, shards_,
              [this](NodeId node, const BootId& boot_id) {
@@ -51,6 +53,10 @@ void GatewayRole::connect_pushes() {
   publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
     if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
   });
+  publication_.outcome_observers.add_observer(std::bind_front(&BaseTracker::handle_outcome, &bases_));
+  publication_.missing_base_observers.add_observer(
+      std::bind_front(&BaseTracker::handle_missing_base, &bases_));
+  sources_.report_observers.add_observer(std::bind_front(&BaseTracker::send_requests, &bases_));
   agent_.router.add_handler<PredecessorAbandonment>(
       [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
         CustodyEntry* entry = agent_.ledger.find_entry(message.id);

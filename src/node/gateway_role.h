@@ -4,6 +4,7 @@
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
 #include "push/relay/copy_rebuilder.h"
+#include "push/sink/base_tracker.h"
 #include "push/sink/chain_service.h"
 #include "push/sink/log_refresher.h"
 #include "push/sink/recovered_files.h"
@@ -93,6 +94,7 @@ class GatewayRole final : public TransferEndpoint {
   ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
                        decommissions_, survey_,       publication_};
   RecoveredFiles recovered_files_;
+  BaseTracker bases_;
   PullSource pulls_;
   CommandDispatcher commands_;
   FleetMirror mirror_;

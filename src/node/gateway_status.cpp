@@ -75,7 +75,7 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
 
 std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
                                                     const Obstacle& obstacle) const {
-  if (obstacle.kind == ObstacleKind::kNone) return std::nullopt;
+  if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);
   if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);
   return Reason{

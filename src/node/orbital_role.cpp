@@ -9,8 +9,11 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
       inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
       inbox_(services.get_publisher_environment(), agent_.context.boot_id, agent_.ledger, replies_, catalog_,
              statuses_, schedule_, registry_, inbox_space_),
+      bases_(agent_.context, services.file_system, agent_.ledger, agent_.storage,
+             services.encoder_thread_count),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
+    if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();
     if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);
   });
   chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });
@@ -120,6 +123,7 @@ void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNo
     statuses_.finalize_status(describe_manifest(*entry->manifest), notice.state, notice.sequence,
                               notice.time);
     push_failures_.erase(notice.id);
+    if (notice.state == TransferState::kVisible) bases_.mark_visible(notice.id, notice.sequence);
   }
   if (entry->direction == Direction::kPull && !entry->is_closed())
     return inbox_.adopt_outcome(*entry, notice.state);

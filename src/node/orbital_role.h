@@ -3,6 +3,7 @@
 
 #include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
+#include "push/source/base_supplier.h"
 #include "push/source/claim_revoker.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
@@ -64,8 +65,10 @@ class OrbitalRole final : public TransferEndpoint {
   InboxSpace inbox_space_;
   Inbox inbox_;
   ChainWriter chain_{agent_.context, agent_.peers, agent_.router};
-  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,
-                     statuses_,      schedule_,    registry_,      inbox_space_};
+  BaseCache bases_;
+  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_, statuses_,
+                     schedule_,      registry_,    inbox_space_,   bases_};
+  BaseSupplier base_supplier_{agent_.context, agent_.router, agent_.ledger, catalog_, bases_, intake_};
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                              agent_.claims,  agent_.flows, schedule_};
   ClaimRevoker revoker_{agent_.context, *agent_.link,  agent_.peers,

@@ -15,6 +15,16 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   } else {
     describe_pull(entry, status);
   }
+  const Content* content = entry.find_content();
+  if (content != nullptr && content->base && status.state != TransferState::kFailed &&
+      status.custody_bytes == content->payload_bytes &&
+      (entry.direction == Direction::kPush ? base_supplier_.is_supplying(*content)
+                                           : inbox_.awaits_base(entry))) {
+    status.state = TransferState::kQueued;
+    status.reason = {
+        ReasonCode::kWaitingForBase,
+        fmt::format("waiting for its base, sequence {}, which is being sent again", content->base->sequence)};
+  }
   if (status.reason.code == ReasonCode::kNone) status.reason = explain_queueing(status);
 }
 

@@ -1,5 +1,7 @@
 #include "object_store/object_store.h"
 
+#include "manifest/base_file.h"
+
 namespace obt {
 
 ObjectStore::ObjectStore(const std::string& owner_name, RandomSource& random)
@@ -14,8 +16,14 @@ std::string ObjectStore::create_staging_name() {
   return process_prefix_ + std::to_string((*staging_count_)++);
 }
 
+std::string format_pin_key(std::string_view prefix, std::string_view stream, std::string_view label) {
+  return fmt::format("bases/{}/{}/{}/file", Path(prefix).filename().native(), stream, label);
+}
+
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name) {
+  if (is_supply_stream(stream))
+    return format_pin_key(prefix, Path(name).filename().native(), stream.substr(kSupplyStreamPrefix.size()));
   return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, Path(name).filename().native());
 }
 

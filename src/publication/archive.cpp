@@ -12,12 +12,14 @@ class ObjectStoreArchive final : public Archive {
   explicit ObjectStoreArchive(std::unique_ptr<ObjectStore> store)
       : store_(std::make_shared<GuardedStore>(std::move(store))) {}
 
-  std::unique_ptr<ShardWriter> begin_shard(const std::string& object, bool is_directory) override {
-    return obt::begin_shard(*store_, object, is_directory);
-  }
+  Content put_shard(const ShardUpload& upload) override { return obt::put_shard(*store_, upload); }
 
   std::optional<Content> find_shard(const std::string& object) override {
     return obt::find_shard(*store_, object);
+  }
+
+  Content select_delta(const Content& content, const BaseFile& base, int thread_count) override {
+    return obt::select_delta(*store_, content, base, thread_count);
   }
 
   Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,

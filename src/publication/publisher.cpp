@@ -58,8 +58,11 @@ class LogPublisher final : public Publisher {
     CustodyStore& store = context_.environment.store;
     if (store.get_durable_ranges(source_id).empty()) return;  // An empty payload needs no source.
     StreamPublisher* stream = find_stream(id);
-    if (!stream) return;
-    stream->set_source(id, store.open_reader(source_id));
+    if (!stream || !find_stream(source_id)) return;
+    stream->set_source(
+        id,
+        ForeignPayload{store.open_reader(source_id),
+                       std::make_shared<Content>(*find_stream(source_id)->get_manifest(source_id).content)});
     context_.supplied_transfers[source_id].insert(id);
   }
 

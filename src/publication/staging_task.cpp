@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "content/compression.h"
 #include "content/tar_packer.h"
+#include "content/zstd_stream.h"
 #include "core/rounding.h"
-#include "manifest/hash_chain.h"
+#include "publication/part_writer.h"
 
 namespace obt {
 namespace {
@@ -13,24 +13,26 @@ namespace {
 constexpr std::uint64_t kMaximumConcurrentPartBytes = kMaximumRunningStagingJobs * kMinimumPartBytes;
 constexpr std::uint64_t kMaximumSmallObjectBytes = kMebibyte;
 constexpr Duration kDiscardRetryDelay = 2s;
-
-std::uint64_t compute_part_bytes(std::uint64_t object_bytes) {
-  return (object_bytes / (kMinimumPartBytes * kMaximumPartCount) + 1) * kMinimumPartBytes;
-}
+constexpr Duration kCorruptBaseRetryDelay = 60s;  // Each attempt copies the whole file.
 
 }  // namespace
 
-StagingTask::StagingTask(PublisherContext& context, const std::string& key, const Manifest& manifest,
+StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
                          StagingSource source, Callback callback)
     : environment_(context.environment),
       object_store_(context.object_store),
       is_small_upload_(object_store_.is_remote() && manifest.content->size_bytes <= kMaximumSmallObjectBytes),
       queue_(is_small_upload_ ? context.small_upload_queue : context.bulk_queue),
-      descriptor_{key, manifest.content->sha256, manifest.content->is_directory},
-      content_(*manifest.content),
+      descriptor_{target.key, manifest.content->sha256, manifest.content->is_directory},
+      content_(std::holds_alternative<ForeignPayload>(source) ? *std::get<ForeignPayload>(source).content
+                                                              : *manifest.content),
+      pins_(object_store_, target.visible_prefix, manifest.stream),
+      pin_sequence_(manifest.content->can_be_base && !context.is_inbox ? target.sequence : 0),
+      corrupt_base_times_(context.corrupt_base_times),
       rank_(compute_staging_rank(manifest, environment_.loop.get_time())),
       source_(std::move(source)),
       staging_name_(object_store_.create_staging_name()),
+      pin_staging_name_(pin_sequence_ == 0 ? "" : object_store_.create_staging_name()),
       part_bytes_(compute_part_bytes(content_.size_bytes)),
       callback_(std::move(callback)),
       verifier_(content_) {
@@ -40,17 +42,16 @@ StagingTask::StagingTask(PublisherContext& context, const std::string& key, cons
 void StagingTask::start_jobs() {
   if (!callback_) return discard_staging();
   if (phase_ == Phase::kBegin) {
-    if (job_count_ == 0)
-      submit_job(JobKind::kRequest, Phase::kParts,
-                 [this, reader = open_reader()] { begin_object(reader.get()); });
+    if (job_count_ == 0) start_first_job();
     return;
   }
   if (phase_ == Phase::kDone) return;
+  if (base_failure_) return report_result(MissingBase{});
   if (!error_) phase_ == Phase::kParts ? start_part_jobs() : start_unpacking_jobs();
   if (job_count_ > 0) return;
   if (const IntervalSet ranges = verifier_.get_corrupt_ranges(); !ranges.empty())
     return report_result(ranges);
-  if (error_) return report_result(*error_);
+  if (error_) return handle_error();
   if (object_) return report_result(*object_);
   if (phase_ == Phase::kUnpacking) {
     submit_job(JobKind::kBulk, phase_, [this] { object_ = writer_->finish_object(); });
@@ -60,15 +61,41 @@ void StagingTask::start_jobs() {
   }
 }
 
+void StagingTask::start_first_job() {
+  const MonotonicTime now = environment_.loop.get_time();
+  std::erase_if(corrupt_base_times_,
+                [&](const auto& item) { return now - item.second >= kCorruptBaseRetryDelay; });
+  const bool may_copy_visible_file = content_.base && !corrupt_base_times_.contains(content_.base->sha256);
+  submit_job(
+      JobKind::kRequest, Phase::kParts,
+      [this, may_copy_visible_file, reader = open_reader()] {
+        if (obtain_base(may_copy_visible_file)) begin_object(reader.get());
+      },
+      [this] {
+        if (base_failure_ == PinRestoration::kFileCorrupt)
+          corrupt_base_times_[content_.base->sha256] = environment_.loop.get_time();
+      });
+}
+
+// A corrupt pin is removed, so that the next attempt replaces it.
+void StagingTask::handle_error() {
+  if (!content_.base || error_->get_code() != ErrorCode::kNotFound) return report_result(*error_);
+  error_ = Error(ErrorCode::kUnavailable, "{}", error_->what());
+  submit_job(JobKind::kBulk, phase_, [this] { pins_.verify_or_remove_pin(*content_.base); });
+}
+
 void StagingTask::cancel_task() {
   callback_ = nullptr;
   discard_staging();
 }
 
-void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job) {
+void StagingTask::submit_job(JobKind kind, Phase next_phase, BlockingJob job,
+                             std::function<void()> handle_success) {
   ++job_count_;
-  const auto completion = [this, next_phase, self = shared_from_this()](const std::optional<Error>& error) {
+  const auto completion = [this, next_phase, handle_success = std::move(handle_success),
+                           self = shared_from_this()](const std::optional<Error>& error) {
     --job_count_;
+    if (!error) handle_success();
     if (!error_) error_ = error;
     phase_ = next_phase;
     start_jobs();
@@ -84,12 +111,14 @@ void StagingTask::submit_work(JobKind kind, BlockingJob job, EventLoop::Completi
 
 // Once the parts of a plain file are written, only requests and syncs remain.
 StagingTask::JobKind StagingTask::select_finishing_kind() const {
-  const bool is_plain_file = !content_.is_directory && content_.compression == Compression::kNone &&
+  const bool is_plain_file = !content_.is_directory && content_.compression != Compression::kZstd &&
                              !std::holds_alternative<Path>(source_);
   return is_plain_file ? JobKind::kRequest : JobKind::kBulk;
 }
 
 void StagingTask::start_part_jobs() {
+  if (content_.compression == Compression::kBlocks && !std::holds_alternative<Path>(source_))
+    return start_decoding_jobs();
   IntervalSet readable_ranges = unread_ranges_;
   if (const auto* id = std::get_if<TransferId>(&source_))
     readable_ranges &= environment_.store.get_durable_ranges(*id);
@@ -103,6 +132,23 @@ void StagingTask::start_part_jobs() {
                  [this, reader = open_reader(), part] { process_part(*reader, part); });
     }
   }
+}
+
+void StagingTask::start_decoding_jobs() {
+  if (!pipeline_) {
+    pipeline_.emplace(content_, verifier_, *writer_, std::bind_front(&StagingTask::open_reader, this),
+                      [this](std::uint64_t offset, MutableByteView bytes) {
+                        pins_.read_range(*content_.base, offset, bytes);
+                      });
+  }
+  IntervalSet missing_ranges = unread_ranges_;
+  const auto* id = std::get_if<TransferId>(&source_);
+  missing_ranges -= id != nullptr ? environment_.store.get_durable_ranges(*id) : unread_ranges_;
+  const std::uint64_t readable_bytes =
+      missing_ranges.empty() ? content_.payload_bytes : missing_ranges.front().begin;
+  while (std::optional<DecodingPipeline::Step> step = pipeline_->take_step(readable_bytes))
+    submit_job(JobKind::kBulk, phase_, std::move(step->job), std::move(step->completion));
+  if (pipeline_->has_read_payload()) unread_ranges_.clear();
 }
 
 void StagingTask::start_unpacking_jobs() {
@@ -124,7 +170,11 @@ void StagingTask::discard_staging() {
   writer_.reset();
   EventLoop& loop = environment_.loop;
   submit_work(
-      JobKind::kRequest, [this] { object_store_.discard_staging(staging_name_); },
+      JobKind::kRequest,
+      [this] {
+        object_store_.discard_staging(staging_name_);
+        if (pin_sequence_ != 0) object_store_.discard_staging(pin_staging_name_);
+      },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
         spdlog::warn("discarding staging {} will be retried: {}", self->staging_name_, error->what());
@@ -133,16 +183,27 @@ void StagingTask::discard_staging() {
 }
 
 std::shared_ptr<PayloadReader> StagingTask::open_reader() const {
-  if (const auto* reader = std::get_if<std::shared_ptr<PayloadReader>>(&source_)) return *reader;
+  if (const auto* payload = std::get_if<ForeignPayload>(&source_)) return payload->reader;
   const auto* id = std::get_if<TransferId>(&source_);
   if (!id || environment_.store.get_durable_ranges(*id).empty()) return nullptr;
   return environment_.store.open_reader(*id);
+}
+
+// Returns false if the payload needs a base that the store lacks.
+bool StagingTask::obtain_base(bool may_copy_visible_file) {
+  if (!content_.base || std::holds_alternative<Path>(source_) || pins_.has_pin(*content_.base)) return true;
+  const PinRestoration result =
+      may_copy_visible_file ? pins_.restore_pin(*content_.base) : PinRestoration::kFileMissing;
+  if (result != PinRestoration::kRestored) base_failure_ = result;
+  return !base_failure_;
 }
 
 // The link precedes verification, so that the object store notices any write after it. The payload of another
 // transfer is copied, because a user who edits one visible file must not change a second.
 void StagingTask::begin_object(const PayloadReader* reader) {
   writer_ = object_store_.begin_object(staging_name_, descriptor_);
+  if (pin_sequence_ != 0)
+    writer_ = pins_.add_pin(std::move(writer_), pin_staging_name_, pin_sequence_, content_.sha256);
   if (!reader || content_.compression != Compression::kNone || !std::holds_alternative<TransferId>(source_))
     return;
   const std::optional<Path> path = reader->get_file_path();
@@ -165,6 +226,8 @@ void StagingTask::finish_bytes(PayloadReader* reader) {
     write_stream([&](const ByteSink& sink) { read_local_copy(*path, sink); });
   } else if (content_.payload_bytes == 0) {
     write_stream([](const ByteSink&) {});
+  } else if (pipeline_) {
+    pipeline_->check_result();
   } else if (content_.compression == Compression::kZstd) {
     write_stream([&](const ByteSink& sink) { decompress_payload(reader, sink); });
   } else if (content_.sha256 != content_.payload_sha256 || content_.size_bytes != content_.payload_bytes) {
@@ -175,21 +238,7 @@ void StagingTask::finish_bytes(PayloadReader* reader) {
 }
 
 void StagingTask::write_stream(const std::function<void(const ByteSink&)>& producer) {
-  Sha256Hasher hasher;
-  ChunkAssembler assembler(part_bytes_, [&](std::uint64_t offset, ByteView part) {
-    if (offset + part.size() > content_.size_bytes) {
-      throw Error(ErrorCode::kInvalidArgument, "the content exceeds size_bytes={}", content_.size_bytes);
-    }
-    hasher.append_bytes(part);
-    writer_->write_part(offset / part_bytes_, offset, part);
-  });
-  producer([&](ByteView bytes) { assembler.append_bytes(bytes); });
-  const std::uint64_t size_bytes = assembler.flush_chunk();
-  if (size_bytes != content_.size_bytes || hasher.get_digest() != content_.sha256) {
-    throw Error(ErrorCode::kInvalidArgument, "the content has size_bytes={} sha256={}; expected {} and {}",
-                size_bytes, format_hex(hasher.get_digest()), content_.size_bytes,
-                format_hex(content_.sha256));
-  }
+  write_verified_parts(*writer_, content_.size_bytes, content_.sha256, producer);
 }
 
 // The whole payload is already verified, so an invalid zstd stream is its sender's fault and not the disk's.

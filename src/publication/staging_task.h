@@ -1,24 +1,39 @@
 // Turns one transfer's stored bytes into a verified, staged object, on worker threads.
 #pragma once
 
-#include "publication/chain_verifier.h"
+#include "publication/base_pins.h"
+#include "publication/decoding_pipeline.h"
 #include "publication/publisher_context.h"
 
 namespace obt {
 
-// The transfer's own payload, the complete payload of another transfer, or a file or directory.
-using StagingSource = std::variant<TransferId, std::shared_ptr<PayloadReader>, Path>;
+// The complete payload of another transfer of the same file, which may be encoded differently.
+struct ForeignPayload {
+  std::shared_ptr<PayloadReader> reader;
+  std::shared_ptr<const Content> content;
+};
 
-// The object, the payload's corrupt ranges, or an error. kInvalidArgument means that the source does not
-// yield the content, so a retry cannot succeed.
-using StagingResult = std::variant<StagedObject, IntervalSet, Error>;
+// The transfer's own payload, that of another, or a file or directory.
+using StagingSource = std::variant<TransferId, ForeignPayload, Path>;
+
+struct StagingTarget {
+  std::string key;
+  std::string visible_prefix;  // That of format_object_key().
+  std::uint64_t sequence = 0;  // 0 if the file does not become visible.
+};
+
+struct MissingBase {};
+
+// The object, the payload's corrupt ranges, the lack of a delta's base, or an error. kInvalidArgument means
+// that the source does not yield the content, so a retry cannot succeed.
+using StagingResult = std::variant<StagedObject, IntervalSet, MissingBase, Error>;
 
 // Call it on the loop's thread only.
 class StagingTask : public std::enable_shared_from_this<StagingTask> {
  public:
   using Callback = std::function<void(const StagingResult&)>;
 
-  StagingTask(PublisherContext& context, const std::string& key, const Manifest& manifest,
+  StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
               StagingSource source, Callback callback);
 
   // Starts the jobs that can run. Call it once, and again whenever the payload's durable ranges grow.
@@ -32,16 +47,22 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   // A request takes round trips or syncs, whatever the object's size.
   enum class JobKind { kRequest, kBulk };
 
-  void submit_job(JobKind kind, Phase next_phase, BlockingJob job);  // Enters next_phase when the job ends.
+  // Enters next_phase when the job ends.
+  void submit_job(
+      JobKind kind, Phase next_phase, BlockingJob job, std::function<void()> handle_success = [] {});
   void submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion);
   JobKind select_finishing_kind() const;
+  void start_first_job();
   void start_part_jobs();
+  void start_decoding_jobs();
+  void handle_error();
   void start_unpacking_jobs();
   void report_result(const StagingResult& result);
   void discard_staging();
   std::shared_ptr<PayloadReader> open_reader() const;
 
   // These run on worker threads.
+  bool obtain_base(bool may_copy_visible_file);
   void begin_object(const PayloadReader* reader);
   void process_part(PayloadReader& reader, Range part);
   void finish_bytes(PayloadReader* reader);
@@ -54,10 +75,14 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   const bool is_small_upload_;
   StagingQueue& queue_;
   const ObjectDescriptor descriptor_;
-  const Content content_;
+  const Content content_;  // Of the source.
+  const BasePins pins_;
+  const std::uint64_t pin_sequence_;  // 0 if the file is not to be pinned.
+  std::map<Sha256Digest, MonotonicTime>& corrupt_base_times_;
   const StagingRank rank_;
   const StagingSource source_;
   const std::string staging_name_;
+  const std::string pin_staging_name_;
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   ChainVerifier verifier_;
@@ -66,8 +91,10 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::size_t job_count_ = 0;
   std::size_t next_unpacking_index_ = 0;
   std::optional<Error> error_;
+  std::optional<DecodingPipeline> pipeline_;
   // Written only by jobs that run alone.
   std::unique_ptr<ObjectWriter> writer_;
+  std::optional<PinRestoration> base_failure_;
   bool is_linked_ = false;
   std::vector<BlockingJob> unpacking_jobs_;
   std::optional<StagedObject> object_;

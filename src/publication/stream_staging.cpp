@@ -36,7 +36,8 @@ bool StreamPublisher::is_source_complete(const Transfer& transfer) const {
 bool StreamPublisher::can_stage(const Transfer& transfer) const {
   if (!transfer.manifest.content || transfer.is_failed) return false;
   if (is_source_complete(transfer)) return true;
-  return context_.object_store.is_remote() &&
+  return (context_.object_store.is_remote() ||
+          transfer.manifest.content->compression == Compression::kBlocks) &&
          context_.environment.store.get_durable_ranges(transfer.manifest.id).count_bytes() >=
              kMinimumPartBytes;
 }
@@ -53,8 +54,10 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   const Manifest& manifest = transfer.manifest;
   if (!transfer.task) {
     transfer.staged_sequence = sequence;
+    const StagingTarget target{format_decided_key(node_.name, manifest, sequence),
+                               context_.is_inbox ? "inbox" : "objects/" + node_.name, sequence};
     transfer.task = std::make_shared<StagingTask>(
-        context_, format_decided_key(node_.name, manifest, sequence), manifest, transfer.source,
+        context_, target, manifest, transfer.source,
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
   }
   transfer.task->start_jobs();
@@ -84,6 +87,9 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   } else if (!std::holds_alternative<TransferId>(transfer.source)) {
     transfer.source = id;
     context_.client.handle_local_copy_mismatch(id);
+  } else if (std::holds_alternative<MissingBase>(result)) {
+    transfer.staging_error.reset();
+    context_.client.handle_missing_base(id);
   } else if (error) {
     transfer.is_failed = true;
     context_.client.handle_failure(id, error->what());

@@ -2,17 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
-#include "content/compression.h"
-#include "manifest/hash_chain.h"
+#include <mutex>
+
+#include "content/payload/payload_decoder.h"
 #include "object_store/record_format.h"
+#include "shards/shard_payload.h"
 
 namespace obt {
 namespace {
 
-constexpr std::size_t kSampleBytes = 4 * kMebibyte;
-// A shard's size is unknown in advance. With this growth, kMaximumPartCount parts exceed
-// kMaximumPayloadBytes.
-constexpr std::size_t kPartsPerDoubling = 1000;
+// A smaller gain is not worth the node's copy of the base.
+constexpr double kMaximumDeltaFraction = 0.97;
+
+std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
 
 struct NameRecord {
   std::string object;
@@ -21,11 +23,11 @@ struct NameRecord {
   OBT_FIELDS(object, content)
 };
 
-struct LocationRecord {
-  std::string payload_key;
-  std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
+struct CheckpointRecord {
+  Content content;  // It has no base.
+  std::vector<IndexedBlock> index;
 
-  OBT_FIELDS(payload_key, chain_key)
+  OBT_FIELDS(content, index)
 };
 
 // Hashed, so that "a" and "a/b" can both be objects in a directory store.
@@ -33,165 +35,127 @@ std::string format_name_key(const std::string& object) {
   return "shards/names/" + format_hex(compute_sha256(as_bytes(object)));
 }
 
-std::string format_location_key(const Content& content) {
-  return "shards/locations/" + format_hex(content.payload_sha256);
+std::string format_checkpoint_key(const std::string& sha256) { return "shards/checkpoints/" + sha256; }
+
+std::string format_delta_key(const Content& content, const BaseFile& base) {
+  return fmt::format("shards/deltas/{}-{}", format_hex(content.sha256), format_hex(base.sha256));
 }
 
-// Writes a byte stream of unknown size to an object with a unique key.
-class SequentialUpload {
- public:
-  SequentialUpload(ObjectStore& store, std::string_view name)
-      : store_(store),
-        staging_name_(store.create_staging_name()),
-        writer_(store.begin_object(staging_name_,
-                                   {.key = fmt::format("shards/data/{}/{}", staging_name_, name)})),
-        assembler_(kMinimumPartBytes, std::bind_front(&SequentialUpload::write_part, this)) {}
+bool is_data_lost(const Error& error) {
+  using enum ErrorCode;
+  return error.get_code() == kNotFound || error.get_code() == kMalformedData ||
+         error.get_code() == kInvalidArgument;
+}
 
-  ~SequentialUpload() {
-    try {
-      store_.discard_staging(staging_name_);
-    } catch (const Error& error) {
-      spdlog::warn("cannot discard staging {}: {}", staging_name_, error.what());
-    }
-  }
+CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
+  auto record = load_record<CheckpointRecord>(store, format_checkpoint_key(format_hex(sha256)));
+  if (!record)
+    throw Error(ErrorCode::kNotFound, "the store has no checkpoint with sha256={}", format_hex(sha256));
+  return *std::move(record);
+}
 
-  void append_bytes(ByteView bytes) { assembler_.append_bytes(bytes); }
+DecodingSources open_sources(ObjectStore& store, const Content& content) {
+  return {content.payload_bytes, open_shard_payload(store, content)};
+}
 
-  // Returns the object's key.
-  std::string expose_object() {
-    assembler_.flush_chunk();
-    const StagedObject object = writer_->finish_object();
-    if (!store_.expose_object(object, StagingOrigin::kThisProcess)) {
-      throw Error(ErrorCode::kUnavailable, "staging {} was removed or modified during the upload",
-                  staging_name_);
-    }
-    return object.descriptor.key;
-  }
+// The encoder reads whole blocks of its base, and each of them decodes by itself.
+EncodingBase open_base(ObjectStore& store, const CheckpointRecord& base) {
+  return {base.index,
+          [&base, sources = open_sources(store, base.content)](std::uint64_t offset, MutableByteView bytes) {
+            const IndexedBlock& entry =
+                *std::ranges::lower_bound(base.index, offset, {}, &IndexedBlock::offset);
+            const Buffer block = decode_block_at(entry.payload_offset, sources);
+            std::copy_n(block.data(), std::min(block.size(), bytes.size()), bytes.data());
+          }};
+}
 
- private:
-  void write_part(std::uint64_t offset, ByteView part) {
-    writer_->write_part(part_count_++, offset, part);
-    assembler_.set_chunk_bytes(kMinimumPartBytes << (part_count_ / kPartsPerDoubling));
-  }
+Content store_delta(ObjectStore& store, const Sha256Digest& sha256, const BaseFile& base_file,
+                    int thread_count) {
+  const CheckpointRecord base = load_checkpoint(store, base_file.sha256);
+  Content delta = load_checkpoint(store, sha256).content;
+  const ByteSource source = create_decoding_source(delta.verbatim_bytes, open_sources(store, delta));
+  delta.base = base_file;
+  store_shard_payload(store, source, {BlockMethod::kBzip3, thread_count, open_base(store, base)}, delta);
+  if (delta.sha256 != sha256)
+    throw Error(ErrorCode::kMalformedData, "the shard with sha256={} is corrupt", format_hex(sha256));
+  return delta;
+}
 
-  ObjectStore& store_;
-  std::string staging_name_;
-  std::unique_ptr<ObjectWriter> writer_;
-  ChunkAssembler assembler_;
-  std::size_t part_count_ = 0;
-};
-
-class CompressingShardWriter final : public ShardWriter {
- public:
-  CompressingShardWriter(ObjectStore& store, std::string object, bool is_directory)
-      : store_(store), object_(std::move(object)), is_directory_(is_directory) {}
-
-  void append_bytes(ByteView bytes) override { input_.append_bytes(bytes); }
-
-  Content commit_shard() override {
-    const std::uint64_t size_bytes = input_.flush_chunk();
-    if (compressor_) compressor_->finish_stream();
-    const Content content{.size_bytes = size_bytes,
-                          .sha256 = compressor_ ? content_hasher_.get_digest() : chain_builder_.get_digest(),
-                          .is_directory = is_directory_,
-                          .compression = compressor_ ? Compression::kZstd : Compression::kNone,
-                          .payload_bytes = chain_builder_.get_size(),
-                          .payload_sha256 = chain_builder_.get_digest()};
-    replace_location(content, {payload_.expose_object(), chain_.expose_object()});
-    store_.replace_record(format_name_key(object_), encode_record(NameRecord{object_, content}));
+Content store_delta_if_possible(ObjectStore& store, const Content& content, const BaseFile& base,
+                                int thread_count) {
+  try {
+    return store_delta(store, content.sha256, base, thread_count);
+  } catch (const Error& error) {
+    if (!is_data_lost(error)) throw;
+    spdlog::warn("event=delta_skipped sha256={} error=\"{}\"", format_hex(content.sha256), error.what());
     return content;
   }
+}
 
- private:
-  void append_chunk(std::uint64_t offset, ByteView chunk) {
-    if (offset + chunk.size() > kMaximumPayloadBytes) {
-      throw Error(ErrorCode::kInvalidArgument, "object {} exceeds the limit of {} bytes", object_,
-                  kMaximumPayloadBytes);
-    }
-    if (offset == 0 && is_sample_compressible(chunk))
-      compressor_.emplace([this](ByteView bytes) { append_payload(bytes); });
-    if (!compressor_) return append_payload(chunk);
-    content_hasher_.append_bytes(chunk);
-    compressor_->append_bytes(chunk);
-  }
-
-  void append_payload(ByteView bytes) {
-    payload_.append_bytes(bytes);
-    chain_builder_.append_bytes(bytes);
-    for (const ChainState& state : chain_builder_.take_begin_states()) chain_.append_bytes(state);
-  }
-
-  // The new copy replaces an equal one, so putting a shard again repairs it.
-  void replace_location(const Content& content, const LocationRecord& location) {
-    const std::string key = format_location_key(content);
-    const auto previous_location = load_record<LocationRecord>(store_, key);
-    store_.replace_record(key, encode_record(location));
-    if (!previous_location) return;
-    store_.remove_object(previous_location->payload_key);
-    store_.remove_object(previous_location->chain_key);
-  }
-
-  ObjectStore& store_;
-  std::string object_;
-  bool is_directory_;
-  SequentialUpload payload_{store_, "payload"};
-  SequentialUpload chain_{store_, "chain"};
-  ChunkAssembler input_{kSampleBytes, std::bind_front(&CompressingShardWriter::append_chunk, this)};
-  HashChainBuilder chain_builder_{kMinimumSegmentBytes};
-  Sha256Hasher content_hasher_;
-  std::optional<Compressor> compressor_;
-};
-
-Fragment read_located_fragment(ObjectStore& store, const Content& content,
-                               const PayloadDescriptor& descriptor, Range range) {
-  const auto location = load_record<LocationRecord>(store, format_location_key(content));
-  if (!location)
-    throw Error(ErrorCode::kNotFound, "the store has no shard with sha256={}", format_hex(content.sha256));
-  const auto read_state = [&](std::uint64_t boundary) {
-    ChainState state = boundary == 0 ? kInitialChainState : content.payload_sha256;
-    if (boundary > 0 && boundary < content.payload_bytes) {
-      store.read_range(location->chain_key, boundary / kMinimumSegmentBytes * state.size(), state);
-    }
-    return state;
-  };
-  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
-  store.run_jobs(std::to_array<BlockingJob>({
-      [&] { store.read_range(location->payload_key, range.begin, fragment.data.get_view()); },
-      [&] { fragment.begin_state = read_state(range.begin); },
-      [&] { fragment.end_state = read_state(range.end); },
-  }));
-  if (!verify_fragment(fragment)) {
-    throw Error(ErrorCode::kMalformedData, "{} is corrupt between offsets {} and {}; put the shard again",
-                store.format_location(location->payload_key), range.begin, range.end);
-  }
-  return fragment;
+// The record is write-once, so that every lookup of one pull, on any gateway, gives the same payload.
+Content load_or_store_delta(ObjectStore& store, const Content& content, const BaseFile& base,
+                            int thread_count) {
+  const std::string key = format_delta_key(content, base);
+  if (const auto delta = load_record<Content>(store, key)) return *delta;
+  const std::scoped_lock lock(encoding_mutex);
+  if (!store.read_record(key))
+    store.create_record(key, encode_record(store_delta_if_possible(store, content, base, thread_count)));
+  return load_record<Content>(store, key).value_or(content);
 }
 
 }  // namespace
 
-std::unique_ptr<ShardWriter> begin_shard(ObjectStore& store, const std::string& object, bool is_directory) {
-  validate_object_name(object);
-  return std::make_unique<CompressingShardWriter>(store, object, is_directory);
+Content put_shard(ObjectStore& store, const ShardUpload& upload) {
+  validate_object_name(upload.object);
+  reject_reserved_name(upload.object);
+  Content content{.is_directory = upload.is_directory};
+  EncodedFile file =
+      store_shard_payload(store, upload.source, {BlockMethod::kBzip3, upload.thread_count}, content);
+  content.can_be_base = !file.index.empty();
+  if (content.can_be_base) {
+    store.replace_record(format_checkpoint_key(format_hex(content.sha256)),
+                         encode_record(CheckpointRecord{content, std::move(file.index)}));
+  }
+  store.replace_record(format_name_key(upload.object), encode_record(NameRecord{upload.object, content}));
+  return content;
 }
 
 std::optional<Content> find_shard(ObjectStore& store, const std::string& object) {
-  const auto record = load_record<NameRecord>(store, format_name_key(object));
-  return record ? std::optional(record->content) : std::nullopt;
+  if (!is_supply_stream(object)) {
+    const auto record = load_record<NameRecord>(store, format_name_key(object));
+    return record ? std::optional(record->content) : std::nullopt;
+  }
+  const std::string stream = *Path(object).begin();
+  auto record =
+      load_record<CheckpointRecord>(store, format_checkpoint_key(stream.substr(stream.rfind('-') + 1)));
+  if (!record) return std::nullopt;
+  record->content.is_directory = false;  // A pin is not unpacked.
+  return record->content;
+}
+
+Content select_delta(ObjectStore& store, const Content& content, const BaseFile& base, int thread_count) {
+  // The node has checked that it has storage for the base and a file of a similar size.
+  if (!content.can_be_base || content.sha256 == base.sha256 || content.size_bytes > 2 * base.size_bytes)
+    return content;
+  Content delta = load_or_store_delta(store, content, base, thread_count);
+  if (!delta.base || delta.payload_bytes > kMaximumDeltaFraction * content.payload_bytes) return content;
+  delta.base = base;
+  delta.is_directory = content.is_directory;
+  return delta;
 }
 
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
                              Range range) {
-  if (descriptor.size_bytes != content.payload_bytes || !is_valid_fragment_range(descriptor, range)) {
-    throw Error(ErrorCode::kInvalidArgument, "range [{}, {}) is not whole segments of a payload of {} bytes",
-                range.begin, range.end, content.payload_bytes);
-  }
   try {
-    return read_located_fragment(store, content, descriptor, range);
+    return read_payload_fragment(store, content, descriptor, range);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
+    if (!content.base || !is_data_lost(error)) throw;
   }
-  // A concurrent put of equal content has replaced the location.
-  return read_located_fragment(store, content, descriptor, range);
+  // No user can put a delta again, so it is encoded again.
+  const std::unique_lock lock(encoding_mutex, std::try_to_lock);
+  if (!lock) throw Error(ErrorCode::kUnavailable, "another delta is being encoded");
+  store_delta(store, content.sha256, *content.base, /*thread_count=*/0);
+  return read_payload_fragment(store, content, descriptor, range);
 }
 
 }  // namespace obt

@@ -1,5 +1,4 @@
-// Shards in an object store. A name record gives an object's content, and a location record gives the
-// payload and hash chain objects of that content.
+// Shards by name, and the deltas between those that are checkpoints.
 #pragma once
 
 #include "manifest/manifest.h"
@@ -7,17 +6,17 @@
 
 namespace obt {
 
-// Destroying it before commit_shard() discards what it wrote.
-class ShardWriter {
- public:
-  virtual ~ShardWriter() = default;
-  virtual void append_bytes(ByteView bytes) = 0;
-  virtual Content commit_shard() = 0;  // Durable on return.
+struct ShardUpload {
+  std::string object;
+  bool is_directory = false;
+  ByteSource source;
+  int thread_count = 0;  // For encoding. 0: only the caller's thread.
 };
 
 // These implement the methods of Archive with the same names.
-std::unique_ptr<ShardWriter> begin_shard(ObjectStore& store, const std::string& object, bool is_directory);
+Content put_shard(ObjectStore& store, const ShardUpload& upload);
 std::optional<Content> find_shard(ObjectStore& store, const std::string& object);
+Content select_delta(ObjectStore& store, const Content& content, const BaseFile& base, int thread_count);
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
                              Range range);
 

@@ -37,6 +37,8 @@ std::string_view to_string(ReasonCode code) {
     case kContentInvalid: return "content_invalid";
     case kLostWithDisk: return "lost_with_disk";
     case kRecordingOutcome: return "recording_outcome";
+    case kWaitingForBase: return "waiting_for_base";
+    case kBaseLost: return "base_lost";
     case kOutOfOrder: return "out_of_order";
     case kUnknown: break;
   }

@@ -39,6 +39,8 @@ enum class ReasonCode {
   kContentInvalid,
   kLostWithDisk,
   kRecordingOutcome,
+  kWaitingForBase,
+  kBaseLost,
   kOutOfOrder,
   kMaximum = kOutOfOrder,
 };

@@ -2,9 +2,10 @@
 #pragma once
 
 #include "status/transfer_status.h"
-#include "store/custody_store.h"
 
 namespace obt {
+
+class PushWriter;
 
 struct Submission {
   std::string stream;
@@ -15,10 +16,12 @@ struct Submission {
   InfeasiblePolicy if_infeasible = InfeasiblePolicy::kQueue;
   std::int32_t priority = 0;
   std::string idempotency_key;  // Empty: none.
+  // Of a push. It is then admitted by its payload as that grows, and not by size_bytes in advance.
+  bool is_compressible = false;
 };
 
 using StatusCallback = std::function<void(const TransferStatus&)>;
 // A status instead of a writer means that the push is refused, or that its idempotency key is known.
-using PushStart = std::variant<std::shared_ptr<IngestWriter>, TransferStatus>;
+using PushStart = std::variant<std::shared_ptr<PushWriter>, TransferStatus>;
 
 }  // namespace obt

@@ -3,14 +3,25 @@
 
 #include "core/event_loop.h"
 #include "core/file_system.h"
-#include "manifest/fragment.h"
+#include "manifest/hash_chain.h"
 #include "wire/stored_value.h"
 
 namespace obt {
 
 class ProblemRegistry;
 
-enum class RecordTable { kNode, kCustody, kStream, kCatalog, kPublisher, kSpill, kPull, kMaximum = kPull };
+enum class RecordTable {
+  kNode,
+  kCustody,
+  kStream,
+  kCatalog,
+  kPublisher,
+  kSpill,
+  kPull,
+  kBase,
+  kPullBase,
+  kMaximum = kPullBase
+};
 
 enum class WriteOutcome {
   kDurable,  // Verified, and synced with its metadata. Also the outcome for a duplicate.
@@ -25,6 +36,7 @@ class IngestWriter {
   virtual ~IngestWriter() = default;
   virtual void append_bytes(ByteView bytes) = 0;
   virtual void append_source(const ByteSource& source) = 0;  // Reads it to its end, without a further copy.
+  virtual Sha256Hasher copy_hasher() = 0;                    // Has hashed the bytes so far.
   virtual void finish_writing() = 0;
   // Valid after finish_writing(), on any thread.
   virtual PayloadDescriptor get_descriptor() const = 0;

@@ -16,6 +16,7 @@ struct RoleServices {
   PassLog& passes;
   FileSystem& file_system;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
+  int encoder_thread_count = 0;
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

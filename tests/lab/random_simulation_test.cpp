@@ -11,6 +11,9 @@ constexpr std::uint64_t kSeedsPerTest = 25;
 using RandomSimulationTest = testing::TestWithParam<std::uint64_t>;
 INSTANTIATE_TEST_SUITE_P(, RandomSimulationTest, testing::Range<std::uint64_t>(1, 200, kSeedsPerTest),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Checkpoints, RandomSimulationTest,
+                         testing::Range(kFirstCheckpointSeed, kFirstCheckpointSeed + 100, kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 TEST_P(RandomSimulationTest, KeepsPromisesFromSeed) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {

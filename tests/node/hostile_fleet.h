@@ -1,6 +1,7 @@
 // Real engines in permanent contact, and one node that has valid keys but sends whatever a test tells it to.
 #pragma once
 
+#include "content/containers/input_stream.h"
 #include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
 #include "pull/messages.h"
@@ -69,9 +70,8 @@ class HostileFleet : private LinkClient {
     TransferStatus result;
     engine.begin_push({.stream = "stream", .name = "file", .size_bytes = content.size()},
                       [&](const PushStart& start) {
-                        const auto& writer = std::get<std::shared_ptr<IngestWriter>>(start);
-                        writer->append_bytes(content);
-                        writer->finish_writing();
+                        const auto& writer = std::get<std::shared_ptr<PushWriter>>(start);
+                        writer->write_file(create_memory_source(content));
                         engine.commit_push(writer, [&](const TransferStatus& status) { result = status; });
                       });
     run_for(100ms);

@@ -1,4 +1,4 @@
-#include "content/compression.h"
+#include "content/zstd_stream.h"
 #include "core/file_operations.h"
 #include "manifest/hash_chain.h"
 #include "publication/backend_test.h"
@@ -14,10 +14,8 @@ using testing::IsEmpty;
 TestTransfer make_pull(auto... arguments) { return convert_to_pull(make_transfer(std::move(arguments)...)); }
 
 TestTransfer make_compressed_transfer(std::uint64_t number, ByteView content) {
-  Bytes payload;
-  Compressor compressor(append_to(payload));
-  compressor.append_bytes(content);
-  compressor.finish_stream();
+  Bytes payload(ZSTD_compressBound(content.size()));
+  payload.resize(ZSTD_compress(payload.data(), payload.size(), content.data(), content.size(), 1));
   TestTransfer transfer = make_pull(number, number - 1, payload);
   transfer.manifest.content->compression = Compression::kZstd;
   transfer.manifest.content->size_bytes = content.size();

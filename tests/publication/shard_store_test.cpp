@@ -1,4 +1,4 @@
-#include "content/compression.h"
+#include "content/memory_codec.h"
 #include "manifest/hash_chain.h"
 #include "publication/backend_test.h"
 
@@ -8,10 +8,7 @@ namespace {
 class ShardStoreTest : public BackendTest {
  protected:
   static Content put_shard(Archive& archive, const std::string& object, ByteView bytes) {
-    const auto writer = archive.begin_shard(object, /*is_directory=*/false);
-    writer->append_bytes(bytes.first(bytes.size() / 3));
-    writer->append_bytes(bytes.subspan(bytes.size() / 3));
-    return writer->commit_shard();
+    return archive.put_shard({.object = object, .source = create_memory_source(bytes)});
   }
 
   // Also checks that the fragments form one chain that ends in the payload's digest.
@@ -53,13 +50,11 @@ TEST_P(ShardStoreTest, CompressesText) {
   while (text.size() < 5 * kMebibyte)
     text += fmt::format("{{\"token\": {}}}\n", random.draw_integer(0, 50'000));
   const Content content = put_shard(*archive, "text", as_bytes(text));
-  EXPECT_EQ(content.compression, Compression::kZstd);
+  EXPECT_EQ(content.compression, Compression::kBlocks);
   EXPECT_LT(content.payload_bytes, text.size() / 3);
   EXPECT_EQ(content.size_bytes, text.size());
   EXPECT_EQ(content.sha256, compute_sha256(as_bytes(text)));
-  Bytes decompressed;
-  Decompressor(append_to(decompressed)).append_bytes(read_payload(*archive, content));
-  EXPECT_TRUE(as_text(decompressed) == text);
+  EXPECT_TRUE(as_text(decode_in_memory({read_payload(*archive, content), {text.size()}})) == text);
 }
 
 TEST_P(ShardStoreTest, KeepsReplacedContentForPullsUnderWay) {
@@ -86,11 +81,15 @@ TEST_P(ShardStoreTest, StoresEqualContentOnceAndRepairsIt) {
 
 TEST_P(ShardStoreTest, LeavesNothingOfAnUncommittedShard) {
   const auto archive = open_gateway("a");
-  archive->begin_shard("a", /*is_directory=*/false)->append_bytes(random.draw_bytes(kMinimumPartBytes + 1));
+  const Bytes bytes = random.draw_bytes(kMaximumBzip3BlockBytes + 1);
+  const auto read_until_failure = [source = create_memory_source(bytes)](MutableByteView buffer) {
+    if (const std::size_t count = source(buffer); count > 0) return count;
+    throw Error(ErrorCode::kUnavailable, "the client disconnected");
+  };
+  EXPECT_THROW(archive->put_shard({.object = "a", .source = read_until_failure}), Error);
   EXPECT_FALSE(archive->find_shard("a"));
   EXPECT_THAT(archive->get_object_store()->list_children(kStagingKey), testing::IsEmpty());
-  EXPECT_THAT([&] { archive->begin_shard("../a", false); },
-              throws_error(ErrorCode::kInvalidArgument, "../a"));
+  EXPECT_THAT([&] { put_shard(*archive, "../a", {}); }, throws_error(ErrorCode::kInvalidArgument, "../a"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, ShardStoreTest, testing::Values(Backend::kDirectory, Backend::kS3),

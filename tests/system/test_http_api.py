@@ -1,6 +1,7 @@
 """The HTTP API as other clients use it."""
 
 import json
+import os
 import re
 import resource
 import socket
@@ -154,7 +155,7 @@ def test_slow_upload_receives_its_refusal(start_cluster):
     def generate_body():
         for _ in range(40):
             time.sleep(0.1)
-            yield bytes(100_000)
+            yield os.urandom(100_000)
 
     headers = get_token_header(cluster, "sat-01") | {"Content-Length": "4000000"}
     connection = open_connection(cluster, "sat-01")

@@ -50,20 +50,6 @@ void find_unused_bits(FloatModel& model, const std::uint8_t* elements) {
   model.zero_bits = std::min(std::countr_zero(bits), get_maximum_zero_bits(model.type));
 }
 
-// Owns the arrays that a FloatModel points to.
-struct ElementParameters {
-  std::unique_ptr<std::int16_t[]> scales;
-  std::unique_ptr<std::int16_t[]> predicted_changes;
-};
-
-ElementParameters attach_parameters(FloatModel& model, const MatrixScales& scales,
-                                    const std::optional<LowRankPrediction>& prediction) {
-  ElementParameters parameters{expand_scales(scales), prediction ? expand_prediction(*prediction) : nullptr};
-  model.scales = parameters.scales.get();
-  model.predicted_changes = parameters.predicted_changes.get();
-  return parameters;
-}
-
 }  // namespace
 
 Bytes encode_floats(const FloatMatrix& matrix, ByteView base) {
@@ -74,7 +60,8 @@ Bytes encode_floats(const FloatMatrix& matrix, ByteView base) {
   const auto [means, fit] = measure_matrix(model, matrix.elements.data());
   const MatrixScales scales = quantize_scales(means);
   const auto prediction = fit ? quantize_fit(*fit, scales, means.exponent_bias) : std::nullopt;
-  const ElementParameters parameters = attach_parameters(model, scales, prediction);
+  model.scales = &scales;
+  model.prediction = prediction ? &*prediction : nullptr;
   const TokenizedElements tokenized = tokenize_elements(model, matrix.elements.data());
 
   BitWriter writer;
@@ -109,7 +96,8 @@ void decode_floats(ByteView body, ByteView base, MutableByteView elements) {
   const MatrixScales scales = read_scales(reader, row_count, model.column_count);
   std::optional<LowRankPrediction> prediction;
   if (reader.read_bits(1) == 1) prediction = read_prediction(reader, row_count, model.column_count);
-  const ElementParameters parameters = attach_parameters(model, scales, prediction);
+  model.scales = &scales;
+  model.prediction = prediction ? &*prediction : nullptr;
   const SymbolTable table = read_symbol_tables(reader, count_contexts(model));
   const OutlierList outliers(reader, model.element_count, get_element_bytes(type));
   for (std::uint8_t& byte : elements.subspan(model.element_count * get_element_bytes(type)))

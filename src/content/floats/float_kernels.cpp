@@ -28,23 +28,26 @@ HWY_INLINE Ints count_step_bits(Ints raw_bit_counts, int step) {
   return step == 0 ? first_counts : raw_bit_counts - first_counts;
 }
 
-HWY_NOINLINE void append_lane_indexes(IntMask mask, std::size_t first_index,
-                                      std::vector<std::uint32_t>& indexes) {
-  std::array<std::int32_t, kLaneCount> selected;
-  hn::StoreU(hn::Compress(hn::Iota(kInts, first_index), mask), kInts, selected.data());
-  indexes.insert(indexes.end(), selected.begin(), selected.begin() + hn::CountTrue(kInts, mask));
-}
-
 template <typename Model>
 struct TokenizeKernel {
   static TokenizedElements run_kernel(const FloatModel& parameters, const std::uint8_t* input) {
+    ParameterTile tile(parameters);
+    const Model model(parameters, tile);
+    TokenizedElements output{std::make_unique_for_overwrite<std::uint16_t[]>(parameters.element_count),
+                             std::make_unique_for_overwrite<std::int32_t[]>(parameters.element_count)};
+    for (std::size_t begin = 0; begin < parameters.element_count; begin += kTileElementCount)
+      tokenize_tile(model, input, begin, tile.fill_from(begin), output);
+    return output;
+  }
+
+  static HWY_NOINLINE void tokenize_tile(const Model model, const std::uint8_t* input, std::size_t begin,
+                                         std::size_t end, TokenizedElements& output) {
     using Element = typename Model::Element;
-    const Model model(parameters);
-    const std::size_t element_count = parameters.element_count;
-    auto tokens = std::make_unique_for_overwrite<std::uint16_t[]>(element_count);
-    auto raw_fields = std::make_unique_for_overwrite<std::int32_t[]>(element_count);
-    std::vector<std::uint32_t> outlier_indexes;
-    for (std::size_t index = 0; index < element_count; index += kLaneCount) {
+    std::uint16_t* tokens = output.tokens.get();
+    std::int32_t* raw_fields = output.raw_fields.get();
+    std::array<std::int32_t, kTileElementCount> outliers;  // A call in the loop would spill every register.
+    std::int32_t* outliers_end = outliers.data();
+    for (std::size_t index = begin; index < end; index += kLaneCount) {
       const Ints elements = load_ints<Element>(input, index);
       const auto prediction = model.predict_elements(index);
       const SplitElements split = model.split_elements(prediction, elements);
@@ -54,15 +57,14 @@ struct TokenizeKernel {
                                       split.symbols < broadcast_int(kSymbolCount)));
       const Ints symbols =
           hn::IfThenElse(is_modeled, split.symbols, hn::Neg(get_sign_masks<Element>(elements)));
-      store_ints<std::uint16_t>(hn::ShiftLeft<kSymbolBits>(prediction.contexts) | symbols, tokens.get(),
-                                index);
+      store_ints<std::uint16_t>(hn::ShiftLeft<kSymbolBits>(prediction.contexts) | symbols, tokens, index);
       const Ints fields = split.raw_bits | hn::ShiftLeft<kRawCountShift>(split.raw_bit_counts);
       hn::StoreU(hn::IfThenElseZero(is_modeled, fields), kInts, &raw_fields[index]);
       const IntMask is_outlier = hn::AndNot(is_modeled, is_nonzero);
-      if (HWY_UNLIKELY(!hn::AllFalse(kInts, is_outlier)))
-        append_lane_indexes(is_outlier, index, outlier_indexes);
+      if (HWY_LIKELY(hn::AllFalse(kInts, is_outlier))) continue;
+      outliers_end += hn::CompressStore(hn::Iota(kInts, index), is_outlier, kInts, outliers_end);
     }
-    return {std::move(tokens), std::move(raw_fields), std::move(outlier_indexes)};
+    output.outlier_indexes.insert(output.outlier_indexes.end(), outliers.data(), outliers_end);
   }
 };
 
@@ -73,8 +75,8 @@ struct EncodeKernel {
                            const std::int32_t* raw_fields, const std::int32_t* table) {
     constexpr int kStepCount = kRawStepCount<typename Model::Element>;
     const std::size_t state_count = count_rans_states(model.element_count);
-    const Buffer stream = Buffer::allocate_aligned(
-        (1 + kStepCount) * sizeof(std::uint16_t) * model.element_count + sizeof(StateArray));
+    const Buffer stream =
+        Buffer::allocate((1 + kStepCount) * sizeof(std::uint16_t) * model.element_count + sizeof(StateArray));
     RansWriter writer(reinterpret_cast<std::uint16_t*>(stream.data()));
     HWY_ALIGN StateArray states;
     states.fill(kMinimumState);
@@ -149,7 +151,8 @@ struct DecodeKernel {
 
   static void run_kernel(const FloatModel& parameters, const std::int32_t* table, ByteView stream,
                          std::uint8_t* output) {
-    const Model model(parameters);
+    ParameterTile tile(parameters);
+    const Model model(parameters, tile);
     const std::size_t element_count = parameters.element_count;
     const std::size_t state_count = count_rans_states(element_count);
     const std::size_t state_bytes = state_count * sizeof(std::int32_t);
@@ -164,6 +167,7 @@ struct DecodeKernel {
     Group group{};
     std::memcpy(group.states.data(), reader.get_end(), state_bytes);
     for (std::size_t begin = 0; begin < element_count; begin += state_count) {
+      if (HWY_UNLIKELY(begin % kTileElementCount == 0)) tile.fill_from(begin);
       for (std::ptrdiff_t lane = state_count - kLaneCount; lane >= 0; lane -= kLaneCount)
         look_up_symbols(model, table, begin + lane, lane, group);
       for (std::ptrdiff_t lane = state_count - kLaneCount; lane >= 0; lane -= kLaneCount)
@@ -212,44 +216,6 @@ MatrixStatistics measure_matrix(const FloatModel& model, const std::uint8_t* ele
   return select_kernel<MeasureKernel>(model, elements);
 }
 
-std::unique_ptr<std::int16_t[]> expand_scales(const MatrixScales& scales) {
-  const hn::ScalableTag<std::int16_t> tag;
-  const std::size_t column_count = scales.columns.size();
-  std::vector<std::int16_t> columns = scales.columns;
-  columns.resize(column_count + hn::Lanes(tag));
-  auto sums =
-      std::make_unique_for_overwrite<std::int16_t[]>(scales.rows.size() * column_count + hn::Lanes(tag));
-  std::int16_t* row = sums.get();
-  for (const std::int16_t row_scale : scales.rows) {
-    for (std::size_t column = 0; column < column_count; column += hn::Lanes(tag))
-      hn::StoreU(hn::LoadU(tag, &columns[column]) + hn::Set(tag, row_scale), tag, row + column);
-    row += column_count;
-  }
-  return sums;
-}
-
-std::unique_ptr<std::int16_t[]> expand_prediction(LowRankPrediction prediction) {
-  const hn::ScalableTag<std::int16_t> tag;
-  const std::size_t row_count = prediction.front().rows.factors.size();
-  const std::size_t column_count = prediction.front().columns.factors.size();
-  for (OuterProduct& term : prediction) term.columns.factors.resize(column_count + hn::Lanes(tag));
-  auto sums = std::make_unique_for_overwrite<std::int16_t[]>(row_count * column_count + hn::Lanes(tag));
-  for (std::size_t row = 0; row < row_count; ++row) {
-    std::array<hn::Vec<decltype(tag)>, kPredictionRank> row_factors;
-#pragma GCC unroll 8
-    for (std::size_t term = 0; term < kPredictionRank; ++term)
-      row_factors[term] = hn::Set(tag, prediction[term].rows.factors[row]);
-    for (std::size_t column = 0; column < column_count; column += hn::Lanes(tag)) {
-      auto sum = hn::Set(tag, kPredictionRank / 2);  // Each term is rounded down.
-#pragma GCC unroll 8
-      for (std::size_t term = 0; term < kPredictionRank; ++term)
-        sum = sum + hn::MulHigh(row_factors[term], hn::LoadU(tag, &prediction[term].columns.factors[column]));
-      hn::StoreU(sum, tag, &sums[row * column_count + column]);
-    }
-  }
-  return sums;
-}
-
 TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t* elements) {
   return select_kernel<TokenizeKernel>(model, elements);
 }
@@ -271,8 +237,6 @@ namespace obt {
 
 HWY_EXPORT(unite_bits);
 HWY_EXPORT(measure_matrix);
-HWY_EXPORT(expand_scales);
-HWY_EXPORT(expand_prediction);
 HWY_EXPORT(tokenize_elements);
 HWY_EXPORT(encode_tokens);
 HWY_EXPORT(decode_elements);
@@ -281,14 +245,6 @@ std::uint64_t unite_bits(ByteView bytes) { return HWY_DYNAMIC_DISPATCH(unite_bit
 
 MatrixStatistics measure_matrix(const FloatModel& model, const std::uint8_t* elements) {
   return HWY_DYNAMIC_DISPATCH(measure_matrix)(model, elements);
-}
-
-std::unique_ptr<std::int16_t[]> expand_scales(const MatrixScales& scales) {
-  return HWY_DYNAMIC_DISPATCH(expand_scales)(scales);
-}
-
-std::unique_ptr<std::int16_t[]> expand_prediction(const LowRankPrediction& prediction) {
-  return HWY_DYNAMIC_DISPATCH(expand_prediction)(prediction);
 }
 
 TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t* elements) {

@@ -22,13 +22,13 @@ constexpr std::size_t count_rans_states(std::size_t element_count) {
 // What the encoder and the decoder both know about a block.
 struct FloatModel {
   FloatType type = FloatType::kBf16;
-  std::size_t element_count = 0;         // A positive multiple of count_rans_states().
-  std::size_t column_count = 0;          // The last row may be incomplete.
-  int zero_bits = 0;                     // This many low bits are zero in every element, and in the base.
-  bool is_signed = true;                 // False if no element has its sign bit set.
-  const std::uint8_t* base = nullptr;    // The earlier values of the elements, or null.
-  const std::int16_t* scales = nullptr;  // One for each element.
-  const std::int16_t* predicted_changes = nullptr;  // One for each element, or null.
+  std::size_t element_count = 0;       // A positive multiple of count_rans_states().
+  std::size_t column_count = 0;        // The last row may be incomplete.
+  int zero_bits = 0;                   // This many low bits are zero in every element, and in the base.
+  bool is_signed = true;               // False if no element has its sign bit set.
+  const std::uint8_t* base = nullptr;  // The earlier values of the elements, or null.
+  const MatrixScales* scales = nullptr;
+  const LowRankPrediction* prediction = nullptr;  // May be null.
 };
 
 struct MatrixStatistics {
@@ -45,8 +45,6 @@ struct TokenizedElements {
 
 std::uint64_t unite_bits(ByteView bytes);  // The OR of all 8-byte words. The size is a multiple of 16.
 MatrixStatistics measure_matrix(const FloatModel& model, const std::uint8_t* elements);
-std::unique_ptr<std::int16_t[]> expand_scales(const MatrixScales& scales);
-std::unique_ptr<std::int16_t[]> expand_prediction(const LowRankPrediction& prediction);
 TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t* elements);
 Buffer encode_tokens(const FloatModel& model, const TokenizedElements& tokenized, const SymbolTable& table);
 // Any `stream` is safe. Throws kMalformedData if it is too short.

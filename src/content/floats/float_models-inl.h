@@ -7,14 +7,10 @@
 #define OBT_FLOAT_MODELS_INL_H
 #endif
 
-#include <hwy/highway.h>
-
-#include "content/floats/float_kernels.h"
+#include "content/floats/parameter_tile-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace obt::HWY_NAMESPACE {
-
-namespace hn = hwy::HWY_NAMESPACE;
 
 using IntTag = hn::CappedTag<std::int32_t, count_rans_states(0)>;
 using Ints = hn::Vec<IntTag>;
@@ -89,8 +85,8 @@ class StandaloneModel {
     Ints symbol_offsets;
   };
 
-  explicit StandaloneModel(const FloatModel& model)
-      : scales_(model.scales),
+  StandaloneModel(const FloatModel& model, const ParameterTile& tile)
+      : scales_(tile.get_scales()),
         zero_bits_(model.zero_bits),
         sign_bits_(model.is_signed),
         // Unsigned tensors, such as Adam's second moment, stay close to their scales.
@@ -99,7 +95,7 @@ class StandaloneModel {
         raw_mantissa_bits_(get_float_format(model.type).mantissa_bits - zero_bits_ - symbol_mantissa_bits_) {}
 
   HWY_INLINE Prediction predict_elements(std::size_t index) const {
-    const Ints scales = load_ints<std::int16_t>(scales_, index);
+    const Ints scales = load_ints<std::int16_t>(scales_, index % kTileElementCount);
     const Ints exponents = hn::ShiftRight<kScaleFractionBits>(scales);
     return {keep_low_bits(scales, kScaleFractionBits),
             broadcast_int(kSymbolAtScale) - (exponents << broadcast_int(symbol_mantissa_bits_))};
@@ -146,15 +142,15 @@ class DifferenceModel {
     Ints symbol_offsets;
   };
 
-  explicit DifferenceModel(const FloatModel& model)
-      : scales_(model.scales),
-        predicted_changes_(model.predicted_changes),
+  DifferenceModel(const FloatModel& model, const ParameterTile& tile)
+      : scales_(tile.get_scales()),
+        predicted_changes_(tile.find_predicted_changes()),
         base_(model.base),
         zero_bits_(model.zero_bits),
         mantissa_bits_(get_float_format(model.type).mantissa_bits - zero_bits_) {}
 
   HWY_INLINE Prediction predict_elements(std::size_t index) const {
-    const Ints scales = load_ints<std::int16_t>(scales_, index) +
+    const Ints scales = load_ints<std::int16_t>(scales_, index % kTileElementCount) +
                         broadcast_int((mantissa_bits_ - kBinsPerScaleLog2 - 1) * (1 << kScaleFractionBits));
     const Ints grid_exponents = hn::Min(clamp_to_zero(hn::ShiftRight<kScaleFractionBits>(scales)),
                                         broadcast_int(kMaximumGridExponent));
@@ -165,9 +161,9 @@ class DifferenceModel {
                           broadcast_int(2) - keep_low_bits(hn::ShiftRight<kScaleFractionBits - 1>(scales), 1);
     Ints predicted_bins = compute_bin_indexes(magnitudes, grid_exponents) ^ get_sign_masks<Element>(base);
     if (predicted_changes_ != nullptr)
-      predicted_bins =
-          predicted_bins + convert_to_bins(load_ints<std::int16_t>(predicted_changes_, index), scales,
-                                           hn::Max(get_exponents(magnitudes), grid_exponents));
+      predicted_bins = predicted_bins +
+                       convert_to_bins(load_ints<std::int16_t>(predicted_changes_, index % kTileElementCount),
+                                       scales, hn::Max(get_exponents(magnitudes), grid_exponents));
     return {hn::IfThenZeroElse(magnitudes == hn::Zero(kInts),
                                hn::Min(contexts, broadcast_int(kDifferenceContextCount - 1))),
             grid_exponents, broadcast_int(kSymbolCount / 2) - predicted_bins};

@@ -95,7 +95,7 @@ HWY_INLINE void add_row(std::span<float> sums, std::span<const float> row, float
 }
 
 HWY_INLINE Coordinates project_row(std::span<const float> row, const Directions& directions) {
-  std::array<Floats, kPredictionRank> sums;
+  Floats sums[kPredictionRank];
 #pragma GCC unroll 8
   for (Floats& sum : sums) sum = hn::Zero(kFloats);
   for (std::size_t column = 0; column < row.size(); column += kLaneCount) {

@@ -40,12 +40,12 @@ Bytes read_payload_bytes(const DecodingSources& sources, std::uint64_t offset, s
   return bytes;
 }
 
-EncodedBlock read_twin(const DecodingSources& sources, std::uint64_t offset) {
+EncodedBlock read_referenced_block(const DecodingSources& sources, std::uint64_t offset) {
   const Bytes fields =
       read_payload_bytes(sources, offset + 1, read_payload_bytes(sources, offset, 1).front());
   const BlockHeader header = attribute_to_payload([&] { return decode_block_header(fields); });
   if (uses_twin(header.method) || header.size_bytes > kMaximumBlockBytes)
-    throw Error(ErrorCode::kInvalidArgument, "invalid payload: the block at offset={} cannot be a twin",
+    throw Error(ErrorCode::kInvalidArgument, "invalid payload: the block at offset={} cannot be referenced",
                 offset);
   return {header, read_payload_bytes(sources, offset + 1 + fields.size(), header.body_bytes)};
 }
@@ -131,7 +131,7 @@ std::vector<EncodedBlock> BlockSplitter::append_bytes(ByteView bytes) {
   while (!bytes.empty()) {
     if (offset_ < verbatim_bytes_) {
       const std::uint32_t size = std::min({bytes.size(), verbatim_bytes_ - offset_, kMaximumBlockBytes});
-      block_ = {{BlockMethod::kRaw, size, compute_crc32c(bytes.first(size)), size}};
+      block_ = EncodedBlock{{BlockMethod::kRaw, size, compute_crc32c(bytes.first(size)), size}};
     }
     if (!block_) bytes = append_header_bytes(bytes);
     if (!block_) break;
@@ -147,7 +147,8 @@ ByteView BlockSplitter::append_header_bytes(ByteView bytes) {
   const std::size_t size = 1 + (header_bytes_.empty() ? bytes.front() : header_bytes_.front());
   bytes = fill_to_size(header_bytes_, size, bytes);
   if (header_bytes_.size() < size) return bytes;
-  block_ = {attribute_to_payload([&] { return decode_block_header(ByteView(header_bytes_).subspan(1)); })};
+  block_ = EncodedBlock{
+      attribute_to_payload([&] { return decode_block_header(ByteView(header_bytes_).subspan(1)); })};
   if (uses_twin(block_->header.method)) check_reference(block_->header.reference_offset, 1, offset_);
   return bytes;
 }
@@ -157,8 +158,8 @@ std::vector<Buffer> decode_blocks(std::span<const EncodedBlock> blocks, const De
   std::vector<const EncodedBlock*> required_blocks;
   for (const EncodedBlock& block : blocks) {
     const std::uint64_t offset = block.header.reference_offset;
-    required_blocks.push_back(uses_twin(block.header.method) ? &(twins[offset] = read_twin(sources, offset))
-                                                             : &block);
+    required_blocks.push_back(
+        uses_twin(block.header.method) ? &(twins[offset] = read_referenced_block(sources, offset)) : &block);
     check_reference(0, required_blocks.back()->header.size_bytes, 2 * block.header.size_bytes);
   }
   const BaseExtents base(required_blocks, sources);
@@ -173,6 +174,11 @@ std::vector<Buffer> decode_blocks(std::span<const EncodedBlock> blocks, const De
         decode_one(block, has_twin ? decode_one(twins.at(block.header.reference_offset), {}) : Buffer()));
   }
   return outputs;
+}
+
+Buffer decode_block_at(std::uint64_t payload_offset, const DecodingSources& sources) {
+  const EncodedBlock block = read_referenced_block(sources, payload_offset);
+  return decode_blocks({&block, 1}, sources).front();
 }
 
 ByteSource create_decoding_source(std::uint64_t verbatim_bytes, DecodingSources sources) {

@@ -33,6 +33,8 @@ class BlockSplitter {
 
 // Returns one buffer for each block.
 std::vector<Buffer> decode_blocks(std::span<const EncodedBlock> blocks, const DecodingSources& sources);
+// For a block that has no twin and at most kMaximumBlockBytes.
+Buffer decode_block_at(std::uint64_t payload_offset, const DecodingSources& sources);
 
 // Decodes a whole payload, on the thread that reads the result. It does not check the file's size or hash.
 ByteSource create_decoding_source(std::uint64_t verbatim_bytes, DecodingSources sources);

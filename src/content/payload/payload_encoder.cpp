@@ -8,6 +8,7 @@
 
 #include "content/payload/block_codec.h"
 #include "content/payload/byte_codecs.h"
+#include "core/parallel_jobs.h"
 
 namespace obt {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kMinimumEncodedFileBytes = 2 * kKibibyte;
 constexpr std::size_t kMaximumPendingBytes = 48 * kMebibyte;
 constexpr std::size_t kMaximumPendingBlockCount = 512;
+constexpr int kMaximumThreadCount = 8;
 
 class PayloadEncoder {
  public:
@@ -31,7 +33,10 @@ class PayloadEncoder {
     while (!reader_.is_at_end()) {
       const InputBlock block = reader_.read_block();
       file_.size_bytes += block.bytes.size();
-      has_tensors |= block.is_tensor;
+      if (file_.size_bytes > kMaximumPayloadBytes)
+        throw Error(ErrorCode::kInvalidArgument, "the file exceeds the limit of {} bytes",
+                    kMaximumPayloadBytes);
+      has_tensors |= block.type.has_value();
       if (!hasher_ && can_stay_verbatim(block)) {
         append_payload(block.bytes.get_view());
         file_.verbatim_bytes = payload_bytes_;
@@ -54,10 +59,6 @@ class PayloadEncoder {
     std::future<void> hashing;
     std::future<EncodedBlock> encoding;
   };
-  struct TwinLocation {
-    IndexedBlock entry;
-    std::uint64_t payload_offset = 0;
-  };
 
   bool can_stay_verbatim(const InputBlock& block) {
     if (block.is_tensor) return false;
@@ -70,7 +71,8 @@ class PayloadEncoder {
 
   void end_verbatim_prefix() {
     hasher_ = payload_bytes_ == 0 ? Sha256Hasher() : sink_.copy_hasher();
-    if (payload_bytes_ > 0 || !reader_.has_found_container()) options_.copy.reset();
+    is_indexed_ = payload_bytes_ == 0 && reader_.has_found_container();
+    if (!is_indexed_) options_.copy.reset();
     if (options_.thread_count == 0 || reader_.is_at_end()) return;
     hashing_pool_.emplace(1);
     encoding_pool_.emplace(options_.thread_count);
@@ -83,7 +85,7 @@ class PayloadEncoder {
   }
 
   void submit_block(const InputBlock& block) {
-    const std::optional<TwinLocation> twin = locate_twin(block);
+    const std::optional<IndexedBlock> twin = locate_twin(block);
     pending_bytes_ += block.bytes.size();
     pending_blocks_.push_back(
         {{block.key, block.offset, static_cast<std::uint32_t>(block.bytes.size())},
@@ -91,13 +93,13 @@ class PayloadEncoder {
          start_job(encoding_pool_, [this, block, twin] { return process_block(block, twin); })});
   }
 
-  std::optional<TwinLocation> locate_twin(const InputBlock& block) {
+  std::optional<IndexedBlock> locate_twin(const InputBlock& block) {
     if (!block.twin_offset || !options_.copy) return std::nullopt;
     while (!pending_blocks_.empty() && pending_blocks_.front().entry.offset <= *block.twin_offset)
       emit_oldest_block();
     const auto entry = std::ranges::lower_bound(file_.index, *block.twin_offset, {}, &IndexedBlock::offset);
     if (entry == file_.index.end()) return std::nullopt;
-    return TwinLocation{*entry, payload_offsets_[entry - file_.index.begin()]};
+    return *entry;
   }
 
   void emit_oldest_block() {
@@ -105,10 +107,8 @@ class PayloadEncoder {
     pending.hashing.get();
     const EncodedBlock block = pending.encoding.get();
     pending.entry.crc = block.header.crc;
-    if (options_.copy && file_.index.size() < kMaximumIndexedBlockCount) {
-      file_.index.push_back(pending.entry);
-      payload_offsets_.push_back(payload_bytes_);
-    }
+    pending.entry.payload_offset = payload_bytes_;
+    if (is_indexed_ && file_.index.size() < kMaximumIndexedBlockCount) file_.index.push_back(pending.entry);
     pending_bytes_ -= pending.entry.size_bytes;
     pending_blocks_.pop_front();
     file_.uses_base |= uses_base(block.header.method);
@@ -123,14 +123,14 @@ class PayloadEncoder {
 
   // The methods below run on the encoding threads.
 
-  EncodedBlock process_block(const InputBlock& block, const std::optional<TwinLocation>& twin) const {
+  EncodedBlock process_block(const InputBlock& block, const std::optional<IndexedBlock>& twin) const {
     const ByteView bytes = block.bytes.get_view();
     const std::uint32_t crc = compute_crc32c(bytes);
     if (options_.copy) options_.copy->write_range(block.offset, bytes);
     const IndexedBlock* base_entry = find_base_entry(block);
     BlockReferences references;
     if (base_entry != nullptr) references.base = read_if_intact(options_.base->read_range, *base_entry);
-    if (twin) references.twin = read_if_intact(options_.copy->read_range, twin->entry);
+    if (twin) references.twin = read_if_intact(options_.copy->read_range, *twin);
 
     EncodedBlock encoded = encode_block(block, crc, references, options_.other_method);
     if (!decodes_to(encoded, references, bytes)) {
@@ -147,7 +147,7 @@ class PayloadEncoder {
   }
 
   const IndexedBlock* find_base_entry(const InputBlock& block) const {
-    if (!options_.base) return nullptr;
+    if (!options_.base || block.bytes.size() > kMaximumBlockBytes) return nullptr;
     const auto entries = std::ranges::equal_range(options_.base->index, block.key, {}, &IndexedBlock::key);
     return !entries.empty() && entries.front().size_bytes == block.bytes.size() ? &entries.front() : nullptr;
   }
@@ -164,6 +164,7 @@ class PayloadEncoder {
 
   static bool decodes_to(const EncodedBlock& encoded, const BlockReferences& references, ByteView expected) {
     try {
+      decode_block_header(encode_value(encoded.header));
       return as_text(decode_block(encoded, references).get_view()) == as_text(expected);
     } catch (const Error&) {
       return false;
@@ -174,7 +175,7 @@ class PayloadEncoder {
   EncoderOptions options_;
   BlockReader reader_;
   EncodedFile file_;
-  std::vector<std::uint64_t> payload_offsets_;  // Of the blocks in file_.index.
+  bool is_indexed_ = false;
   std::uint64_t payload_bytes_ = 0;
   std::optional<Sha256Hasher> hasher_;  // Absent during the verbatim prefix.
   std::deque<PendingBlock> pending_blocks_;
@@ -189,6 +190,19 @@ class PayloadEncoder {
 EncodedFile encode_file(const ByteSource& source, const PayloadSink& sink, EncoderOptions options) {
   return PayloadEncoder(source, sink, std::move(options)).encode_blocks();
 }
+
+void describe_payload(Content& content, const EncodedFile& file, std::uint64_t payload_bytes,
+                      const Sha256Digest& payload_sha256) {
+  content.size_bytes = file.size_bytes;
+  content.sha256 = file.sha256.value_or(payload_sha256);
+  content.compression = file.sha256 ? Compression::kBlocks : Compression::kNone;
+  content.payload_bytes = payload_bytes;
+  content.payload_sha256 = payload_sha256;
+  content.verbatim_bytes = file.sha256 ? file.verbatim_bytes : 0;
+  if (!file.uses_base) content.base.reset();
+}
+
+int count_encoder_threads() { return std::min(count_usable_cores(), kMaximumThreadCount); }
 
 RangeReader create_range_reader(std::shared_ptr<File> file) {
   return [file = std::move(file)](std::uint64_t offset, MutableByteView bytes) {

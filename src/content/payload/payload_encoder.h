@@ -5,6 +5,7 @@
 #include "content/bulk_file.h"
 #include "content/payload/block_format.h"
 #include "manifest/hash_chain.h"
+#include "manifest/manifest.h"
 
 namespace obt {
 
@@ -13,8 +14,9 @@ struct IndexedBlock {
   std::uint64_t offset = 0;
   std::uint32_t size_bytes = 0;
   std::uint32_t crc = 0;
+  std::uint64_t payload_offset = 0;
 
-  OBT_FIELDS(key, offset, size_bytes, crc)
+  OBT_FIELDS(key, offset, size_bytes, crc, payload_offset)
 };
 
 // An earlier version of the file. A block that cannot be read, or fails its CRC, is not used.
@@ -48,11 +50,16 @@ struct EncodedFile {
   std::uint64_t verbatim_bytes = 0;    // The payload starts with this much of the file, and then has blocks.
   std::optional<Sha256Digest> sha256;  // Absent if the payload is the file.
   bool uses_base = false;
-  std::vector<IndexedBlock> index;  // Empty unless the file has tensors and was written to the copy.
+  std::vector<IndexedBlock> index;  // Empty unless the file has float tensors and no verbatim prefix.
 };
 
 // Rethrows the exceptions of `source` and `sink`, which it calls on the caller's thread only.
 EncodedFile encode_file(const ByteSource& source, const PayloadSink& sink, EncoderOptions options);
+
+// Sets the sizes, hashes and compression, and clears a base that was not used.
+void describe_payload(Content& content, const EncodedFile& file, std::uint64_t payload_bytes,
+                      const Sha256Digest& payload_sha256);
+int count_encoder_threads();  // More would wait for the file's SHA-256.
 
 // Throws kMalformedData for a range beyond the end of the file.
 RangeReader create_range_reader(std::shared_ptr<File> file);

@@ -31,6 +31,7 @@ class SpaceLinkMeter {
       const IntervalSet& backlog_times = backlog_times_[{crossing.pass->node, crossing.direction}];
       if (!backlog_times.contains_range(to_time_range(crossing.time, crossing.time + 1ns))) continue;
       crossing.pass->get_usage(crossing.direction).new_bytes += crossing.new_bytes;
+      crossing.pass->get_usage(crossing.direction).new_file_bytes += crossing.new_bytes;
     }
     return std::move(usage_);
   }
@@ -81,6 +82,8 @@ class SpaceLinkMeter {
     if (new_bytes == 0) return;
     if (is_measured(run_.rows[row_index].outcome)) {
       usage.new_bytes += new_bytes;
+      usage.new_file_bytes += 1.0 * run_.scenario.transfers[row_index].size_bytes /
+                              run_.rows[row_index].payload_bytes * new_bytes;
     } else {
       excluded_crossings_.push_back({&pass, event.direction, observed.time, new_bytes});
     }

@@ -102,6 +102,14 @@ std::optional<Percentiles> compute_percentiles(std::vector<Duration> samples) {
 
 std::optional<double> LinkUsage::get_efficiency() const { return compute_ratio(new_bytes, capacity_bytes); }
 
+std::optional<double> LinkUsage::get_file_efficiency() const {
+  return compute_ratio(new_file_bytes, capacity_bytes);
+}
+
+std::optional<double> LinkUsage::get_compression_ratio() const {
+  return compute_ratio(new_file_bytes, new_bytes);
+}
+
 std::optional<double> LinkUsage::get_duplicate_fraction() const {
   return compute_ratio(duplicate_bytes, new_bytes);
 }
@@ -112,6 +120,7 @@ LinkUsage& LinkUsage::operator+=(const LinkUsage& other) {
   duplicate_bytes += other.duplicate_bytes;
   sent_bytes += other.sent_bytes;
   repair_bytes += other.repair_bytes;
+  new_file_bytes += other.new_file_bytes;
   return *this;
 }
 

@@ -19,8 +19,11 @@ struct LinkUsage {
   std::uint64_t duplicate_bytes = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t repair_bytes = 0;
+  double new_file_bytes = 0;  // What new_bytes decode to.
 
   std::optional<double> get_efficiency() const;
+  std::optional<double> get_file_efficiency() const;
+  std::optional<double> get_compression_ratio() const;
   std::optional<double> get_duplicate_fraction() const;
   LinkUsage& operator+=(const LinkUsage& other);
 };

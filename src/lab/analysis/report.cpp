@@ -36,6 +36,8 @@ ReportJson format_percentiles(const std::optional<Percentiles>& samples, Duratio
 
 ReportJson format_link_usage(const LinkUsage& usage) {
   return {{"efficiency", format_number(usage.get_efficiency())},
+          {"file_efficiency", format_number(usage.get_file_efficiency())},
+          {"compression_ratio", format_number(usage.get_compression_ratio())},
           {"capacity_bytes", static_cast<std::uint64_t>(usage.capacity_bytes)},
           {"sent_bytes", usage.sent_bytes},
           {"new_bytes", usage.new_bytes},
@@ -99,11 +101,19 @@ std::string format_line(std::string_view label, std::string_view text) {
   return fmt::format("  {:<22}{}\n", label, text);
 }
 
+std::string format_compression_line(const LinkUsage& usage) {
+  if (usage.get_compression_ratio().value_or(1) <= 1) return {};
+  return format_line("  in file bytes",
+                     fmt::format("{:.4f} (compression ratio {:.2f})", *usage.get_file_efficiency(),
+                                 *usage.get_compression_ratio()));
+}
+
 std::string format_usage_line(std::string_view label, const LinkUsage& usage) {
   if (!usage.get_efficiency()) return {};
   return format_line(label, fmt::format("{:.4f} ({:.1f} MB new, {:.1f} MB duplicate, {:.1f} MB repair)",
                                         *usage.get_efficiency(), usage.new_bytes / 1e6,
-                                        usage.duplicate_bytes / 1e6, usage.repair_bytes / 1e6));
+                                        usage.duplicate_bytes / 1e6, usage.repair_bytes / 1e6)) +
+         format_compression_line(usage);
 }
 
 std::string format_percentile_line(std::string_view label, const std::optional<Percentiles>& values) {
@@ -157,6 +167,10 @@ ReportJson format_report_json(const Scenario& scenario, const Report& report) {
           {"end_s", to_seconds(metrics.end_time)},
           {"downlink_efficiency", metrics.downlink.get_efficiency().value_or(0)},
           {"uplink_efficiency", metrics.uplink.get_efficiency().value_or(0)},
+          {"downlink_file_efficiency", metrics.downlink.get_file_efficiency().value_or(0)},
+          {"uplink_file_efficiency", metrics.uplink.get_file_efficiency().value_or(0)},
+          {"downlink_compression_ratio", format_number(metrics.downlink.get_compression_ratio())},
+          {"uplink_compression_ratio", format_number(metrics.uplink.get_compression_ratio())},
           {"push_latency_s", format_percentiles(metrics.push_latency)},
           {"pending_push_count", metrics.pending_push_count},
           {"pull_latency_s", format_percentiles(metrics.pull_latency)},

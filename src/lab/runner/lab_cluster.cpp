@@ -23,12 +23,12 @@ void put_shards(const Scenario& scenario, const ClusterConfig& config, const Int
   const std::unique_ptr<Archive> archive = open_archive(config.archive, "lab", file_system, random);
   run_parallel_jobs(scenario.transfers.size(), [&](std::size_t index) {
     if (scenario.transfers[index].direction != Direction::kPull) return;
-    const std::unique_ptr<ShardWriter> writer = archive->begin_shard(format_transfer_name(index), false);
-    ContentGenerator(scenario, index).stream_bytes([&](ByteView bytes) {
-      interrupts.throw_if_interrupted();
-      writer->append_bytes(bytes);
-    });
-    writer->commit_shard();
+    const auto read_content =
+        [&, source = ContentGenerator(scenario, index).create_source()](MutableByteView buffer) {
+          interrupts.throw_if_interrupted();
+          return source(buffer);
+        };
+    archive->put_shard({.object = format_transfer_name(index), .source = read_content});
   });
 }
 

@@ -136,14 +136,7 @@ Json Workload::submit_row(ApiClient& client, std::size_t row_index) const {
   if (row.direction == Direction::kPull)
     return client.pull_shard(submission, scenario_.get_node(row.node).name);
 
-  const ContentGenerator generator(scenario_, row_index);
-  std::uint64_t offset = 0;
-  return client.push_file(submission, [&](MutableByteView buffer) {
-    const std::size_t size = std::min<std::uint64_t>(buffer.size(), row.size_bytes - offset);
-    generator.fill_bytes(offset, buffer.first(size));
-    offset += size;
-    return size;
-  });
+  return client.push_file(submission, ContentGenerator(scenario_, row_index).create_source());
 }
 
 void Workload::abandon_row(const ScenarioEvent& event) {

@@ -1,6 +1,7 @@
 #include "lab/simulator/drain_monitor.h"
 
 #include "lab/scenario_cluster.h"
+#include "lab/simulator/base_faults.h"
 #include "lab/simulator/durability_audit.h"
 #include "store/payload/stored_extents.h"
 
@@ -100,6 +101,8 @@ std::optional<std::string> DrainMonitor::find_stored_data() const {
 
 void DrainMonitor::audit_failure(const TransferStatus& status) {
   const std::optional<std::size_t> row_index = context_.find_row_index(status.id);
+  if (status.reason.code == ReasonCode::kBaseLost && could_faults_destroy_base(context_, status.orbital_node))
+    return;
   if (!could_faults_destroy(status)) {
     return context_.add_violation(
         Promise::kCustody, row_index,

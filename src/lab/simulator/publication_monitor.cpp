@@ -58,10 +58,22 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
 }
 
 void PublicationMonitor::delete_pulled_files() {
+  delete_files_if([&](const ObservedFile& file) {
+    return file.direction == Direction::kPull && context_.get_time() >= file.time + kPulledFileLifetime;
+  });
+}
+
+void PublicationMonitor::delete_files(NodeId orbital_node, Direction direction) {
+  delete_files_if([&](const ObservedFile& file) {
+    return file.node == orbital_node && file.direction == direction &&
+           !unaudited_pushes_.contains(parse_transfer_name(file.name).value());
+  });
+}
+
+void PublicationMonitor::delete_files_if(const std::function<bool(const ObservedFile&)>& is_selected) {
   std::erase_if(present_files_, [&](const PresentFile& present) {
     const ObservedFile& file = context_.observation.files[present.file_index];
-    if (file.direction == Direction::kPush || context_.get_time() < file.time + kPulledFileLifetime)
-      return false;
+    if (!is_selected(file)) return false;
     if (!present.disk->take_durable_snapshot(file.path)) return false;  // Its publication is not finished.
     verify_file(present);
     spdlog::info("user deletes {}", file.path);

@@ -15,6 +15,7 @@ class PublicationMonitor {
   void audit_release(const SimulatedNode& node,
                      const TransferId& id);  // A visible push must be durable by then.
   void delete_pulled_files();
+  void delete_files(NodeId orbital_node, Direction direction);
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
 
  private:
@@ -29,6 +30,7 @@ class PublicationMonitor {
   };
 
   void record_recovered_file(const SimulatedNode& node, const Path& path);
+  void delete_files_if(const std::function<bool(const ObservedFile&)>& is_selected);
   void record_file(const SimulatedNode& node, const Path& root, const Path& path);
   void verify_file(const PresentFile& present);
 

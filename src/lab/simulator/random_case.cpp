@@ -29,6 +29,7 @@ class CaseGenerator {
     passes_ = scenario_.contacts;
     for (const NodeId node : orbital_nodes_) add_drain_passes(node);
     for (std::uint64_t count = random_.draw_integer(1, 14); count > 0; --count) add_transfer();
+    if (scenario_.seed >= kFirstCheckpointSeed) add_checkpoint_series();
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
     for (int count = draw_choice<int>({0, 1, 3, 6, 12}); count > 0; --count) add_event();
     if (random_.draw_bool(0.3)) add_archive_outage();
@@ -168,6 +169,29 @@ class CaseGenerator {
     }
     transfer.priority = draw_choice<std::int32_t>({0, 0, 0, -1, 5});
     scenario_.transfers.push_back(transfer);
+  }
+
+  // Most faults come just after a submission, while its delta is pending.
+  void add_checkpoint_series() {
+    using enum BaseFaultType;
+    const NodeId node = draw_choice(orbital_nodes_);
+    const std::uint64_t size_bytes = random_.draw_integer(40'000, 160'000);
+    scenario_.transfers.resize(scenario_.transfers.size() / 3);
+    for (int index = 0; index < 12; ++index) {
+      const Duration time = index < 2 ? 0s : draw_time();
+      scenario_.transfers.push_back({.time = time,
+                                     .node = node,
+                                     .direction = index % 3 == 1 ? Direction::kPull : Direction::kPush,
+                                     .stream = "model",
+                                     .size_bytes = size_bytes,
+                                     .content = ContentKind::kCheckpoint});
+      if (random_.draw_bool(0.7)) continue;
+      const Duration fault_time = time + random_.draw_duration(0s, 1s);
+      if (random_.draw_bool(0.7)) result_.base_faults.push_back({kPrunedFiles, node, fault_time});
+      result_.base_faults.push_back(
+          {draw_choice<BaseFaultType>({kLostPins, kCorruptPin, kCorruptCopy, kDeletedInboxFiles}), node,
+           fault_time});
+    }
   }
 
   void add_event() {

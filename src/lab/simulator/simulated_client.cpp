@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lab/content_generator.h"
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
 #include "manifest/hash_chain.h"
@@ -15,15 +16,11 @@ constexpr Duration kRetryInterval = 200ms;
 
 void SimulatedClient::prepare_sources(Archive& archive) {
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
-    const bool is_pull = context_.scenario.transfers[index].direction == Direction::kPull;
-    const auto shard = is_pull ? archive.begin_shard(format_transfer_name(index), false) : nullptr;
-    Sha256Hasher hasher;
-    stream_content(index, [&](ByteView bytes) {
-      hasher.append_bytes(bytes);
-      if (shard) shard->append_bytes(bytes);
-    });
-    if (shard) shard->commit_shard();
-    context_.observation.transfers[index].source_sha256 = hasher.get_digest();
+    const ContentGenerator content(context_.scenario, index);
+    if (context_.scenario.transfers[index].direction == Direction::kPull)
+      archive.put_shard({.object = format_transfer_name(index), .source = content.create_source()});
+    context_.observation.transfers[index].source_sha256 =
+        compute_streamed_sha256(std::bind_front(&ContentGenerator::stream_bytes, content));
   }
 }
 
@@ -194,22 +191,21 @@ void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,
                                [=, this, &node](const Engine::PushStart& start) {
                                  if (const auto* status = std::get_if<TransferStatus>(&start))
                                    return callback(*status);
-                                 write_push(node, row_index, std::get<std::shared_ptr<IngestWriter>>(start),
+                                 write_push(node, row_index, std::get<std::shared_ptr<PushWriter>>(start),
                                             callback);
                                });
 }
 
 void SimulatedClient::write_push(SimulatedNode& node, std::size_t row_index,
-                                 const std::shared_ptr<IngestWriter>& writer,
+                                 const std::shared_ptr<PushWriter>& writer,
                                  const Engine::StatusCallback& callback) {
   const auto write_content = [=, this] {
-    stream_content(row_index, [&](ByteView bytes) { writer->append_bytes(bytes); });
-    writer->finish_writing();
+    writer->write_file(ContentGenerator(context_.scenario, row_index).create_source());
   };
   node.get_loop().submit_work(
       WorkLane::kWrite, write_content, [=, this, &node](const std::optional<Error>& error) {
         if (!error) {
-          context_.row_indexes[writer->get_descriptor().id] = row_index;
+          context_.row_indexes[writer->get_payload()->get_descriptor().id] = row_index;
           return node.get_engine().commit_push(writer, callback);
         }
         spdlog::info("writing row {} failed: {}", row_index + 1, error->what());
@@ -232,18 +228,10 @@ void SimulatedClient::record_reply(SimulatedNode& node, std::size_t row_index, c
   // After a restart, the reply may be to a repeated submission whose ranges have already been evicted.
   if (status.direction == Direction::kPush && !is_final(status.state) && status.custody_bytes == 0 &&
       node.get_start_count() == 1) {
-    audit_durable_ranges(context_, node, status.id,
-                         Range{0, context_.scenario.transfers[row_index].size_bytes});
+    audit_durable_ranges(context_, node, status.id, Range{0, status.content->payload_bytes});
   }
   if (const auto successor = successor_indexes_.find(row_index); successor != successor_indexes_.end())
     schedule_submission(successor->second);
-}
-
-void SimulatedClient::stream_content(std::size_t row_index, const ByteSink& sink) const {
-  const std::uint64_t size_bytes = context_.scenario.transfers[row_index].size_bytes;
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += kMebibyte) {
-    sink(context_.generate_content(row_index, {offset, std::min(size_bytes, offset + kMebibyte)}));
-  }
 }
 
 }  // namespace obt

@@ -30,10 +30,9 @@ class SimulatedClient {
   void change_priority(const PriorityChange& change);
   void schedule_submission(std::size_t row_index);
   void submit_push(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
-  void write_push(SimulatedNode& node, std::size_t row_index, const std::shared_ptr<IngestWriter>& writer,
+  void write_push(SimulatedNode& node, std::size_t row_index, const std::shared_ptr<PushWriter>& writer,
                   const Engine::StatusCallback& callback);
   void record_reply(SimulatedNode& node, std::size_t row_index, const TransferStatus& status);
-  void stream_content(std::size_t row_index, const ByteSink& sink) const;
 
   SimulationContext& context_;
   SimulatedNodes& nodes_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/file_operations.h"
+#include "lab/simulator/base_faults.h"
 #include "lab/simulator/drain_monitor.h"
 #include "lab/simulator/durability_audit.h"
 #include "lab/simulator/event_log.h"
@@ -27,6 +28,11 @@ class Simulation final : private NodeObserver {
     for (const NodeConfig& config : context_.cluster.nodes) add_node(config);
     for (auto& [id, node] : nodes_) node.start_process();
     faults_.schedule_faults();
+    for (const BaseFault& fault : context_.settings.base_faults) {
+      context_.scheduler.schedule_at(fault.time, [this, &fault] {
+        apply_base_fault(context_, nodes_.at(fault.orbital_node), publications_, fault.type);
+      });
+    }
     client_.schedule_submissions();
     client_.schedule_operator_actions();
   }

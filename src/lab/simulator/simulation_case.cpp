@@ -26,6 +26,7 @@ std::string format_transfer(const Scenario& scenario, std::size_t index) {
   if (transfer.deadline) text += fmt::format(" deadline={:.3f}", to_seconds(*transfer.deadline));
   if (transfer.if_infeasible == InfeasiblePolicy::kRefuse) text += " if_infeasible=refuse";
   if (transfer.content == ContentKind::kText) text += " content=text";
+  if (transfer.content == ContentKind::kCheckpoint) text += " content=checkpoint";
   if (transfer.ordered_by != kNoNode) text += " ordered_by=" + scenario.get_node(transfer.ordered_by).name;
   return text + "\n";
 }

@@ -28,6 +28,21 @@ struct DeviceFault {
   bool waits_for_activity = false;
 };
 
+enum class BaseFaultType {
+  kPrunedFiles,  // A user deletes the node's visible pushes.
+  kLostPins,
+  kCorruptPin,
+  kCorruptCopy,  // On the orbital node's disk.
+  kDeletedInboxFiles,
+  kMaximum = kDeletedInboxFiles
+};
+
+struct BaseFault {
+  BaseFaultType type = BaseFaultType::kPrunedFiles;
+  NodeId orbital_node = kNoNode;
+  Duration time{};
+};
+
 struct StationDrain {
   NodeId station = kNoNode;
   Duration start{};
@@ -61,6 +76,7 @@ using PacketFilter =
 struct SimulationCase {
   Scenario scenario;
   std::vector<DeviceFault> device_faults;
+  std::vector<BaseFault> base_faults;
   std::optional<StationDrain> station_drain;
   std::vector<PriorityChange> priority_changes;
   std::vector<Decommission> decommissions;
@@ -79,6 +95,9 @@ struct SimulationCase {
   bool must_drain = false;
   bool deletes_pulled_files = false;  // Also before scenario.duration, as a user who consumes them does.
 };
+
+// From this seed on, a case also has series of checkpoints, and faults of their bases.
+inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
 
 // A small fleet with a random workload and random faults, followed by fault-free contacts.
 SimulationCase generate_random_case(std::uint64_t seed);

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "lab/content_generator.h"
 #include "lab/scenario_cluster.h"
 
 namespace obt {
@@ -22,12 +21,6 @@ SimulationContext::SimulationContext(const SimulationCase& simulation_case)
 std::optional<std::size_t> SimulationContext::find_row_index(const TransferId& id) const {
   const auto entry = row_indexes.find(id);
   return entry == row_indexes.end() ? std::nullopt : std::optional(entry->second);
-}
-
-Bytes SimulationContext::generate_content(std::size_t row_index, Range range) const {
-  Bytes bytes(range.size());
-  ContentGenerator(scenario, row_index).fill_bytes(range.begin, bytes);
-  return bytes;
 }
 
 void SimulationContext::add_violation(Promise promise, std::optional<std::size_t> row_index,

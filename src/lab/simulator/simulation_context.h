@@ -13,7 +13,6 @@ struct SimulationContext {
 
   Duration get_time() const { return scheduler.get_elapsed_time(); }
   std::optional<std::size_t> find_row_index(const TransferId& id) const;
-  Bytes generate_content(std::size_t row_index, Range range) const;
   void add_violation(Promise promise, std::optional<std::size_t> row_index, std::string message);
 
   const SimulationCase& settings;

@@ -22,6 +22,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
       registry_(registry),
       space_(space),
       tickets_(environment.store),
+      bases_(environment, space),
       publisher_(create_inbox_publisher(environment, *this)) {
   restore_pulls();
   ledger_.subscribe({EntryEvent::kManifestChanged}, std::bind_front(&Inbox::handle_manifest_change, this));
@@ -50,6 +51,7 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   if (const std::optional<Reason> reason = find_deadline_refusal(request, /*payload_bytes=*/1)) {
     registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
   } else {
+    request.offered_base = bases_.select_base(request.stream);
     request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
                       .boot_id = boot_id_};
     update_pull(registry_.register_transfer(request, submission.idempotency_key));
@@ -192,6 +194,7 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
     request.state = state;
     request.sequence = sequence;
   });
+  bases_.close_pull(*entry.manifest);
 }
 
 void Inbox::update_pull(CustodyEntry& entry) {
@@ -204,6 +207,7 @@ void Inbox::update_pull(CustodyEntry& entry) {
                       .can_receive = is_active && request.content.has_value()});
   waiting_streams_.set_membership(request.stream, queue_.find_first_unordered(request.stream) != nullptr);
   unavailable_ids_.set_membership(entry.id, failure && failure->code != ReasonCode::kContentInvalid);
+  bases_.update_pull(request);
   if (!awaits_ticket(request)) {
     publisher_->add_manifest(request);
     if (entry.is_abandonment_requested) publisher_->request_abandonment(entry.id);
@@ -251,7 +255,8 @@ bool Inbox::lacks_ticket(const CustodyEntry& entry) const {
 }
 
 void Inbox::handle_outcome(const PublicationOutcome& outcome) {
-  if (outcome.state == TransferState::kVisible) space_.add_file(outcome.path, *outcome.manifest.content);
+  if (outcome.state == TransferState::kVisible && !is_supply_stream(outcome.manifest.stream))
+    space_.add_file(outcome.path, *outcome.manifest.content);
   statuses_.publish_outcome(outcome);
   CustodyEntry* entry = ledger_.find_entry(outcome.manifest.id);
   if (entry == nullptr || entry->is_closed()) return;
@@ -267,6 +272,13 @@ void Inbox::handle_corrupt_ranges(const TransferId& id, const IntervalSet& range
 void Inbox::handle_failure(const TransferId& id, const std::string& reason) {
   failures_[id] = {ReasonCode::kContentInvalid, reason};
   update_pull(*ledger_.find_entry(id));
+}
+
+void Inbox::handle_missing_base(const TransferId& id) {
+  const CustodyEntry* entry = ledger_.find_entry(id);
+  if (entry == nullptr || ledger_.get_entries().size() >= kMaximumEntryCount) return;
+  if (const std::optional<Submission> supply = bases_.plan_supply(*entry->manifest))
+    submit_pull(*supply, [](const TransferStatus&) {});
 }
 
 void Inbox::handle_local_copy_mismatch(const TransferId& id) {

@@ -5,6 +5,7 @@
 #include "publication/publisher.h"
 #include "pull/messages.h"
 #include "pull/reply_table.h"
+#include "pull/sink/inbox_bases.h"
 #include "pull/sink/pull_queue.h"
 #include "pull/sink/ticket_store.h"
 #include "transfer/orbital/inbox_space.h"
@@ -31,6 +32,7 @@ class Inbox final : private PublisherClient {
   StalledPullList select_stalled_pulls();
   // Whether the pull lacks a ticket, and every earlier request of its stream has had its turn.
   bool is_next_request(const CustodyEntry& entry) const;
+  bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   PullQueue& get_queue() { return queue_; }
   const PullQueue& get_queue() const { return queue_; }
 
@@ -40,6 +42,7 @@ class Inbox final : private PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId& id) override;
+  void handle_missing_base(const TransferId& id) override;
 
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);
@@ -64,6 +67,7 @@ class Inbox final : private PublisherClient {
   TransferRegistry& registry_;
   InboxSpace& space_;
   TicketStore tickets_;
+  InboxBases bases_;
   PullQueue queue_{[this](const CustodyEntry& entry) { return schedule_.get_rank(entry); }};
   std::unique_ptr<Publisher> publisher_;  // It knows the pulls that do not await a ticket.
   std::set<TransferId> copied_ids_;

@@ -10,7 +10,8 @@ constexpr std::size_t kMaximumReclaimAttempts = 8;  // Each visits every reserva
 constexpr Duration kStatusDelayPerEntry = 200us;    // Updating a stream's statuses visits all its pulls.
 
 std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
-  return std::max(entry.manifest->content->size_bytes, entry.manifest->content->payload_bytes);
+  const Content& content = *entry.manifest->content;
+  return std::max(content.size_bytes, content.payload_bytes) + (content.base ? content.base->size_bytes : 0);
 }
 
 }  // namespace

@@ -22,8 +22,13 @@ bool is_shard_lost(const Error& error) {
 
 }  // namespace
 
-ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive)
-    : context_(context), ledger_(ledger), replies_(replies), archive_(archive) {
+ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
+                         int encoder_thread_count)
+    : context_(context),
+      ledger_(ledger),
+      replies_(replies),
+      archive_(archive),
+      encoder_thread_count_(encoder_thread_count) {
   ledger_.subscribe({EntryEvent::kManifestChanged}, [this](const CustodyEntry& entry) {
     const Manifest* reply = replies_.find_reply(entry.id);
     if (reply != nullptr && !reply->content) schedule_retry(entry.id);
@@ -39,6 +44,9 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
     jobs.emplace_back([this, &ticket] {
       try {
         ticket.content = archive_.find_shard(ticket.request.name);
+        if (ticket.content && ticket.request.offered_base)
+          ticket.content = archive_.select_delta(*std::exchange(ticket.content, std::nullopt),
+                                                 *ticket.request.offered_base, encoder_thread_count_);
       } catch (const Error& error) {
         if (!is_shard_lost(error)) throw;
         spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(ticket.request.id), error.what());

@@ -12,7 +12,8 @@ class ShardServer {
  public:
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
-  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive);
+  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
+              int encoder_thread_count);
 
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
@@ -45,6 +46,7 @@ class ShardServer {
   Ledger& ledger_;
   ReplyTable& replies_;
   Archive& archive_;
+  const int encoder_thread_count_;
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.

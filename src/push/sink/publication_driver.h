@@ -22,6 +22,7 @@ class PublicationDriver final : private PublisherClient {
   ObserverList<const CustodyEntry&, ObstacleKind> obstacle_observers;
   ObserverList<const PublicationOutcome&> outcome_observers;
   ObserverList<const CustodyEntry&> corruption_observers;  // Ranges failed verification and were dropped.
+  ObserverList<CustodyEntry&> missing_base_observers;
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
@@ -29,6 +30,9 @@ class PublicationDriver final : private PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}
+  void handle_missing_base(const TransferId& id) override {
+    if (CustodyEntry* entry = ledger_.find_entry(id)) missing_base_observers.notify_observers(*entry);
+  }
   std::size_t get_history_capacity() const override { return Catalog::kDefaultHistoryLimit; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   bool is_owner(NodeId orbital_node) const override {

@@ -12,7 +12,7 @@ constexpr Duration kStorageTimeoutInContact = 3s;
 
 PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage,
                        ChainWriter& chain, StatusPublisher& statuses, TransferSchedule& schedule,
-                       TransferRegistry& registry, InboxSpace& inbox_space)
+                       TransferRegistry& registry, InboxSpace& inbox_space, BaseCache& bases)
     : context_(context),
       peers_(peers),
       storage_(storage),
@@ -20,7 +20,8 @@ PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudg
       statuses_(statuses),
       schedule_(schedule),
       registry_(registry),
-      inbox_space_(inbox_space) {}
+      inbox_space_(inbox_space),
+      bases_(bases) {}
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
   Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
@@ -28,21 +29,29 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
   manifest.content = {.size_bytes = size_bytes,
                       .is_directory = submission.is_directory,
-                      .payload_bytes = size_bytes,
+                      .payload_bytes = submission.is_compressible ? 0 : size_bytes,
                       .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
   if (refuse_if_infeasible(manifest, callback)) return;
-  const auto start_upload = [this, submission, manifest, callback] {
-    const Writer writer = context_.store.begin_ingest(manifest.get_descriptor());
-    uploads_[writer] = {submission, manifest};
-    callback(writer);
-  };
-  request_storage({manifest, context_.get_time(), start_upload, callback});
+  const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
+  request_storage({manifest, context_.get_time(), grant_callback, callback});
+}
+
+PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manifest manifest) {
+  std::optional<std::uint64_t> unreserved_bytes = submission.size_bytes;
+  if (unreserved_bytes) *unreserved_bytes -= manifest.content->payload_bytes;
+  std::optional<EncodingPlan> plan = bases_.begin_upload(manifest, unreserved_bytes);
+  auto writer =
+      std::make_shared<PushWriter>(context_.store.begin_ingest(manifest.get_descriptor()), *manifest.content,
+                                   std::move(plan), /*is_reserved=*/unreserved_bytes == 0);
+  uploads_[writer] = {submission, manifest};
+  return writer;
 }
 
 void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
                              const std::function<void(std::optional<TransferStatus>)>& callback) {
   Manifest& manifest = uploads_.at(writer).manifest;
-  manifest.content->size_bytes = total_bytes;
+  manifest.content->payload_bytes = total_bytes;
+  manifest.content->size_bytes = uploads_.at(writer).submission.size_bytes.value_or(total_bytes);
   request_storage({manifest, context_.get_time(), [callback] { callback(std::nullopt); },
                    [this, writer, callback](const TransferStatus& status) {
                      cancel_push(writer);
@@ -51,26 +60,31 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
 }
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
-  auto [submission, manifest] = uploads_.at(writer);
-  cancel_push(writer);
-  Content& content = *manifest.content;
-  content.size_bytes = content.payload_bytes = writer->get_descriptor().size_bytes;
-  content.sha256 = content.payload_sha256 = writer->get_sha256();
-  if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback)) return;
+  auto [submission, manifest] = std::move(uploads_.extract(writer).mapped());
+  storage_.set_upload_bytes(manifest.id, 0);
+  manifest.content = writer->get_content();
+  if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback))
+    return bases_.release_transfer(manifest.id);
 
-  context_.store.adopt_payload(writer);
+  bases_.commit_upload(manifest, writer->take_index());
+  context_.counters.pushed_file_bytes += manifest.content->size_bytes;
+  context_.counters.pushed_payload_bytes += manifest.content->payload_bytes;
+  context_.store.adopt_payload(writer->get_payload());
   chain_.assign_position(manifest);
   CustodyEntry& entry = registry_.register_transfer(manifest, submission.idempotency_key);
   statuses_.reply_when_durable(entry.id, callback);
 }
 
 void PushIntake::cancel_push(const Writer& writer) {
-  if (const auto upload = uploads_.extract(writer)) storage_.set_upload_bytes(upload.mapped().manifest.id, 0);
+  const auto upload = uploads_.extract(writer);
+  if (!upload) return;
+  storage_.set_upload_bytes(upload.mapped().manifest.id, 0);
+  bases_.release_transfer(upload.mapped().manifest.id);
 }
 
 bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback) {
   const std::optional<std::string> reason =
-      schedule_.find_refusal_reason(manifest, manifest.content->size_bytes);
+      schedule_.find_refusal_reason(manifest, manifest.content->payload_bytes);
   if (!reason) return false;
   registry_.record_refusal(manifest, {ReasonCode::kDeadlineInfeasible, *reason}, DeadlineStatus::kInfeasible);
   statuses_.reply_when_durable(manifest.id, callback);
@@ -94,7 +108,7 @@ void PushIntake::serve_storage_requests() {
 // Returns false if the request is to wait.
 bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const Manifest& manifest = request.manifest;
-  const std::uint64_t size_bytes = manifest.content->size_bytes;
+  const std::uint64_t size_bytes = manifest.content->payload_bytes;
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
   if (size_bytes <= kMaximumPayloadBytes &&
       storage_.evict_until_free(subtract_saturating(size_bytes, reserved_bytes))) {
@@ -111,8 +125,8 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   registry_.record_refusal(
       manifest,
       {ReasonCode::kStorageExhausted,
-       fmt::format("not enough storage: size_bytes={} exceeds the {} bytes available of storage_bytes={}",
-                   size_bytes,
+       fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
+                   size_bytes == manifest.content->size_bytes ? "size_bytes" : "payload_bytes", size_bytes,
                    std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
                    storage_.get_capacity_bytes())},
       DeadlineStatus::kNone);

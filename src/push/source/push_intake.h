@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "push/source/base_cache.h"
 #include "push/source/chain_writer.h"
 #include "transfer/orbital/inbox_space.h"
 #include "transfer/orbital/transfer_registry.h"
@@ -11,11 +12,11 @@ namespace obt {
 
 class PushIntake {
  public:
-  using Writer = std::shared_ptr<IngestWriter>;
+  using Writer = std::shared_ptr<PushWriter>;
 
   PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage, ChainWriter& chain,
              StatusPublisher& statuses, TransferSchedule& schedule, TransferRegistry& registry,
-             InboxSpace& inbox_space);
+             InboxSpace& inbox_space, BaseCache& bases);
 
   void begin_push(const Submission& submission, const std::function<void(PushStart)>& callback);
   void extend_push(const Writer& writer, std::uint64_t total_bytes,
@@ -30,12 +31,13 @@ class PushIntake {
   };
 
   struct StorageRequest {
-    Manifest manifest;  // Its content has the size to reserve.
+    Manifest manifest;  // Its payload_bytes are to be reserved.
     MonotonicTime start_time;
     std::function<void()> grant_callback;
     StatusCallback refusal_callback;
   };
 
+  Writer start_upload(const Submission& submission, Manifest manifest);
   bool refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback);
   void request_storage(StorageRequest request);
   void serve_storage_requests();
@@ -49,6 +51,7 @@ class PushIntake {
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
   InboxSpace& inbox_space_;
+  BaseCache& bases_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;
   Timer storage_timer_{context_.loop, [this] { serve_storage_requests(); }};

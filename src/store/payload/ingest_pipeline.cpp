@@ -70,6 +70,13 @@ Buffer IngestPipeline::acquire_buffer(std::uint64_t offset) {
   return ring_.get_slice((offset - kInitialBytes) % ring_.size(), kChunkBytes);
 }
 
+Sha256Hasher IngestPipeline::copy_hasher() {
+  wait_for_chunks(0);
+  Sha256Hasher hasher = chain_.get_hasher();
+  hasher.append_bytes(buffer_.get_view().first(buffered_bytes_));
+  return hasher;
+}
+
 void IngestPipeline::finish_writing() {
   wait_for_chunks(0);
   workers_.reset();

@@ -19,6 +19,7 @@ class IngestPipeline final : public IngestWriter {
 
   void append_bytes(ByteView bytes) override;
   void append_source(const ByteSource& source) override;
+  Sha256Hasher copy_hasher() override;
   void finish_writing() override;
   PayloadDescriptor get_descriptor() const override;
   Sha256Digest get_sha256() const override { return chain_.get_digest(); }

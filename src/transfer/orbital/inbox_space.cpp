@@ -46,8 +46,11 @@ bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_byte
   if (size_bytes <= reserved_bytes) return true;
   // A pull that has data had its reservation before a restart.
   const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
+  // The reservation of the delta that waits for a supply includes the base.
+  const bool is_supply = entry.manifest && is_supply_stream(entry.manifest->stream);
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
+  if (!is_resumed && !is_supply &&
+      (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
   update_usage(entry);

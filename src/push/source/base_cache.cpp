@@ -1,0 +1,223 @@
+#include "push/source/base_cache.h"
+
+#include <spdlog/spdlog.h>
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kMinimumCopyBytes = 32 * kKibibyte;
+constexpr std::size_t kMaximumCopyCount = 256;
+// Bases that pending transfers need may take a quarter of the storage, and all copies together half.
+constexpr std::uint64_t kRequiredShareDivisor = 4;
+constexpr std::uint64_t kTotalShareDivisor = 2;
+
+}  // namespace
+
+BaseCache::BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
+                     int encoder_thread_count)
+    : context_(context),
+      file_system_(file_system),
+      storage_(storage),
+      encoder_thread_count_(encoder_thread_count),
+      directory_(context.cluster.get_node(context.self).data_directory / "bases" / "pushes") {
+  restore_copies(ledger);
+  remove_unknown_files();
+  storage_.set_cache(*this);
+  ledger.release_observers.add_observer([this](const CustodyEntry& entry) { release_transfer(entry.id); });
+}
+
+void BaseCache::restore_copies(Ledger& ledger) {
+  context_.store.visit_records(RecordTable::kBase, [&](ByteView, ByteView value) {
+    const auto record = decode_stored_value<Record>(value);
+    copies_[record.id] = {
+        record, std::make_shared<CheckpointCopy>(file_system_, directory_ / to_string(record.id), 0),
+        /*is_durable=*/true};
+    last_commit_number_ = std::max(last_commit_number_, record.commit_number);
+  });
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    const Content* content = entry.find_content();
+    if (entry.direction != Direction::kPush || content == nullptr || !content->base) continue;
+    for (Copy* copy : list_committed_copies(entry.manifest->stream)) {
+      if (copy->file == content->base && !base_ids_.contains(id)) add_dependent(id, *copy);
+    }
+  }
+}
+
+// They are of interrupted uploads and removals. No file here is the only copy of its bytes.
+void BaseCache::remove_unknown_files() {
+  std::set<Path> names;
+  for (const auto& [id, copy] : copies_) names.insert(to_string(id));
+  try {
+    if (!file_system_.get_status(directory_)) return;
+    for (const Path name : file_system_.list_directory(directory_)) {
+      if (!names.contains(name.stem())) file_system_.remove_path(directory_ / name);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("cannot clean {}: {}", directory_.string(), error.what());
+  }
+}
+
+std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
+                                                    std::optional<std::uint64_t> unreserved_bytes) {
+  if (!context_.cluster.get_node(context_.self).uses_compression) return std::nullopt;
+  EncodingPlan plan{encoder_thread_count_};
+  const std::uint64_t size_bytes = manifest.content->size_bytes;
+  if (unreserved_bytes && size_bytes < kMinimumCopyBytes) return plan;
+  if (Copy* base = select_base(manifest.stream, unreserved_bytes)) {
+    add_dependent(manifest.id, *base);
+    manifest.content->base = base->file;
+    plan.base = base->files;
+  }
+  // An upload that requests no further storage cannot make other copies yield.
+  const std::uint64_t limit_bytes = subtract_saturating(
+      storage_.get_free_bytes(), unreserved_bytes == 0 ? get_stored_bytes() - required_bytes_ : 0);
+  if (size_bytes > limit_bytes) return plan;
+  plan.copy =
+      std::make_shared<CheckpointCopy>(file_system_, directory_ / to_string(manifest.id), limit_bytes);
+  copies_[manifest.id] = {{.id = manifest.id, .stream = manifest.stream}, plan.copy};
+  return plan;
+}
+
+BaseCache::Copy* BaseCache::select_base(const std::string& stream,
+                                        std::optional<std::uint64_t> unreserved_bytes) {
+  for (Copy* copy : list_committed_copies(stream)) {
+    if (copy->file.sequence == 0 || !copy->is_durable || copy->is_suspended) continue;
+    const std::uint64_t size_bytes = copy->file.size_bytes;
+    const bool fits = required_bytes_ + size_bytes <= storage_.get_capacity_bytes() / kRequiredShareDivisor &&
+                      size_bytes + unreserved_bytes.value_or(size_bytes) <= storage_.get_free_bytes();
+    return copy->dependent_count > 0 || fits ? copy : nullptr;
+  }
+  return nullptr;
+}
+
+void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> index) {
+  Content& content = *manifest.content;
+  if (!content.base) remove_dependent(manifest.id);
+  for (const Copy* copy : list_committed_copies(manifest.stream)) {
+    if (copy->file.sequence != 0) content.oldest_base_sequence = copy->file.sequence;
+  }
+  if (!copies_.contains(manifest.id)) return;
+  Copy& copy = copies_.at(manifest.id);
+  if (index.empty() || copy.files->is_discarded() || is_supply_stream(manifest.stream) ||
+      content.size_bytes < kMinimumCopyBytes ||
+      content.size_bytes > storage_.get_capacity_bytes() / kRequiredShareDivisor) {
+    return remove_copy(manifest.id);
+  }
+  copy.commit_number = ++last_commit_number_;
+  copy.file = {0, manifest.name, content.size_bytes, content.sha256, content.is_directory};
+  limit_disposable_bytes(
+      subtract_saturating(storage_.get_capacity_bytes() / kTotalShareDivisor, required_bytes_));
+  content.can_be_base = copies_.contains(manifest.id);
+  if (content.can_be_base) make_durable(copy, std::move(index));
+}
+
+void BaseCache::make_durable(const Copy& copy, std::vector<IndexedBlock> index) {
+  context_.loop.submit_work(
+      WorkLane::kArchive, [files = copy.files, index = std::move(index)] { files->finish_writing(index); },
+      [this, id = copy.id](const std::optional<Error>& error) {
+        if (!copies_.contains(id)) return;
+        if (error) return remove_copy(id);
+        copies_.at(id).is_durable = true;
+        store_record(copies_.at(id));
+      });
+}
+
+void BaseCache::release_transfer(const TransferId& id) {
+  if (copies_.contains(id) && copies_.at(id).file.sequence == 0) remove_copy(id);
+  remove_dependent(id);
+}
+
+void BaseCache::mark_visible(const TransferId& id, std::uint64_t sequence) {
+  if (!copies_.contains(id)) return;
+  copies_.at(id).file.sequence = sequence;
+  store_record(copies_.at(id));
+}
+
+void BaseCache::store_record(const Copy& copy) {
+  if (copy.is_durable)
+    context_.store.put_record(RecordTable::kBase, encode_value(copy.id), encode_stored_value<Record>(copy));
+  remove_superseded_copies(copy.stream);
+}
+
+std::shared_ptr<CheckpointCopy> BaseCache::suspend_base(const Sha256Digest& sha256) {
+  std::shared_ptr<CheckpointCopy> files;
+  for (auto& [id, copy] : copies_) {
+    if (copy.commit_number == 0 || copy.file.sha256 != sha256) continue;
+    copy.is_suspended = copy.file.sequence != 0;
+    files = copy.files;
+  }
+  return files;
+}
+
+void BaseCache::remove_corrupt_copy(const CheckpointCopy& files) {
+  for (const auto& [id, copy] : copies_) {
+    if (copy.files.get() == &files) return remove_copy(id);
+  }
+}
+
+std::uint64_t BaseCache::get_stored_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const auto& [id, copy] : copies_) size_bytes += copy.get_size_bytes();
+  return size_bytes;
+}
+
+// The oldest copies go first, so that streams which have ended do not keep theirs.
+void BaseCache::limit_disposable_bytes(std::uint64_t limit_bytes) {
+  const auto get_value = [](const auto& item) {
+    const Copy& copy = item.second;
+    return std::tuple(copy.dependent_count > 0, copy.commit_number == 0, copy.commit_number);
+  };
+  while (get_stored_bytes() - required_bytes_ > limit_bytes || copies_.size() > kMaximumCopyCount) {
+    const Copy& copy = std::ranges::min_element(copies_, {}, get_value)->second;
+    if (copy.dependent_count > 0) return;
+    remove_copy(copy.id);
+  }
+}
+
+std::vector<BaseCache::Copy*> BaseCache::list_committed_copies(const std::string& stream) {
+  std::vector<Copy*> copies;
+  for (auto& [id, copy] : copies_) {
+    if (copy.stream == stream && copy.commit_number != 0) copies.push_back(&copy);
+  }
+  std::ranges::sort(copies, std::greater(), &Copy::commit_number);
+  return copies;
+}
+
+void BaseCache::add_dependent(const TransferId& id, Copy& base) {
+  base_ids_[id] = base.id;
+  if (base.dependent_count++ == 0) required_bytes_ += base.file.size_bytes;
+}
+
+void BaseCache::remove_dependent(const TransferId& id) {
+  const auto dependent = base_ids_.extract(id);
+  if (!dependent) return;
+  Copy& base = copies_.at(dependent.mapped());
+  if (--base.dependent_count == 0) required_bytes_ -= base.file.size_bytes;
+  remove_superseded_copies(base.stream);
+}
+
+// That includes a copy whose own notice is late, because the archive may already have released its pin.
+void BaseCache::remove_superseded_copies(const std::string& stream) {
+  bool has_newer_visible_copy = false;
+  bool has_newer_base = false;
+  for (const Copy* copy : list_committed_copies(stream)) {
+    const bool is_visible = copy->file.sequence != 0;
+    const bool is_superseded = is_visible ? has_newer_base : has_newer_visible_copy;
+    has_newer_visible_copy |= is_visible;
+    has_newer_base |= is_visible && copy->is_durable;
+    if (is_superseded && copy->dependent_count == 0) remove_copy(copy->id);
+  }
+}
+
+void BaseCache::remove_copy(TransferId id) {
+  const Copy copy = std::move(copies_.extract(id).mapped());
+  if (copy.dependent_count > 0) {
+    required_bytes_ -= copy.file.size_bytes;
+    std::erase_if(base_ids_, [&](const auto& item) { return item.second == id; });
+  }
+  if (copy.is_durable) context_.store.erase_record(RecordTable::kBase, encode_value(id));
+  context_.loop.submit_work(
+      WorkLane::kArchive, [files = copy.files] { files->discard_files(); }, [](const auto&) {});
+}
+
+}  // namespace obt

@@ -1,0 +1,66 @@
+#include "push/source/push_writer.h"
+
+namespace obt {
+namespace {
+
+constexpr std::uint64_t kReservationGrowthDivisor = 256;
+// A request also lets the node make room for the growing copy, however small the payload is.
+constexpr std::uint64_t kMaximumFileBytesPerRequest = 32 * kMebibyte;
+
+}  // namespace
+
+void PushWriter::write_file(const ByteSource& source, const StorageRequester& request_storage) {
+  request_storage_ = request_storage;
+  EncodedFile file;
+  try {
+    file = plan_ ? encode_file(source) : copy_file(source);
+  } catch (const Refusal&) {
+    return;
+  }
+  payload_->finish_writing();
+  describe_payload(content_, file, payload_bytes_, payload_->get_sha256());
+  index_ = std::move(file.index);
+}
+
+EncodedFile PushWriter::copy_file(const ByteSource& source) {
+  payload_->append_source([&](MutableByteView buffer) {
+    const std::size_t count = source(buffer);
+    reserve_storage(count, count);
+    return count;
+  });
+  return {.size_bytes = payload_bytes_};
+}
+
+EncodedFile PushWriter::encode_file(const ByteSource& source) {
+  EncoderOptions options{.thread_count = plan_->thread_count};
+  if (plan_->base) options.base = plan_->base->open_base();
+  if (plan_->copy) {
+    options.copy = {std::bind_front(&CheckpointCopy::write_range, plan_->copy),
+                    std::bind_front(&CheckpointCopy::read_written_range, plan_->copy)};
+  }
+  const auto read_file = [&](MutableByteView buffer) {
+    const std::size_t count = source(buffer);
+    reserve_storage(count, 0);
+    return count;
+  };
+  const auto append_payload = [this](ByteView bytes) {
+    reserve_storage(0, bytes.size());
+    payload_->append_bytes(bytes);
+  };
+  return obt::encode_file(read_file, {append_payload, [this] { return payload_->copy_hasher(); }},
+                          std::move(options));
+}
+
+// Counts further bytes, before they are stored.
+void PushWriter::reserve_storage(std::size_t file_bytes, std::size_t payload_bytes) {
+  file_bytes_since_request_ += file_bytes;
+  payload_bytes_ += payload_bytes;
+  if (is_reserved_ ||
+      (payload_bytes_ <= reserved_bytes_ && file_bytes_since_request_ < kMaximumFileBytesPerRequest))
+    return;
+  file_bytes_since_request_ = 0;
+  reserved_bytes_ = payload_bytes_ + payload_bytes_ / kReservationGrowthDivisor;
+  if (!request_storage_(reserved_bytes_)) throw Refusal();
+}
+
+}  // namespace obt

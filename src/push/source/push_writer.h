@@ -1,0 +1,56 @@
+// Encodes one submitted file into its payload. It blocks, so a thread other than the loop's runs it.
+#pragma once
+
+#include "manifest/manifest.h"
+#include "push/source/checkpoint_copy.h"
+#include "store/custody_store.h"
+
+namespace obt {
+
+struct EncodingPlan {
+  int thread_count = 0;
+  std::shared_ptr<CheckpointCopy> base;  // Either may be null.
+  std::shared_ptr<CheckpointCopy> copy;
+};
+
+class PushWriter {
+ public:
+  // Raises the push's reservation to payload_bytes. Returns false if the push is refused.
+  using StorageRequester = std::function<bool(std::uint64_t payload_bytes)>;
+
+  // Without a plan, the payload is the file. is_reserved: storage for the whole file is reserved already.
+  PushWriter(std::shared_ptr<IngestWriter> payload, Content content, std::optional<EncodingPlan> plan,
+             bool is_reserved)
+      : payload_(std::move(payload)),
+        content_(std::move(content)),
+        plan_(std::move(plan)),
+        is_reserved_(is_reserved) {}
+
+  // Reads `source` to its end, unless request_storage refuses. That may be empty if the submission had a size
+  // and was not marked as compressible.
+  void write_file(const ByteSource& source, const StorageRequester& request_storage = {});
+
+  // Valid after write_file(), on any thread.
+  const Content& get_content() const { return content_; }
+  const std::shared_ptr<IngestWriter>& get_payload() const { return payload_; }
+  std::vector<IndexedBlock> take_index() { return std::move(index_); }
+
+ private:
+  struct Refusal : std::exception {};
+
+  EncodedFile copy_file(const ByteSource& source);
+  EncodedFile encode_file(const ByteSource& source);
+  void reserve_storage(std::size_t file_bytes, std::size_t payload_bytes);
+
+  const std::shared_ptr<IngestWriter> payload_;
+  Content content_;
+  const std::optional<EncodingPlan> plan_;
+  const bool is_reserved_;
+  StorageRequester request_storage_;
+  std::uint64_t payload_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
+  std::uint64_t file_bytes_since_request_ = 0;
+  std::vector<IndexedBlock> index_;
+};
+
+}  // namespace obt

@@ -1,0 +1,162 @@
+#include "shards/shard_payload.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manifest/hash_chain.h"
+#include "object_store/record_format.h"
+
+namespace obt {
+namespace {
+
+// A shard's size is unknown in advance. With this growth, kMaximumPartCount parts exceed
+// kMaximumPayloadBytes.
+constexpr std::size_t kPartsPerDoubling = 1000;
+
+struct LocationRecord {
+  std::string payload_key;
+  std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
+
+  OBT_FIELDS(payload_key, chain_key)
+};
+
+std::string format_location_key(const Content& content) {
+  return "shards/locations/" + format_hex(content.payload_sha256);
+}
+
+// Writes a byte stream of unknown size to an object with a unique key.
+class SequentialUpload {
+ public:
+  SequentialUpload(ObjectStore& store, std::string_view name)
+      : store_(store),
+        staging_name_(store.create_staging_name()),
+        writer_(store.begin_object(staging_name_,
+                                   {.key = fmt::format("shards/data/{}/{}", staging_name_, name)})),
+        assembler_(kMinimumPartBytes, std::bind_front(&SequentialUpload::write_part, this)) {}
+
+  ~SequentialUpload() {
+    try {
+      store_.discard_staging(staging_name_);
+    } catch (const Error& error) {
+      spdlog::warn("cannot discard staging {}: {}", staging_name_, error.what());
+    }
+  }
+
+  void append_bytes(ByteView bytes) { assembler_.append_bytes(bytes); }
+
+  // Returns the object's key.
+  std::string expose_object() {
+    assembler_.flush_chunk();
+    const StagedObject object = writer_->finish_object();
+    if (!store_.expose_object(object, StagingOrigin::kThisProcess)) {
+      throw Error(ErrorCode::kUnavailable, "staging {} was removed or modified during the upload",
+                  staging_name_);
+    }
+    return object.descriptor.key;
+  }
+
+ private:
+  void write_part(std::uint64_t offset, ByteView part) {
+    writer_->write_part(part_count_++, offset, part);
+    assembler_.set_chunk_bytes(kMinimumPartBytes << (part_count_ / kPartsPerDoubling));
+  }
+
+  ObjectStore& store_;
+  std::string staging_name_;
+  std::unique_ptr<ObjectWriter> writer_;
+  ChunkAssembler assembler_;
+  std::size_t part_count_ = 0;
+};
+
+// Stores one payload with its hash chain. Destroying it discards what is incomplete.
+class PayloadUpload {
+ public:
+  explicit PayloadUpload(ObjectStore& store) : store_(store) {}
+
+  EncodedFile encode_and_store(const ByteSource& source, EncoderOptions options, Content& content) {
+    const PayloadSink sink{std::bind_front(&PayloadUpload::append_payload, this),
+                           [this] { return chain_builder_.get_hasher(); }};
+    EncodedFile file = encode_file(source, sink, std::move(options));
+    describe_payload(content, file, chain_builder_.get_size(), chain_builder_.get_digest());
+    replace_location(content, {payload_.expose_object(), chain_.expose_object()});
+    return file;
+  }
+
+ private:
+  void append_payload(ByteView bytes) {
+    payload_.append_bytes(bytes);
+    chain_builder_.append_bytes(bytes);
+    for (const ChainState& state : chain_builder_.take_begin_states()) chain_.append_bytes(state);
+  }
+
+  // The new copy replaces an equal one, so putting a shard again repairs it.
+  void replace_location(const Content& content, const LocationRecord& location) {
+    const std::string key = format_location_key(content);
+    const auto previous_location = load_record<LocationRecord>(store_, key);
+    store_.replace_record(key, encode_record(location));
+    if (!previous_location) return;
+    store_.remove_object(previous_location->payload_key);
+    store_.remove_object(previous_location->chain_key);
+  }
+
+  ObjectStore& store_;
+  SequentialUpload payload_{store_, "payload"};
+  SequentialUpload chain_{store_, "chain"};
+  HashChainBuilder chain_builder_{kMinimumSegmentBytes};
+};
+
+LocationRecord load_location(ObjectStore& store, const Content& content) {
+  const auto location = load_record<LocationRecord>(store, format_location_key(content));
+  if (location) return *location;
+  throw Error(ErrorCode::kNotFound, "the store has no shard with sha256={}", format_hex(content.sha256));
+}
+
+Fragment read_located_fragment(ObjectStore& store, const Content& content,
+                               const PayloadDescriptor& descriptor, Range range) {
+  const LocationRecord location = load_location(store, content);
+  const auto read_state = [&](std::uint64_t boundary) {
+    ChainState state = boundary == 0 ? kInitialChainState : content.payload_sha256;
+    if (boundary > 0 && boundary < content.payload_bytes) {
+      store.read_range(location.chain_key, boundary / kMinimumSegmentBytes * state.size(), state);
+    }
+    return state;
+  };
+  Fragment fragment{descriptor, range.begin, Buffer::allocate(range.size())};
+  store.run_jobs(std::to_array<BlockingJob>({
+      [&] { store.read_range(location.payload_key, range.begin, fragment.data.get_view()); },
+      [&] { fragment.begin_state = read_state(range.begin); },
+      [&] { fragment.end_state = read_state(range.end); },
+  }));
+  if (!verify_fragment(fragment)) {
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt between offsets {} and {}; put the shard again",
+                store.format_location(location.payload_key), range.begin, range.end);
+  }
+  return fragment;
+}
+
+}  // namespace
+
+EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
+                                Content& content) {
+  return PayloadUpload(store).encode_and_store(source, std::move(options), content);
+}
+
+RangeReader open_shard_payload(ObjectStore& store, const Content& content) {
+  return std::bind_front(&ObjectStore::read_range, &store, load_location(store, content).payload_key);
+}
+
+Fragment read_payload_fragment(ObjectStore& store, const Content& content,
+                               const PayloadDescriptor& descriptor, Range range) {
+  if (descriptor.size_bytes != content.payload_bytes || !is_valid_fragment_range(descriptor, range)) {
+    throw Error(ErrorCode::kInvalidArgument, "range [{}, {}) is not whole segments of a payload of {} bytes",
+                range.begin, range.end, content.payload_bytes);
+  }
+  try {
+    return read_located_fragment(store, content, descriptor, range);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+  }
+  // A concurrent put of equal content has replaced the location.
+  return read_located_fragment(store, content, descriptor, range);
+}
+
+}  // namespace obt

@@ -1,0 +1,187 @@
+"""Checkpoints through a running cluster: compression, deltas, and the loss of their bases."""
+
+import json
+import random
+import struct
+from pathlib import Path
+
+import pytest
+from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
+from command_support import FUTURE_CONTACT, hash_file, push_path, read_tree
+from lab_support import REPOSITORY, run_obt, run_scenario, wait_until, write_scenario, write_table
+
+FIXTURES = REPOSITORY / "tests" / "content" / "fixtures"
+STANDALONE_RATIO = pytest.approx(16 / 11, rel=0.02)
+DELTA_RATIO = pytest.approx(16 / 4, rel=0.03)
+
+
+def draw_bits(seed, count, mask):
+    return int.from_bytes(random.Random(seed).randbytes(2 * count)) & int.from_bytes(
+        struct.pack("<H", mask) * count
+    )
+
+
+def write_checkpoint(directory, step, weight_count=1_000_000):
+    """Writes bf16 weights with 11 random bits, of which the lowest 3 depend on the step."""
+    tensor = {"dtype": "BF16", "shape": [weight_count // 1000, 1000], "data_offsets": [0, 2 * weight_count]}
+    header = json.dumps({"weight": tensor}).encode()
+    weights = int.from_bytes(b"\x00\x3c" * weight_count)
+    weights |= draw_bits(0, weight_count, 0x83F8) | draw_bits(step, weight_count, 7)
+    path = directory / f"step-{step}.safetensors"
+    path.write_bytes(struct.pack("<Q", len(header)) + header + weights.to_bytes(2 * weight_count))
+    return path
+
+
+def assert_archive_has(cluster, transfer, path):
+    cluster.run_command("archive-1", "wait", transfer["id"], "--timeout", 60)
+    download = path.with_suffix(".download")
+    cluster.run_command("archive-1", "get", transfer["id"], download)
+    assert hash_file(download) == hash_file(path)
+
+
+@pytest.fixture
+def fleet(archive_cluster):  # noqa: F811
+    return archive_cluster
+
+
+def submit_pending_delta(fleet, directory):
+    """Publishes step 1, stops the station and the gateway, and submits step 2."""
+    push_path(fleet, write_checkpoint(directory, 1), "--wait")
+    wait_until(lambda: list(fleet.get_data_directory("sat-01").glob("bases/pushes/*.index")))
+    fleet.kill_nodes("gs-01", "archive-1")
+    path = write_checkpoint(directory, 2)
+    transfer = push_path(fleet, path)
+    assert transfer["base_sequence"] == 1
+    return transfer, path
+
+
+def move_to_ground_and_wipe_node(fleet, transfer):
+    fleet.start_nodes("gs-01")
+    wait_until(
+        lambda: (
+            fleet.get_status(transfer, "sat-01")["reason_code"]
+            in ("in_ground_custody", "archive_unreachable")
+        )
+    )
+    fleet.wipe_node("sat-01")
+    fleet.start_nodes("sat-01", "archive-1")
+    wait_until(lambda: fleet.get_status(transfer))
+
+
+def test_series_travels_as_deltas_and_old_bases_are_released(fleet, tmp_path):
+    copy_directory = fleet.get_data_directory("sat-01") / "bases" / "pushes"
+    for step in range(1, 5):
+        path = write_checkpoint(tmp_path, step, 7_000_000)
+        if step % 2:
+            transfer = push_path(fleet, path, "--wait")
+        else:
+            transfer = push_path(fleet, "-", "--wait", input=path.read_bytes(), text=False)
+        assert transfer["compression_ratio"] == (STANDALONE_RATIO if step == 1 else DELTA_RATIO)
+        assert transfer.get("base_sequence", 0) == step - 1
+        assert_archive_has(fleet, transfer, path)
+        wait_until((copy_directory / f"{transfer['id']}.index").exists)
+    pin_directory = fleet.store / "bases" / "sat-01" / "checkpoints"
+    wait_until(lambda: sorted(int(pin.name[:8]) for pin in pin_directory.iterdir()) == [3, 4])
+    wait_until(lambda: {copy.stem for copy in copy_directory.iterdir()} == {transfer["id"]})
+
+
+def test_delta_survives_removal_of_its_base_and_the_loss_of_the_nodes_disk(fleet, tmp_path):
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    fleet.start_nodes("archive-1")
+    fleet.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    fleet.kill_nodes("archive-1")
+    move_to_ground_and_wipe_node(fleet, transfer)
+    assert_archive_has(fleet, transfer, path)
+
+
+def test_node_resends_a_corrupt_base(fleet, tmp_path):
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    if fleet.minio:  # MinIO reports damage to its own files as an outage.
+        remove_path(fleet.store / "bases")
+        remove_path(fleet.store / "objects")
+    else:
+        for copy in (*fleet.store.glob("bases/**/file"), *fleet.store.glob("objects/**/*.safetensors")):
+            copy.write_bytes(copy.read_bytes()[:-4] + b"junk")
+    fleet.start_nodes("gs-01", "archive-1")
+    assert fleet.wait_for_file(transfer)["sequence"] == 2
+    assert_archive_has(fleet, transfer, path)
+    assert [stream.name for stream in (fleet.store / "objects" / "sat-01").iterdir()] == ["checkpoints"]
+    assert {file["stream"] for file in fleet.run_json("archive-1", "ls")["files"]} == {"checkpoints"}
+
+
+def test_node_resends_a_base_that_a_restored_store_lacks(fleet, tmp_path):
+    fleet.publish_file("first", stream="other")
+    copy_path(fleet.store, tmp_path / "backup")
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    remove_path(fleet.store)
+    copy_path(tmp_path / "backup", fleet.store)
+    fleet.start_nodes("gs-01", "archive-1")
+    assert fleet.wait_for_file(transfer)["sequence"] == 2
+    assert_archive_has(fleet, transfer, path)
+
+
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+def test_delta_without_any_base_fails_until_its_file_is_pushed_again(fleet, tmp_path):
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    remove_path(fleet.store / "bases")
+    remove_path(fleet.store / "objects")
+    move_to_ground_and_wipe_node(fleet, transfer)
+    wait_until(lambda: fleet.get_status(transfer)["state"] == "failed")
+    assert fleet.get_status(transfer)["reason_code"] == "base_lost"
+    assert "base_missing" in fleet.list_problem_kinds()
+    assert push_path(fleet, path, "--wait")["sequence"] == 3
+    assert_archive_has(fleet, transfer, path)
+
+
+def test_directories_of_pytorch_files_travel_as_deltas_both_ways(cluster):
+    for step in (1, 2):
+        source = FIXTURES / f"step-{step}"
+        push = push_path(cluster, source, "--wait")
+        wait_until(lambda: list(cluster.directory.glob("data/sat-01/bases/pushes/*.index")))
+        cluster.run_command("archive-1", "put", source, "model")
+        pull = cluster.run_json("sat-01", "pull", "model", "--stream", "models", "--wait")
+        for transfer in (push, pull):
+            assert transfer.get("base_sequence", 0) == step - 1
+            assert transfer["compression_ratio"] > 2.5
+            assert read_tree(transfer["path"]) == read_tree(source)
+    data_directory = Path(pull["path"]).parents[3]
+    wait_until(lambda: not list((data_directory / "bases" / "inbox" / "models").iterdir()))
+
+
+def test_admission_counts_compressed_bytes(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT, node_settings={"sat-01": "storage_bytes = 1900000"})
+    path = write_checkpoint(tmp_path, 1)
+    assert push_path(cluster, path)["state"] == "queued"
+    assert push_path(cluster, path, expected_status=3)["reason_code"] == "storage_exhausted"
+
+
+def test_deadline_counts_compressed_bytes(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=("sat-01,gs-01,3000,3100,0.1,0.1,0,10,1",))
+    deadline = ("--deadline", "2h", "--if-infeasible", "refuse")
+    assert (
+        push_path(cluster, write_checkpoint(tmp_path, 1), *deadline, expected_status=3)["reason_code"]
+        == "deadline_infeasible"
+    )
+    (tmp_path / "log").write_text("".join(f"step={step} loss=3.1\n" for step in range(200_000)))
+    assert push_path(cluster, tmp_path / "log", *deadline)["deadline_status"] == "on_track"
+
+
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+def test_setting_turns_compression_off(fleet, tmp_path):
+    fleet.kill_nodes("sat-01")
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace('"orbital"', '"orbital"\ncompression = "no"'))
+    assert "true or false" in run_obt("keygen", "--cluster", fleet.cluster_file, expected_status=1).stderr
+    fleet.cluster_file.write_text(text.replace('"orbital"', '"orbital"\ncompression = false'))
+    fleet.start_nodes("sat-01")
+    assert push_path(fleet, write_checkpoint(tmp_path, 1), "--wait")["compression_ratio"] == 1
+    assert not (fleet.store / "bases").exists()
+
+
+def test_lab_pushes_real_files_and_reports_their_ratio(tmp_path):
+    scenario = write_scenario(tmp_path / "scenario", duration_s=1)
+    rows = [f"0,sat-01,push,model,,{write_checkpoint(scenario, 1).name}"]
+    write_table(scenario / "transfers.csv", "time,node,direction,stream,size_bytes,file", rows)
+    report = run_scenario(scenario, tmp_path / "output")
+    assert report["downlink_compression_ratio"] == STANDALONE_RATIO
+    assert report["downlink_file_efficiency"] / report["downlink_efficiency"] == STANDALONE_RATIO
