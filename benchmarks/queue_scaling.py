@@ -13,6 +13,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from node_processes import OBT, REPOSITORY, ApiConnection, read_memory_mebibytes, start_lab_cluster
@@ -44,7 +45,8 @@ def create_item(workload: str, index: int) -> dict[str, str]:
     if workload == "pulls":
         return item | {"direction": "pull", "name": "shard"}
     if workload == "deadlines":
-        item |= {"stream": f"s{index % 1000}", "deadline": f"{random.randrange(3600, 6000)}s"}
+        deadline = datetime.now(UTC) + timedelta(seconds=random.randrange(3600, 6000))
+        item |= {"stream": f"s{index % 1000}", "deadline": deadline.isoformat()}
     return item | {"direction": "push", "name": "file", "content": CONTENT.hex()}
 
 

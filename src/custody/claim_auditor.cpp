@@ -154,12 +154,16 @@ bool ClaimAuditor::is_unsent_push(const CustodyEntry& entry) const {
 
 bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time) {
   const NodeId gateway = stale_time ? peers_.select_gateway(entry.orbital_node) : kNoNode;
-  bool has_query = false;
+  // A routine audit would only delay the due ones that wait for the same custodian.
+const auto queue_audit = [&](NodeId custodian) {
+AuditQueue& queue = queues_[custodian];
+if (!stale_time || queue.unanswered_count < kMaximumUnansweredCount) queue.ids.insert(entry.id); };
+bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
     const bool is_due =
         progress.is_audit_due || (progress.audit_reply_time < stale_time && progress.is_custodian());
     if (peer == gateway || !is_due || !router_.has_path(peer)) continue;
-    queues_[peer].ids.insert(entry.id);
+    queue_audit(peer);
     has_query = true;
   }
   if (gateway == kNoNode || gateway == context_.self) return has_query;
@@ -167,7 +171,7 @@ bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<Monoton
   const PeerProgress& progress = entry.get_progress(gateway);
   const bool is_due = progress.is_audit_due || progress.audit_reply_time < stale_time ||
                       (has_query && context_.is_orbital(context_.self));
-  if (is_due) queues_[gateway].ids.insert(entry.id);
+  if (is_due) queue_audit(gateway);
   return has_query || is_due;
 }
 

@@ -7,6 +7,7 @@
 #include "node/orbital_role.h"
 #include "node/station_role.h"
 #include "node/transmit_inhibit.h"
+#include "node/write_watchdog.h"
 #include "publication/gateway_store.h"
 #include "transfer/gateway/plan_issuer.h"
 
@@ -149,10 +150,12 @@ class NodeEngine final : public Engine {
       const bool has_history = catalog_.get_counts().by_state[TransferState::kVisible] > 0;
       archive_monitor_ = std::make_unique<ArchiveMonitor>(
           agent_.context, agent_.peers, agent_.router, *environment.archive->get_object_store(), has_history);
+      write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
-        agent_.peers.set_publishing(!archive_monitor_->get_obstacle());
+        agent_.peers.set_publishing(!archive_monitor_->get_obstacle() && write_watchdog_->is_disk_writable());
       };
       archive_monitor_->obstacle_observers.add_observer(update_publishing);
+      write_watchdog_->writability_observers.add_observer(update_publishing);
       update_publishing();
     } else {
       archive_witness_.emplace(agent_.context, agent_.router);
@@ -220,6 +223,7 @@ class NodeEngine final : public Engine {
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.
   std::optional<ArchiveWitness> archive_witness_;
+  std::optional<WriteWatchdog> write_watchdog_;
   std::unique_ptr<NodeRole> role_;
 };
 

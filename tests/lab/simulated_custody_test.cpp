@@ -101,6 +101,31 @@ TEST_P(SimulatedCustodyTest, OrbitRepairsWhatOnlyADestroyedGatewayHeld) {
   expect_all_visible();
 }
 
+TEST_P(SimulatedCustodyTest, GatewayThatCannotPublishHandsOverWithinFiveSeconds) {
+  const NodeId owner = add_second_gateway();
+  add_pass(kStation, 1s, 70s);
+  add_push(5 * kBytesPerSecond, 5s);  // It is nearly complete at the owner when the fault begins.
+  for (const Duration time : {11s, 30s, 60s}) add_push(1000, time);
+  for (const DeviceFaultType type : {DeviceFaultType::kStoreOutage, DeviceFaultType::kFullDisk}) {
+    simulation_case.device_faults = {{type, owner, 10s, 40s}};
+    const Report report = run_fleet();
+    for (std::size_t index = 0; index < report.rows.size(); ++index) {
+      EXPECT_LT(to_seconds(report.rows[index].visible_time.value_or(1h)),
+                std::max(15.0, to_seconds(scenario.transfers[index].time) + 1))
+          << to_string(type) << " index=" << index;
+    }
+  }
+}
+
+TEST_P(SimulatedCustodyTest, OrbitEvictsWhileTheOnlyGatewayIsFullAndCannotPublish) {
+  scenario.nodes.front().storage_bytes = 3 * kBytesPerSecond;
+  scenario.nodes[kArchive - 1].storage_bytes = 2 * kBytesPerSecond;
+  add_pass(kStation, 1s, 70s);
+  for (Duration time = 10s; time < 40s; time += 3s) add_push(kBytesPerSecond, time);
+  simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, kArchive, 5s, 45s}};
+  expect_all_visible();
+}
+
 TEST_P(SimulatedCustodyTest, ThinBackhaulRefusesNoPushDuringAnArchiveOutage) {
   for (const RowOutcome& row : run_scenario("outage_uneven_backhauls").rows)
     EXPECT_EQ(to_string(row.state), "visible") << row.reason;

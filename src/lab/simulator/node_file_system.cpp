@@ -21,8 +21,14 @@ SimulatedFileSystem& NodeFileSystem::select_disk(const Path& path) const {
   return is_below(path, store_directory_) ? store_disk_ : disk_;
 }
 
+SimulatedFileSystem& NodeFileSystem::access_disk(const Path& path) const {
+  if (!is_store_reachable_ && is_below(path, store_directory_))
+    throw Error(ErrorCode::kIo, "cannot access {}: Host is down", path.string());
+  return select_disk(path);
+}
+
 std::unique_ptr<File> NodeFileSystem::open_file(const Path& path, OpenMode mode, CacheMode cache_mode) {
-  std::unique_ptr<File> file = select_disk(path).open_file(path, mode, cache_mode);
+  std::unique_ptr<File> file = access_disk(path).open_file(path, mode, cache_mode);
   if (mode == OpenMode::kCreateIfMissing || mode == OpenMode::kCreateExclusive) observer_(path);
   return file;
 }
@@ -32,13 +38,13 @@ void NodeFileSystem::rename_path(const Path& from, const Path& to, RenameMode mo
     throw Error(ErrorCode::kIo, "cannot rename {} to {}: Invalid cross-device link", from.string(),
                 to.string());
   }
-  select_disk(to).rename_path(from, to, mode);
+  access_disk(to).rename_path(from, to, mode);
   observer_(to);
 }
 
 bool NodeFileSystem::create_hard_link(const Path& existing_path, const Path& new_path) {
   if (&select_disk(existing_path) != &select_disk(new_path)) return false;
-  select_disk(new_path).create_hard_link(existing_path, new_path);
+  access_disk(new_path).create_hard_link(existing_path, new_path);
   observer_(new_path);
   return true;
 }

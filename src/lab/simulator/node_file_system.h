@@ -15,28 +15,32 @@ class NodeFileSystem final : public FileSystem {
                  CreationObserver observer);
 
   SimulatedFileSystem& select_disk(const Path& path) const;
+  void set_store_reachable(bool is_reachable) { is_store_reachable_ = is_reachable; }
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode, CacheMode cache_mode) override;
   std::optional<FileStatus> get_status(const Path& path) override {
-    return select_disk(path).get_status(path);
+    return access_disk(path).get_status(path);
   }
   std::vector<std::string> list_directory(const Path& path) override {
-    return select_disk(path).list_directory(path);
+    return access_disk(path).list_directory(path);
   }
-  bool create_directory(const Path& path) override { return select_disk(path).create_directory(path); }
-  void sync_directory(const Path& path) override { select_disk(path).sync_directory(path); }
+  bool create_directory(const Path& path) override { return access_disk(path).create_directory(path); }
+  void sync_directory(const Path& path) override { access_disk(path).sync_directory(path); }
   void rename_path(const Path& from, const Path& to, RenameMode mode) override;
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
-  void remove_path(const Path& path) override { select_disk(path).remove_path(path); }
+  void remove_path(const Path& path) override { access_disk(path).remove_path(path); }
   std::uint64_t get_available_bytes(const Path& path) override {
-    return select_disk(path).get_available_bytes(path);
+    return access_disk(path).get_available_bytes(path);
   }
 
  private:
+  SimulatedFileSystem& access_disk(const Path& path) const;  // Throws for a store that is unreachable.
+
   SimulatedFileSystem& disk_;
   SimulatedFileSystem& store_disk_;
   Path store_directory_;
   CreationObserver observer_;
+  bool is_store_reachable_ = true;
 };
 
 }  // namespace obt

@@ -264,13 +264,14 @@ class CaseGenerator {
     using enum DeviceFaultType;
     DeviceFault fault{draw_biased_choice<DeviceFaultType>({kPowerLoss, kPowerLoss, kPowerLoss, kFailedSync,
                                                            kFailedOperation, kFullDisk, kSlowDisk, kBitFlip,
-                                                           kOneWayPartition}),
+                                                           kOneWayPartition, kStoreOutage}),
                       draw_node(), draw_time(), draw_outage()};
     fault.waits_for_activity = random_.draw_bool(0.7);
     if (fault.type == kOneWayPartition) {
       fault.node = draw_ground_node();
       fault.peer = draw_ground_node();
     }
+    if (fault.type == kStoreOutage) fault.node = draw_choice(gateways_);
     result_.device_faults.push_back(fault);
   }
 

@@ -122,6 +122,9 @@ void SimulatedFaults::apply_disk_fault(SimulatedNode& node, const DeviceFault& f
     disk.set_capacity(disk.get_used_bytes() +
                       context_.random.draw_element<std::uint64_t>({0, 10'000, 100'000}));
     schedule_recovery(key, fault.duration, [&disk] { disk.set_capacity(std::nullopt); });
+  } else if (fault.type == DeviceFaultType::kStoreOutage) {
+    node.set_store_reachable(false);
+    schedule_recovery(key, fault.duration, [&node] { node.set_store_reachable(true); });
   } else if (fault.type == DeviceFaultType::kSlowDisk) {
     node.set_maximum_work_delay(kSlowWorkDelay);
     schedule_recovery(key, fault.duration,

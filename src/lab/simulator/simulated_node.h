@@ -33,6 +33,7 @@ class SimulatedNode final : private DatagramSocket, private TraceSink {
   void set_key_rotation_step(int step) {
     keys_.replace_keys(create_seeded_key_set(config_.id, context_.scenario.seed, step));
   }
+  void set_store_reachable(bool is_reachable) { file_system_.set_store_reachable(is_reachable); }
   void set_clock_offset(Duration offset);
   void set_maximum_work_delay(Duration delay);
 

@@ -34,8 +34,9 @@ std::string format_transfer(const Scenario& scenario, std::size_t index) {
 }  // namespace
 
 std::string_view to_string(DeviceFaultType type) {
-  constexpr std::array kNames{"power_loss", "failed_sync", "failed_operation",  "full_disk",
-                              "slow_disk",  "bit_flip",    "one_way_partition", "lost_block"};
+  constexpr std::array kNames{"power_loss",        "failed_sync", "failed_operation",
+                              "full_disk",         "slow_disk",   "bit_flip",
+                              "one_way_partition", "lost_block",  "store_outage"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

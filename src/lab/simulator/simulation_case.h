@@ -16,6 +16,7 @@ enum class DeviceFaultType {
   kBitFlip,
   kOneWayPartition,  // What ground node `node` sends to ground node `peer` is lost.
   kLostBlock,
+  kStoreOutage,  // Archive node `node` cannot reach the object store.
 };
 
 struct DeviceFault {

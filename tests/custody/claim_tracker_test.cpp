@@ -1,0 +1,60 @@
+#include "custody/claim_tracker.h"
+
+#include <gmock/gmock.h>
+
+#include "custody/custody_fixture.h"
+
+namespace obt {
+namespace {
+
+struct ClaimTrackerTest : CustodyFixture {
+  void receive_signal(std::uint8_t boot_number, std::uint64_t version, std::uint64_t segment_count,
+                      MessagePath path = MessagePath::kDirect) {
+    get_agent().claims.handle_signal(
+        {kGateway, BootId{boot_number}, path},
+        {.version = version, .holdings = {{.id = entry.id, .segments = Range{0, segment_count}}}});
+  }
+
+  std::uint64_t count_claimed_segments() const {
+    return entry.get_claimed_ranges().count_bytes() / kSegmentBytes;
+  }
+
+  CustodyEntry& entry = add_entry();
+};
+
+TEST_F(ClaimTrackerTest, OnlyANewerSignalShrinksAClaim) {
+  receive_signal(1, /*version=*/5, /*segment_count=*/8);
+  receive_signal(1, /*version=*/4, /*segment_count=*/2);
+  EXPECT_EQ(count_claimed_segments(), 8);
+  receive_signal(1, /*version=*/6, /*segment_count=*/3);
+  EXPECT_EQ(count_claimed_segments(), 3);
+}
+
+TEST_F(ClaimTrackerTest, PostedSignalNeedsAnAuditToConfirmALoss) {
+  receive_signal(1, /*version=*/5, /*segment_count=*/8);
+  receive_signal(1, /*version=*/6, /*segment_count=*/2, MessagePath::kPosted);
+  EXPECT_EQ(count_claimed_segments(), 8);
+  EXPECT_TRUE(entry.get_progress(kGateway).is_audit_due);
+}
+
+TEST_F(ClaimTrackerTest, RestartSuspendsAClaimUntilTheNextSignal) {
+  receive_signal(1, /*version=*/5, /*segment_count=*/8);
+  get_agent().claims.observe_boot_id(kGateway, BootId{2});
+  EXPECT_TRUE(entry.get_progress(kGateway).is_claim_outdated);
+  receive_signal(2, /*version=*/1, /*segment_count=*/4);
+  EXPECT_FALSE(entry.get_progress(kGateway).is_claim_outdated);
+  EXPECT_EQ(count_claimed_segments(), 4);
+}
+
+TEST_F(ClaimTrackerTest, ImpliedClaimSurvivesAnOvertakenSignalButNoRestart) {
+  receive_signal(1, /*version=*/1, /*segment_count=*/1);
+  get_agent().claims.add_implied_claim(entry, kGateway, {0, 6 * kSegmentBytes});
+  receive_signal(1, /*version=*/2, /*segment_count=*/2);
+  EXPECT_EQ(count_claimed_segments(), 6);
+  get_agent().claims.observe_boot_id(kGateway, BootId{2});
+  receive_signal(2, /*version=*/1, /*segment_count=*/0);
+  EXPECT_EQ(count_claimed_segments(), 0);
+}
+
+}  // namespace
+}  // namespace obt
