@@ -155,10 +155,11 @@ bool ClaimAuditor::is_unsent_push(const CustodyEntry& entry) const {
 bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time) {
   const NodeId gateway = stale_time ? peers_.select_gateway(entry.orbital_node) : kNoNode;
   // A routine audit would only delay the due ones that wait for the same custodian.
-const auto queue_audit = [&](NodeId custodian) {
-AuditQueue& queue = queues_[custodian];
-if (!stale_time || queue.unanswered_count < kMaximumUnansweredCount) queue.ids.insert(entry.id); };
-bool has_query = false;
+  const auto queue_audit = [&](NodeId custodian) {
+    AuditQueue& queue = queues_[custodian];
+    if (!stale_time || queue.unanswered_count < kMaximumUnansweredCount) queue.ids.insert(entry.id);
+  };
+  bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
     const bool is_due =
         progress.is_audit_due || (progress.audit_reply_time < stale_time && progress.is_custodian());

@@ -66,11 +66,13 @@ struct PeerStatus {
   std::uint64_t backlog_units = 0;
   std::uint64_t free_units = 0;
   std::optional<BitRate> backhaul;
+  std::optional<BitRate> replication_rate;  // Toward other stations, if that limits the copies.
 
   // From gateways only.
   bool cannot_publish = false;
 
-  OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish)
+  OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
+             replication_rate)
 };
 
 struct StatusRequest {

@@ -5,7 +5,8 @@ namespace obt {
 OrbitalRole::OrbitalRole(const RoleServices& services)
     : agent_(services.agent),
       catalog_(services.catalog),
-      schedule_(agent_.context, *agent_.link, agent_.peers, agent_.ledger, services.plans, statuses_),
+      schedule_(agent_.context, *agent_.link, agent_.peers, agent_.ledger, agent_.storage, services.plans,
+                statuses_),
       inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
       inbox_(services.get_publisher_environment(), agent_.context.boot_id, agent_.ledger, replies_, catalog_,
              statuses_, schedule_, registry_, inbox_space_),

@@ -64,16 +64,19 @@ std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
 
 void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.gateway = get_gateway(peer);
-  status.backlog_units = forwarder_.get_backlog_bytes() / kLoadUnitBytes;
   status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
-  BitRate rate;
+  BitRate rate = replicator_.get_saturated_rate();
   for (const NodeId gateway : agent_.peers.get_open_gateways()) {
     if (agent_.get_flow(gateway).is_sending())
       rate.bits_per_second += agent_.link->get_status(gateway).send_rate.bits_per_second;
   }
-  const bool is_saturated = rate > BitRate{} && forwarder_.get_backlog_bytes() >
-                                                    compute_capacity_bytes(rate, kSaturatedBacklogTime);
-  if (is_saturated || status.gateway == kNoNode) status.backhaul = rate;
+  const bool has_gateway = status.gateway != kNoNode;
+  const std::uint64_t backlog_bytes =
+      has_gateway ? forwarder_.get_backlog_bytes() : replicator_.get_unreplicated_bytes();
+  status.backlog_units = backlog_bytes / kLoadUnitBytes;
+  if (!has_gateway) status.backhaul = BitRate{};
+  if (rate > BitRate{} && backlog_bytes > compute_capacity_bytes(rate, kSaturatedBacklogTime))
+    (has_gateway ? status.backhaul : status.replication_rate) = rate;
 }
 
 void StationRole::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {

@@ -126,6 +126,7 @@ StationEstimate CapacityModel::estimate_station(NodeId station) const {
   const StationHistory& history = get_history(station);
   BitRate backhaul = config && config->backhaul > BitRate{} ? *config->backhaul : kDefaultBackhaul;
   if (history.load && history.load->backhaul > BitRate{}) backhaul = *history.load->backhaul;
+  if (history.load && history.load->replication_rate > BitRate{}) backhaul = *history.load->replication_rate;
   StationEstimate estimate{.backhaul_rate = to_bytes_per_second(backhaul) * kConservativePayloadFraction};
   if (config && config->storage_bytes) estimate.storage = static_cast<double>(*config->storage_bytes);
   if (!history.load) return estimate;
@@ -135,6 +136,7 @@ StationEstimate CapacityModel::estimate_station(NodeId station) const {
   estimate.backlog = std::max(0.0, reported_backlog - forwarded_volume);
   estimate.storage = reported_backlog + static_cast<double>(history.load->free_bytes);
   estimate.is_forwarding = history.load->backhaul != BitRate{};
+  estimate.is_replicating = history.load->replication_rate > BitRate{};
   return estimate;
 }
 

@@ -17,7 +17,8 @@ struct StationEstimate {
   double backlog = 0;        // Bytes.
   double backhaul_rate = 0;  // File bytes per second; greater than 0.
   double storage = kUnlimited;
-  bool is_forwarding = true;  // False while the station reports that it cannot reach the archive.
+  bool is_forwarding = true;    // False while the station reports that it cannot reach the archive.
+  bool is_replicating = false;  // Then backhaul_rate is the measured rate of its copies to other stations.
 };
 
 class CapacityModel {

@@ -336,15 +336,17 @@ class ContactGraphScheduler final : public Scheduler {
     for (const GraphContact& contact : graph.contacts) {
       if (contact.from != orbital_node_ || contact.start > 0 || request.volume == 0) continue;
       const StationEstimate estimate = model_.estimate_station(contact.to);
-      // During an archive outage, stations must take data so that the orbital node can release it.
-      if (!estimate.is_forwarding || estimate.backhaul_rate >= contact.rate) continue;
+      // During an archive outage, the aim is a second ground copy, which lets the orbital node evict.
+      if (!(estimate.is_forwarding || estimate.is_replicating) || estimate.backhaul_rate >= contact.rate)
+        continue;
       const double next_volume = std::min(request.volume, contact.rate * kReactionSeconds);
       const double forwarding_time = (estimate.backlog + next_volume) / estimate.backhaul_rate;
       stations.push_back(contact.to);
       ContactGraph alternatives = model_.build_graph(Direction::kPush, Estimate::kConservative);
       std::erase_if(alternatives.contacts, [&](const GraphContact& other) {
-        return other.to == kArchiveVertex && (std::ranges::count(stations, other.from) > 0 ||
-                                              !model_.estimate_station(other.from).is_forwarding);
+        return other.to == kArchiveVertex &&
+               (std::ranges::count(stations, other.from) > 0 ||
+                (estimate.is_forwarding && !model_.estimate_station(other.from).is_forwarding));
       });
       const DeliveryCurve curve(alternatives, orbital_node_, Direction::kPush, request.volume);
       if (!is_waiting_faster(request, bookings, curve, forwarding_time, estimate.backhaul_rate))

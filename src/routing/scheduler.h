@@ -53,9 +53,10 @@ struct OpenContact {
 
 // What a station last told this node.
 struct StationLoad {
-  std::uint64_t backlog_bytes = 0;  // Not yet forwarded to the archive.
+  std::uint64_t backlog_bytes = 0;  // Not yet forwarded to the archive or, while that is unreachable, copied.
   std::uint64_t free_bytes = 0;
-  std::optional<BitRate> backhaul;  // Measured under backlog. 0 while no archive node is reachable.
+  std::optional<BitRate> backhaul;          // Measured under backlog. 0 while no archive node is reachable.
+  std::optional<BitRate> replication_rate;  // Then to other stations, measured under backlog.
 };
 
 // Pure computation on the values passed in.

@@ -49,7 +49,7 @@ Replicator::Replicator(NodeContext& context, const LinkLayer& link, PeerTable& p
       [this](const CustodyEntry& entry) { unreplicated_bytes_.set_bytes(entry.id, 0); });
   peers.contact_observers.add_observer([this](NodeId peer, ContactState) { stations_.erase(peer); });
   peers.status_observers.add_observer([this](NodeId peer, const PeerStatus&) {
-    if (context_.is_station(peer) && stations_.empty() && get_unreplicated_bytes() > 0)
+    if (context_.is_station(peer) && !stations_.contains(peer) && get_unreplicated_bytes() > 0)
       update_timer_.arm_after(0s);
   });
 }
@@ -58,6 +58,14 @@ void Replicator::set_unreplicated_bytes(const CustodyEntry& entry, std::uint64_t
   unreplicated_bytes_.set_bytes(entry.id, size_bytes);
   if (size_bytes > 0 && !update_timer_.is_armed()) update_timer_.arm_after(0s);
   offer_entry(entry);
+}
+
+BitRate Replicator::get_saturated_rate() const {
+  if (context_.get_time() - spare_station_time_ < 2 * kUpdateInterval) return {};
+  BitRate rate;
+  for (const NodeId station : stations_)
+    rate.bits_per_second += link_.get_status(station).send_rate.bits_per_second;
+  return rate;
 }
 
 void Replicator::offer_entry(const CustodyEntry& entry) {
@@ -98,6 +106,8 @@ void Replicator::update_stations() {
   const std::set<NodeId> previous_stations =
       std::exchange(stations_, select_replica_stations(candidates, get_unreplicated_bytes()));
   if (!std::ranges::includes(previous_stations, stations_)) offer_scan_.start();
+  if (search_width_ == 0 || stations_.size() < std::min(candidates.size(), kMaximumStationCount))
+    spare_station_time_ = context_.get_time();
   request_statuses(/*needs_more_candidates=*/stations_.size() == candidates.size());
   update_problem();
   const bool is_stalled = stall_time_ && context_.get_time() - *stall_time_ >= kStalledUpdateInterval;

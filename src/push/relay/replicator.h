@@ -27,6 +27,9 @@ class Replicator {
   void set_unreplicated_bytes(const CustodyEntry& entry, std::uint64_t size_bytes);
   std::uint64_t get_unreplicated_bytes() const { return unreplicated_bytes_.get_total(); }
 
+  // The rate to all selected stations, once the search has found no further one; otherwise 0.
+  BitRate get_saturated_rate() const;
+
   // The CustodyPolicy answers toward another station.
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId station) const;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId station, const IntervalSet& unreplicated) const;
@@ -47,6 +50,7 @@ class Replicator {
   std::set<NodeId> stations_;
   std::size_t search_width_ = 0;
   MonotonicTime next_search_time_;
+  MonotonicTime spare_station_time_;  // When a station was last known, or likely, to be left to select.
   std::optional<MonotonicTime> stall_time_;  // Since when no station has taken the copies.
   LedgerScan offer_scan_;
   Timer update_timer_{context_.loop, [this] { update_stations(); }};

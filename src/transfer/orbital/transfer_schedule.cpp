@@ -44,7 +44,8 @@ std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
 }  // namespace
 
 TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
-                                   PlanDistributor& plans, StatusPublisher& statuses)
+                                   const StorageBudget& storage, PlanDistributor& plans,
+                                   StatusPublisher& statuses)
     : context_(context),
       link_(link),
       peers_(peers),
@@ -61,10 +62,12 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
     observe_contacts();
     schedule_update(scale_interval(0s));
   });
-  peers_.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
-    scheduler_->observe_station(
-        context_.get_wall_time(), station,
-        {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes, status.backhaul});
+  peers_.status_observers.add_observer([this, &storage](NodeId station, const PeerStatus& status) {
+    // The time to a second copy is worth idle link time only to a node that will soon have to evict.
+    const bool needs_eviction = storage.get_used_bytes() > storage.get_free_bytes();
+    scheduler_->observe_station(context_.get_wall_time(), station,
+                                {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes,
+                                 status.backhaul, needs_eviction ? status.replication_rate : std::nullopt});
   });
   ledger_.subscribe(kHoldingEvents, std::bind_front(&TransferSchedule::record_progress, this));
   ledger_.release_observers.add_observer(std::bind_front(&TransferSchedule::remove_entry, this));

@@ -11,7 +11,7 @@ namespace obt {
 class TransferSchedule {
  public:
   TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
-                   PlanDistributor& plans, StatusPublisher& statuses);
+                   const StorageBudget& storage, PlanDistributor& plans, StatusPublisher& statuses);
 
   // Books a new transfer, or one whose size or priority has changed.
   void add_entry(const CustodyEntry& entry);
