@@ -11,7 +11,7 @@ from scenario_files import read_rows
 
 SAMPLED_WAIT_COUNT = 80_000
 VARIANTS = {"default": "", "advice": "--advice advice.csv", "price": "--price {price}"}
-PRICES = {"sun-synchronous": 0.42, "dawn-dusk": 0.51, "walker": 0.45, "large": 0.5}
+PRICES = {"sun-synchronous": 0.42, "dawn-dusk": 0.47, "walker": 0.45, "large": 0.5}
 
 
 def read_advice(path: Path, push_times: dict[str, list[float]]) -> dict[str, list[float]]:

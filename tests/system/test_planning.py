@@ -97,6 +97,22 @@ def test_forecast_uses_compressed_sizes(cluster, tmp_path):
     )
 
 
+def test_planning_commands_use_the_compression_of_pushes(cluster, tmp_path):
+    (tmp_path / "checkpoint").write_text("".join(f"line {index}\n" for index in range(100_000)))
+    push = push_path(cluster, tmp_path / "checkpoint", "--wait")
+    ratio = push["size_bytes"] / push["payload_bytes"]
+    assert ratio > 2
+    advice = cluster.run_json("sat-01", "advise", "--size", push["size_bytes"], "--within", "1h")
+    assert advice["payload_bytes"] == push["payload_bytes"]
+    cluster.run_command("archive-1", "wait", push["id"])
+    (node,) = cluster.run_json("archive-1", "plan", "forecast")["nodes"]
+    assert node["push"]["demand_bytes_per_day"] == pytest.approx(320e9 / ratio)
+    write_table(tmp_path / "stations.csv", "station,antenna_count,setup_s", ["gs-01,1,0"])
+    arguments = ("plan", "schedule", cluster.directory / "plan.csv", "--stations", tmp_path / "stations.csv")
+    (node,) = cluster.run_json("archive-1", *arguments)["assumptions"]["nodes"]
+    assert node["compression_ratio"] == pytest.approx(ratio)
+
+
 def get_origin(cluster, first_start_s):
     first_start = parse_time(cluster.run_json("archive-1", "plan", "show")["contacts"][0]["start"])
     return first_start - datetime.timedelta(seconds=first_start_s)
