@@ -5,12 +5,12 @@
 
 #include <algorithm>
 
+#include "content/containers/tar_header.h"
 #include "core/error.h"
 
 namespace obt {
 namespace {
 
-constexpr std::size_t kTarBlockBytes = 512;
 constexpr std::array<std::uint8_t, 2 * kTarBlockBytes> kTarTrailer{};
 
 // Only headers pass through libarchive, so the archive's size is known without reading any content.

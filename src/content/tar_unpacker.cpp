@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "content/containers/tar_header.h"
 #include "content/tar_packer.h"
 #include "core/error.h"
 #include "core/rounding.h"
@@ -68,16 +69,18 @@ class TreeBuilder {
   TreeBuilder(FileSystem& file_system, const Path& tar_path, Path destination)
       : file_system_(file_system),
         destination_(std::move(destination)),
+        extraction_directory_(get_extraction_directory(tar_path)),
         input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
         input_size_(input_->get_size()) {}
 
-  // Returns one extent for each file that is still empty and should not be.
+  // Returns one extent for each file that is incomplete.
   std::vector<Extent> create_tree() {
     archive_read_support_format_tar(reader_.get());
     check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
     file_system_.create_directory(destination_);
     archive_entry* entry = nullptr;
     while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) create_entry(entry);
+    file_system_.remove_path(extraction_directory_);
     std::vector<Path> directories = {destination_};
     for (const Path& directory : directories_) directories.push_back(destination_ / directory);
     file_system_.sync_paths(small_files_, directories);
@@ -126,6 +129,7 @@ class TreeBuilder {
     create_directories(path.parent_path());
     if (file_system_.get_status(destination_ / path)) throw make_entry_error(name, "is a duplicate");
     const bool is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0;
+    if (!is_executable && adopt_extracted_member({destination_ / path, {0, size_bytes}, tar_offset})) return;
     const auto file = file_system_.open_file(
         destination_ / path, is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
         CacheMode::kBuffered);
@@ -136,6 +140,17 @@ class TreeBuilder {
       throw Error(ErrorCode::kIo, "the tar archive was truncated while {} was unpacked", path.string());
     file->write_at(0, content);
     small_files_.push_back(destination_ / path);
+  }
+
+  bool adopt_extracted_member(Extent member) {
+    if (member.file_range.size() < kJobBytes) return false;
+    const Path path = extraction_directory_ / std::to_string(member.tar_offset);
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    if (!status || status->size_bytes > member.file_range.end) return false;
+    file_system_.rename_path(path, member.path, RenameMode::kNoReplace);
+    member.file_range.begin = status->size_bytes;
+    large_files_.push_back(std::move(member));
+    return true;
   }
 
   void create_directories(const Path& path) {
@@ -149,6 +164,7 @@ class TreeBuilder {
 
   FileSystem& file_system_;
   Path destination_;
+  Path extraction_directory_;
   std::unique_ptr<File> input_;
   std::uint64_t input_size_;
   std::uint64_t input_offset_ = 0;
@@ -162,6 +178,40 @@ class TreeBuilder {
 
 }  // namespace
 
+// It bypasses the page cache, whose readahead could keep stale pages of parts that are being written.
+void MemberExtractor::extract_prefix(std::uint64_t size_bytes) {
+  const auto file = file_system_.open_file(tar_path_, OpenMode::kRead, CacheMode::kDirect);
+  const Buffer block = Buffer::allocate_aligned(kDirectIoAlignment);
+  while (extract_member(size_bytes)) {
+    const std::uint64_t begin = round_up_to_multiple(member_.end, kTarBlockBytes) + kTarBlockBytes;
+    if (begin > size_bytes) return;
+    const std::size_t misalignment = (begin - kTarBlockBytes) % block.size();
+    if (file->read_at(begin - kTarBlockBytes - misalignment, block.get_view()) < block.size()) return;
+    const ByteView header = block.get_view().subspan(misalignment, kTarBlockBytes);
+    const std::optional<std::uint64_t> member_bytes = parse_tar_member_size(header);
+    if (!member_bytes) return;
+    member_ = {begin, begin + *member_bytes};
+    extracted_bytes_ = 0;
+  }
+}
+
+// Copies whole chunks, but never the last byte, so that a later job syncs the file under its final name.
+// Returns whether the member is available in full.
+bool MemberExtractor::extract_member(std::uint64_t available_bytes) {
+  if (member_.size() >= kJobBytes) {
+    const std::uint64_t end =
+        (std::min(member_.end - 1, available_bytes) - member_.begin) / kBulkChunkBytes * kBulkChunkBytes;
+    const Path directory = get_extraction_directory(tar_path_);
+    file_system_.create_directory(directory);
+    const Path path = directory / std::to_string(member_.begin);
+    if (file_system_.get_status(path).value_or(FileStatus()).size_bytes != extracted_bytes_)
+      throw Error(ErrorCode::kUnavailable, "{} was removed or modified", path.string());
+    copy_extents(file_system_, tar_path_, {{path, {extracted_bytes_, end}, member_.begin}});
+    extracted_bytes_ = end;
+  }
+  return member_.end <= available_bytes;
+}
+
 std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& tar_path,
                                          const Path& destination) {
   std::vector<BlockingJob> jobs;
@@ -173,7 +223,7 @@ std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& ta
     job_bytes = 0;
   };
   for (const Extent& file : TreeBuilder(file_system, tar_path, destination).create_tree()) {
-    for (std::uint64_t offset = 0; offset < file.file_range.end; offset += kJobBytes) {
+    for (std::uint64_t offset = file.file_range.begin; offset < file.file_range.end; offset += kJobBytes) {
       extents.push_back(
           {file.path, {offset, std::min(offset + kJobBytes, file.file_range.end)}, file.tar_offset});
       job_bytes += extents.back().file_range.size();

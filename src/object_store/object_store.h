@@ -40,6 +40,9 @@ class ObjectWriter {
   virtual bool link_file(FileSystem& file_system, const Path& path) = 0;
   // Thread-safe, in any order. All parts but the last are multiples of kMinimumPartBytes.
   virtual void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) = 0;
+  // Optional, and never concurrently with itself: the parts up to size_bytes are written, and more will
+  // follow.
+  virtual void unpack_prefix(std::uint64_t /*size_bytes*/) {}
   // Call it after the last part, and run its jobs before finish_object(). Throws kInvalidArgument for a tar
   // archive that cannot be unpacked.
   virtual std::vector<BlockingJob> begin_unpacking() { return {}; }

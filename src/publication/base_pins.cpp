@@ -25,6 +25,7 @@ class PinningWriter final : public ObjectWriter {
     object_->write_part(part_index, offset, bytes);
     pin_->write_part(part_index, offset, bytes);
   }
+  void unpack_prefix(std::uint64_t size_bytes) override { object_->unpack_prefix(size_bytes); }
   std::vector<BlockingJob> begin_unpacking() override { return object_->begin_unpacking(); }
   StagedObject finish_object() override {
     expose_pin(store_, *pin_);

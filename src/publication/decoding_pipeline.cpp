@@ -10,6 +10,7 @@ constexpr std::uint64_t kReadBytes = kMaximumFragmentBytes;
 constexpr std::uint64_t kBatchBytes = 4 * kMebibyte;
 // Bounds the output that is being decoded, hashed or written, beyond one part.
 constexpr std::uint64_t kWindowBytes = 56 * kMebibyte;
+constexpr std::uint64_t kUnpackingBytes = 64 * kMebibyte;
 
 }  // namespace
 
@@ -27,13 +28,14 @@ std::optional<DecodingPipeline::Step> DecodingPipeline::take_step(std::uint64_t 
   if (std::optional<Step> step = take_hashing_step()) return step;
   if (std::optional<Step> step = take_writing_step()) return step;
   if (std::optional<Step> step = take_decoding_step()) return step;
+  if (std::optional<Step> step = take_unpacking_step()) return step;
   return take_reading_step(readable_bytes);
 }
 
 void DecodingPipeline::check_result() const {
   OBT_CHECK(has_read_payload() && blocks_.empty() && hashed_bytes_ == decoding_offset_);
   check_content(hashed_bytes_, hasher_.get_digest(), content_.size_bytes, content_.sha256);
-  OBT_CHECK(written_bytes_ == content_.size_bytes);
+  OBT_CHECK(written_ranges_.count_bytes() == content_.size_bytes);
 }
 
 std::optional<DecodingPipeline::Step> DecodingPipeline::take_reading_step(std::uint64_t readable_bytes) {
@@ -56,7 +58,8 @@ std::optional<DecodingPipeline::Step> DecodingPipeline::take_reading_step(std::u
 
 std::optional<DecodingPipeline::Step> DecodingPipeline::take_decoding_step() {
   const std::uint64_t begin = decoding_offset_;
-  if (blocks_.empty() || begin - std::min(hashed_bytes_, written_bytes_) >= part_bytes_ + kWindowBytes)
+  if (blocks_.empty() ||
+      begin - std::min(hashed_bytes_, written_ranges_.count_bytes()) >= part_bytes_ + kWindowBytes)
     return std::nullopt;
   const auto batch = std::make_shared<std::vector<EncodedBlock>>();
   for (; !blocks_.empty() && decoding_offset_ - begin < kBatchBytes; blocks_.pop_front()) {
@@ -104,7 +107,17 @@ std::optional<DecodingPipeline::Step> DecodingPipeline::take_writing_step() {
   };
   writing_offset_ = range.end;
   release_output();
-  return Step{write_part, [this, range] { written_bytes_ += range.size(); }};
+  return Step{write_part, [this, range] { written_ranges_.add_range(range); }};
+}
+
+// What remains once the payload is read is unpacked in parallel.
+std::optional<DecodingPipeline::Step> DecodingPipeline::take_unpacking_step() {
+  const Range range{unpacked_bytes_, unpacked_bytes_ + kUnpackingBytes};
+  if (!content_.is_directory || is_unpacking_ || has_read_payload() || !written_ranges_.contains_range(range))
+    return std::nullopt;
+  is_unpacking_ = true;
+  unpacked_bytes_ = range.end;
+  return Step{[this, range] { writer_.unpack_prefix(range.end); }, [this] { is_unpacking_ = false; }};
 }
 
 std::vector<Buffer> DecodingPipeline::slice_output(Range range) const {

@@ -34,6 +34,7 @@ class DecodingPipeline {
   std::optional<Step> take_writing_step();
   std::optional<Step> take_decoding_step();
   std::optional<Step> take_reading_step(std::uint64_t readable_bytes);
+  std::optional<Step> take_unpacking_step();
   std::vector<Buffer> slice_output(Range range) const;
   void release_output();
 
@@ -58,7 +59,10 @@ class DecodingPipeline {
   Sha256Hasher hasher_;
 
   std::uint64_t writing_offset_ = 0;
-  std::uint64_t written_bytes_ = 0;
+  IntervalSet written_ranges_;
+
+  std::uint64_t unpacked_bytes_ = 0;
+  bool is_unpacking_ = false;
 };
 
 // Reads any range of a payload, with checksums but without its hash chain. Corruption throws kUnavailable.

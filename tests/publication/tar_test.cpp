@@ -66,6 +66,30 @@ class TarTest : public testing::Test {
   Path destination = directory.get_path() / "destination";
 };
 
+TEST_F(TarTest, CompletesMembersThatWereExtractedFromAPrefix) {
+  for (const char* name : {"a", "executable", "small/b", "z"}) {
+    std::string content;
+    while (content.size() < (name[0] == 's' ? 100 : 17 * kMebibyte))
+      content += name + std::to_string(content.size());
+    write_source_file(name, content);
+  }
+  std::filesystem::permissions(source / "executable", std::filesystem::perms::owner_all);
+  const Bytes archive = pack_directory(source);
+  const Path tar_path = source.parent_path() / "archive.tar";
+  replace_file_durably(file_system, tar_path, archive);
+  MemberExtractor extractor(file_system, tar_path);
+  for (std::uint64_t size_bytes = 100; size_bytes < 46 * kMebibyte; size_bytes += 5 * kMebibyte)
+    extractor.extract_prefix(size_bytes);
+
+  const Path output_directory = source.parent_path() / "unpacked";
+  const std::vector<BlockingJob> jobs = begin_unpacking(file_system, tar_path, output_directory);
+  EXPECT_EQ(std::filesystem::file_size(output_directory / "a"), 16 * kMebibyte);
+  EXPECT_EQ(std::filesystem::file_size(output_directory / "z"), 8 * kMebibyte);
+  for (const BlockingJob& job : jobs) job();
+  EXPECT_TRUE(pack_directory(output_directory) == archive);
+  EXPECT_FALSE(file_system.get_status(get_extraction_directory(tar_path)));
+}
+
 TEST_F(TarTest, KeepsTheExecutableBitButNoSpecialBit) {
   using std::filesystem::perms;
   const auto get_mode = [this](const char* name) {

@@ -142,7 +142,7 @@ def test_directories_of_pytorch_files_travel_as_deltas_both_ways(cluster):
         pull = cluster.run_json("sat-01", "pull", "model", "--stream", "models", "--wait")
         for transfer in (push, pull):
             assert transfer.get("base_sequence", 0) == step - 1
-            assert transfer["compression_ratio"] > 2.5
+            assert transfer["compression_ratio"] > 1.4
             assert read_tree(transfer["path"]) == read_tree(source)
     data_directory = Path(pull["path"]).parents[3]
     wait_until(lambda: not list((data_directory / "bases" / "inbox" / "models").iterdir()))

@@ -1,19 +1,12 @@
 #include "content/containers/container_parser.h"
 
-#include <charconv>
-
 #include "content/containers/pickle_scanner.h"
 #include "content/containers/safetensors_header.h"
+#include "content/containers/tar_header.h"
 #include "content/floats/bit_stream.h"
 
 namespace obt {
 namespace {
-
-// Only sizes are read here. libarchive would consume the stream, whose every byte the encoder needs.
-constexpr std::size_t kTarBlockBytes = 512;
-constexpr std::size_t kTarSizeOffset = 124;
-constexpr std::size_t kTarSizeBytes = 12;
-constexpr std::size_t kTarMagicOffset = 257;
 
 constexpr std::string_view kZipEntrySignature = "PK\3\4";
 constexpr std::size_t kZipHeaderBytes = 30;
@@ -22,18 +15,6 @@ constexpr std::size_t kZipSearchBytes = 4096;
 constexpr std::size_t kZipMethodIndex = 4;
 constexpr std::size_t kZipNameSizeIndex = 13;
 constexpr std::size_t kZipExtraSizeIndex = 14;
-
-// The field is octal, or from 8 GiB big-endian with the highest bit set.
-std::uint64_t parse_tar_size(ByteView field) {
-  constexpr std::size_t kSignificantBytes = 7;
-  std::uint64_t size = 0;
-  if (field.front() > INT8_MAX) {
-    for (const std::uint8_t byte : field.last(kSignificantBytes)) size = size << 8 | byte;
-  } else {
-    std::from_chars(as_text(field).begin(), as_text(field).end(), size, 8);
-  }
-  return size;
-}
 
 }  // namespace
 
@@ -71,11 +52,10 @@ Region ContainerParser::parse_file_region() {
 std::optional<Region> ContainerParser::parse_tar_header(std::size_t padding_bytes) {
   const ByteView bytes = input_.peek_bytes(padding_bytes + kTarBlockBytes);
   if (bytes.size() < padding_bytes + kTarBlockBytes) return std::nullopt;
-  const ByteView header = bytes.last(kTarBlockBytes);
-  if (!as_text(header.subspan(kTarMagicOffset)).starts_with("ustar")) return std::nullopt;
+  const std::optional<std::uint64_t> member_bytes = parse_tar_member_size(bytes.last(kTarBlockBytes));
+  if (!member_bytes) return std::nullopt;
   has_found_container_ = true;
-  file_end_ =
-      input_.get_offset() + bytes.size() + parse_tar_size(header.subspan(kTarSizeOffset, kTarSizeBytes));
+  file_end_ = input_.get_offset() + bytes.size() + *member_bytes;
   return Region{bytes.size()};
 }
 

@@ -87,6 +87,7 @@ class DirectoryStore final : public ObjectStore {
   void discard_staging(const std::string& staging_name) override {
     remove_staging_directory(staging_name);
     file_system_.remove_path(get_staged_tar_path(staging_name));
+    file_system_.remove_path(get_extraction_directory(get_staged_tar_path(staging_name)));
   }
 
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
@@ -306,6 +307,10 @@ class DirectoryStore::Writer final : public ObjectWriter {
     open_writer().write_at(offset, bytes);
   }
 
+  void unpack_prefix(std::uint64_t size_bytes) override {
+    if (object_.descriptor.is_directory) extractor_.extract_prefix(size_bytes);
+  }
+
   std::vector<BlockingJob> begin_unpacking() override {
     if (!object_.descriptor.is_directory) return {};
     sync_file();
@@ -370,6 +375,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   StagedObject object_;
   Path staged_path_;
   Path file_path_;  // Receives the object's bytes.
+  MemberExtractor extractor_{file_system_, file_path_};
   Bytes file_fingerprint_;
   std::mutex mutex_;
   std::optional<BulkWriter> writer_;
