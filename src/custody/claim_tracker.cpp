@@ -97,7 +97,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
 IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, Claim claim) {
   PeerProgress& progress = entry.peers[custodian];
   const IntervalSet acknowledged = claim.ranges - progress.claim.ranges;
-  const IntervalSet lost = progress.claim.ranges - claim.ranges - claim.evicted;
+  const IntervalSet lost = progress.claim.ranges - claim.ranges;
   progress.claim.version = claim.version;
   if (std::exchange(progress.is_claim_outdated, false) || claim != progress.claim) {
     ledger_.save_entry(entry);

@@ -9,7 +9,7 @@ CustodyAgent::CustodyAgent(NodeContext node_context) : context(std::move(node_co
   });
   router.add_handler<PeerStatus>([this](const MessageOrigin& origin, const PeerStatus& status) {
     if (origin.path != MessagePath::kDirect) return;
-    flows.get_flow(origin.node).set_credit(status.credit_units);
+    flows.get_flow(origin.node).handle_status(status);
     peers.set_status(origin.node, status);
   });
   router.add_handler<CustodySignal>([this](const MessageOrigin& origin, const CustodySignal& signal) {

@@ -1,11 +1,13 @@
 #include "custody/outbound_flow.h"
 
+#include "custody/signal_sender.h"
 #include "custody/storage_budget.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kCreditRequestInterval = 100ms;
+constexpr std::uint64_t kWorkPerStatusRequest = OutboundFlow::kWorkWindow / 4;
 constexpr std::uint64_t kBlindRecordBytes = 4 * kMebibyte;
 
 }  // namespace
@@ -49,6 +51,19 @@ void OutboundFlow::set_credit(std::uint64_t credit_units) {
   resume_timer_.arm_after(0s);
 }
 
+void OutboundFlow::handle_status(const PeerStatus& status) {
+  processed_work_count_ =
+      std::clamp(status.processed_work_count, processed_work_count_.value_or(0), work_count_);
+  set_credit(status.credit_units);
+}
+
+void OutboundFlow::count_work(std::uint64_t count) {
+  if (state_ != ContactState::kOpen) return;
+  work_count_ += count;
+  if (work_count_ % kWorkPerStatusRequest < count)
+    router_.send_message(peer_, StatusRequest{work_count_}, kPiggybackDelay);
+}
+
 void OutboundFlow::resume_sending() {
   queue_.start_reads(credit_bytes_);
   if (queue_.has_payload_candidates() || queue_.has_manifest_candidates()) link_.notify_bundle_ready(peer_);
@@ -64,6 +79,8 @@ void OutboundFlow::handle_contact_state(ContactState state) {
   const bool is_continued = state_ == ContactState::kBlind && state == ContactState::kOpen;
   state_ = state;
   credit_bytes_ = UINT64_MAX;
+  work_count_ = 0;
+  processed_work_count_.reset();
   blind_fragments_.clear();
   if (!is_continued) {
     queue_.discard_chunks();
@@ -93,7 +110,9 @@ std::optional<OutboundBundle> OutboundFlow::take_bundle() {
     EncodedBundle bundle = encode_document_bundle(allocate_address(), *std::exchange(document_, {}));
     return OutboundBundle{std::move(bundle), last_token_};
   }
+  if (processed_work_count_ && work_count_ - *processed_work_count_ >= kWorkWindow) return std::nullopt;
   if (const std::vector<Manifest> manifests = queue_.take_manifests(); !manifests.empty()) {
+    count_work(manifests.size());
     EncodedBundle bundle = encode_document_bundle(
         allocate_address(), {DocumentType::kManifest, Buffer::copy_from(encode_tagged(manifests))});
     for (const Manifest& manifest : manifests) {
@@ -120,6 +139,7 @@ OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
   const bool is_blind = state_ == ContactState::kBlind;
   outstanding_fragments_[last_token_] = {entry.id, range, is_blind, bundle.head.size()};
   outstanding_bytes_ += range.size();
+  count_work(1);
   sent_ids_.insert(entry.id);
   entry.activity_time = context_.loop.get_time();
   sent_observers_.notify_observers(entry, range);

@@ -8,6 +8,10 @@ namespace obt {
 
 class OutboundFlow {
  public:
+  // Credit limits bytes, but each fragment and manifest also costs time on the peer's loop, which all its
+  // contacts share. So the flow pauses while this many await that loop.
+  static constexpr std::uint64_t kWorkWindow = 4096;
+
   using SentObservers = ObserverList<const CustodyEntry&, Range>;
 
   OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger,
@@ -17,6 +21,7 @@ class OutboundFlow {
   void update_ranks() { queue_.update_ranks(); }
   void discard_read_ahead() { queue_.discard_chunks(); }
   void send_document(Document document);  // Goes before any transfer, and replaces one that still waits.
+  void handle_status(const PeerStatus& status);
   void set_credit(std::uint64_t credit_units);
   std::weak_ordering compare_next_rank() { return queue_.compare_next_rank(); }
   bool is_sending() const { return queue_.has_payload_candidates(); }
@@ -39,6 +44,7 @@ class OutboundFlow {
     IntervalSet delivered;       // The segments that the peer has, although the bundle is incomplete.
   };
 
+  void count_work(std::uint64_t count);
   BundleAddress allocate_address();
   OutboundBundle send_fragment(const Fragment& fragment);
   void remember_blind_fragment(std::uint64_t token, SentFragment sent);
@@ -60,6 +66,8 @@ class OutboundFlow {
   std::uint64_t credit_bytes_ =
       UINT64_MAX;  // Unlimited until the peer says otherwise: there is no handshake.
   bool is_peer_full_ = false;
+  std::uint64_t work_count_ = 0;
+  std::optional<std::uint64_t> processed_work_count_;  // Unknown, like the credit, before the first status.
   std::uint64_t outstanding_bytes_ = 0;
   std::map<std::uint64_t, SentFragment> outstanding_fragments_;  // By token, as are the next two.
   std::map<std::uint64_t, std::vector<TransferId>> outstanding_manifests_;

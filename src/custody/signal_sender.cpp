@@ -20,8 +20,9 @@ SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& pee
                            Ledger& ledger)
     : context_(context), link_(link), peers_(peers), router_(router), ledger_(ledger) {
   router_.add_handler<CustodyQuery>(std::bind_front(&SignalSender::handle_query, this));
-  router_.add_handler<StatusRequest>(
-      [this](const MessageOrigin& origin, const StatusRequest&) { send_status(origin.node); });
+  router_.add_handler<StatusRequest>([this](const MessageOrigin& origin, const StatusRequest& request) {
+    send_status(origin.node, request.work_count);
+  });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
     if (const auto pending = pending_signals_.find(peer); pending != pending_signals_.end())
       pending->second.ids.clear();
@@ -51,9 +52,10 @@ void SignalSender::prepare_signal(NodeId recipient, std::span<const TransferId> 
       });
 }
 
-void SignalSender::send_status(NodeId peer) {
+void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) {
   if (!peers_.is_open(peer)) return;
   PeerStatus status{.credit_units = compute_credit_units(peer), .plan_version = context_.plan->get_version()};
+  status.processed_work_count = processed_work_count;
   status.cannot_publish = !peers_.can_publish(context_.self);
   context_.policy->complete_status(peer, status);
   router_.send_message(peer, status, std::min(kPiggybackDelay, peers_.get_state_age(peer)));

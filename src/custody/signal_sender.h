@@ -16,7 +16,7 @@ class SignalSender {
   // Describes the transfers as they are now, and calls back once that description is durable.
   void prepare_signal(NodeId recipient, std::span<const TransferId> ids,
                       std::function<void(CustodySignal&)> callback);
-  void send_status(NodeId peer);
+  void send_status(NodeId peer, std::uint64_t processed_work_count = 0);
   void broadcast_status();  // To every peer in contact.
 
   // Called for each released transfer in a signal, before the signal is sent.

@@ -61,8 +61,9 @@ struct PeerStatus {
   static constexpr MessageType kType = MessageType::kPeerStatus;
   std::uint64_t credit_units = 0;  // Units are kLoadUnitBytes.
   std::uint64_t plan_version = 0;
-  // From stations only.
-  NodeId gateway = kNoNode;  // The recipient's gateway, or kNoNode if no gateway is reachable.
+  std::uint64_t processed_work_count = 0;  // That of the StatusRequest which this answers.
+                                           // From stations only.
+  NodeId gateway = kNoNode;                // The recipient's gateway, or kNoNode if no gateway is reachable.
   std::uint64_t backlog_units = 0;
   std::uint64_t free_units = 0;
   std::optional<BitRate> backhaul;
@@ -72,12 +73,14 @@ struct PeerStatus {
   bool cannot_publish = false;
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate)
+             replication_rate, processed_work_count)
 };
 
 struct StatusRequest {
   static constexpr MessageType kType = MessageType::kStatusRequest;
-  OBT_FIELDS()
+  std::uint64_t work_count = 0;  // Fragments and manifests that the sender has sent in this contact.
+
+  OBT_FIELDS(work_count)
 };
 
 // One custodian's complete state for one transfer. The sets hold segment indices.

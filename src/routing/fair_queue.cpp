@@ -6,11 +6,11 @@ namespace obt {
 
 void FairQueue::add_file(const TransferId& id, std::string_view stream, std::uint64_t size_bytes,
                          std::uint64_t sent_bytes) {
+  const StreamKey key = std::hash<std::string_view>()(stream);
   const auto known = files_.find(id);
   const bool is_known = known != files_.end();
-  if (is_known && known->second.size_bytes == size_bytes) return;
+  if (is_known && known->second.size_bytes == size_bytes && known->second.stream == key) return;
   remove_file(id);
-  const StreamKey key = std::hash<std::string_view>()(stream);
   sent_bytes = std::min(sent_bytes, size_bytes);
   const std::uint64_t finish_tag = predict_finish_tag(stream, size_bytes - sent_bytes);
   files_[id] = {.stream = key,

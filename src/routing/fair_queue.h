@@ -17,7 +17,8 @@ namespace obt {
 // the file in service whenever newer ones have overtaken it by its own size: journal/routing.md.
 class FairQueue {
  public:
-  // Appends the file to its stream, unless it is known with this size. sent_bytes of it need no service.
+  // Appends the file to its stream, unless it is known with this stream and size. sent_bytes of it need no
+  // service.
   void add_file(const TransferId& id, std::string_view stream, std::uint64_t size_bytes,
                 std::uint64_t sent_bytes);
   // Both ignore an unknown id. is_waiting: more of the file could be sent now. Returns the file that has
@@ -26,6 +27,7 @@ class FairQueue {
   std::optional<TransferId> record_progress(const TransferId& id, std::uint64_t sent_bytes, bool is_waiting);
   void remove_file(const TransferId& id);
 
+  bool contains(const TransferId& id) const { return files_.contains(id); }
   // Whether add_file() has appended the file again because its size changed, possibly behind its successors.
   bool is_resized(const TransferId& id) const { return files_.at(id).is_resized; }
   std::uint64_t get_finish_tag(const TransferId& id) const;  // The virtual time for an unknown id.

@@ -15,6 +15,8 @@ constexpr std::size_t kMaximumPinsPerRound = 4096;
 constexpr Duration kFullPinInterval = 1s;
 // While data arrives, shorter runs are left for later, which keeps the replicated set cheap to signal.
 constexpr std::uint64_t kMinimumPinnedRunSegments = 32;
+constexpr std::size_t kLongQueueLength = 128;
+constexpr std::size_t kSharesPerLongQueue = 16;
 constexpr std::size_t kFragmentedRangeCount = 16;
 
 // A fast lossy pass completes fragments out of order. Its gaps close within a few round trips, and waiting
@@ -102,12 +104,18 @@ void PushForwarder::reevaluate_entry(const CustodyEntry& entry) {
     signals_.schedule_signal(entry.orbital_node, entry.id);
 }
 
+// A node cannot take the backhaul by using many streams: those of a long queue divide a few shares.
+std::string PushForwarder::select_share_name(const CustodyEntry& entry) const {
+  std::size_t stream_hash = entry.manifest ? std::hash<std::string>()(entry.manifest->stream) : 0;
+  if (ledger_.count_entries(entry.orbital_node) > kLongQueueLength) stream_hash %= kSharesPerLongQueue;
+  return fmt::format("{}/{}", entry.orbital_node, stream_hash);
+}
+
 void PushForwarder::update_share(const CustodyEntry& entry, bool is_waiting) {
   const std::uint64_t sent_bytes = entry.get_claimed_ranges().count_bytes();
-  if (is_waiting && entry.manifest) {
-    shares_.add_file(entry.id, fmt::format("{}/{}", entry.orbital_node, entry.manifest->stream),
-                     entry.get_payload_range().size(), sent_bytes);
-  }
+  if (is_waiting &&
+      (!shares_.contains(entry.id) || ledger_.count_entries(entry.orbital_node) <= kLongQueueLength))
+    shares_.add_file(entry.id, select_share_name(entry), entry.get_payload_range().size(), sent_bytes);
   if (const std::optional<TransferId> advanced_id = shares_.record_progress(entry.id, sent_bytes, is_waiting))
     offer_to_gateway(*ledger_.find_entry(*advanced_id));
 }

@@ -46,6 +46,7 @@ class PushForwarder {
   void update_entry(const CustodyEntry& entry);
   void offer_to_gateway(const CustodyEntry& entry);
   void reevaluate_entry(const CustodyEntry& entry);
+  std::string select_share_name(const CustodyEntry& entry) const;
   void update_share(const CustodyEntry& entry, bool is_waiting);
   void handle_dropped_ranges(const CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
   void handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range);

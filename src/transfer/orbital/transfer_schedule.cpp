@@ -11,7 +11,7 @@ constexpr Duration kIdleUpdateInterval = 2s;
 constexpr Duration kMaximumUpdateInterval = 30s;
 constexpr int kUnchangedTimePerInterval =
     4;  // The interval grows while no transfer, contact or plan changes.
-constexpr Duration kIntervalPerEntry = 100us;  // Bounds whole schedules to a few percent of the loop's time.
+constexpr Duration kIntervalPerEntry = 300us;  // Bounds whole schedules to a few percent of the loop's time.
 // A new transfer in a queue of up to this length gets a whole schedule. Beyond, it is inserted into the last
 // one.
 constexpr std::size_t kShortQueueLength = 64;
