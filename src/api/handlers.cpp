@@ -88,13 +88,7 @@ JsonWriter ApiCall::describe_paging(const CatalogPage& page) {
   return document;
 }
 
-void check_body_declared(const HttpRequest& request) {
-  if (request.declares_body) return;
-  throw Error(ErrorCode::kInvalidArgument, "the request needs Content-Length or Transfer-Encoding: chunked");
-}
-
 void read_body_to_end(const HttpRequest& request, const ByteSink& sink) {
-  check_body_declared(request);
   constexpr std::uint64_t kBodyChunkBytes = 512 * kKibibyte;
   const Buffer buffer =
       Buffer::allocate(std::min(request.body_bytes.value_or(kBodyChunkBytes), kBodyChunkBytes));

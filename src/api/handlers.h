@@ -28,8 +28,6 @@ struct ApiCall {
   static JsonWriter describe_paging(const CatalogPage& page);
 };
 
-// Throws kInvalidArgument for a request without a length, whose body would otherwise count as empty.
-void check_body_declared(const HttpRequest& request);
 void read_body_to_end(const HttpRequest& request, const ByteSink& sink);
 // Throws kInvalidArgument for a longer body, before reading it if its length is known.
 std::string read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes);

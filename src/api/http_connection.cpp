@@ -131,7 +131,6 @@ class Exchange {
             .authorization = std::string(header[http::field::authorization]),
             .range = std::string(header[http::field::range]),
             .body_bytes = remaining_bytes_,
-            .declares_body = parser_.chunked() || parser_.content_length().has_value(),
             .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
             .is_connected = [this] { return stream_.is_connected(); }};
   }
@@ -197,6 +196,9 @@ class Exchange {
   }
 
   std::size_t read_body(MutableByteView bytes) {
+    if (!parser_.chunked() && !parser_.content_length())  // Its body would otherwise count as empty.
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the request needs Content-Length or Transfer-Encoding: chunked");
     if (is_body_read()) return 0;
     if (std::exchange(needs_continue_, false)) {
       http::write(stream_, http::response<http::string_body>(http::status::continue_, 11));

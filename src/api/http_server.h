@@ -17,7 +17,6 @@ struct HttpRequest {
   std::string authorization;
   std::string range;                        // The Range header.
   std::optional<std::uint64_t> body_bytes;  // nullopt for a chunked body.
-  bool declares_body = false;               // It has Content-Length or is chunked. Otherwise body_bytes is 0.
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
   ByteSource read_body;
   std::function<bool()> is_connected;

@@ -51,7 +51,6 @@ HttpResponse make_submission_response(const ApiCall& call, const TransferStatus&
 
 HttpResponse push_file(const ApiCall& call) {
   Submission submission = parse_submission(call.query);
-  check_body_declared(call.request);
   submission.size_bytes = call.request.body_bytes;
   InputStream body(call.request.read_body);
   submission.is_compressible = has_compressible_start(body, submission.size_bytes.value_or(0));
