@@ -9,6 +9,13 @@ namespace {
 constexpr std::ptrdiff_t kMaximumPastPassCount = 1500;
 constexpr std::ptrdiff_t kMaximumFuturePassCount = 500;
 
+// Only an archive node knows the passes of other nodes.
+std::vector<TimelinePass> list_passes(const ApiCall& call, const NodeSnapshot& snapshot, NodeId participant) {
+  const NodeConfig& self = call.node.get_self();
+  return build_timeline(snapshot, std::max(call.node.get_start_time(), snapshot.pass_history_start),
+                        self.role == Role::kArchive ? participant : self.id);
+}
+
 std::span<const TimelinePass> select_nearest_passes(const Overview& overview) {
   const std::vector<TimelinePass>& passes = overview.passes;
   const auto next = std::ranges::upper_bound(passes, overview.snapshot.time, {}, &TimelinePass::get_start);
@@ -43,11 +50,8 @@ Json describe_nodes(const ApiCall& call, const NodeSnapshot& snapshot) {
 }  // namespace
 
 Overview collect_overview(const ApiCall& call) {
-  const NodeConfig& self = call.node.get_self();
   NodeSnapshot snapshot = call.get_snapshot();
-  const NodeId participant = self.role == Role::kArchive ? call.get_node_parameter() : self.id;
-  std::vector<TimelinePass> passes = build_timeline(
-      snapshot, std::max(call.node.get_start_time(), snapshot.pass_history_start), participant);
+  std::vector<TimelinePass> passes = list_passes(call, snapshot, kNoNode);
   return build_overview(std::move(snapshot), std::move(passes), call.node.get_catalog(),
                         call.get_name_lookup());
 }
@@ -72,7 +76,10 @@ HttpResponse show_openapi_description(const ApiCall&) {
 }
 
 HttpResponse show_overview(const ApiCall& call) {
-  const Overview overview = collect_overview(call);
+  Overview overview = collect_overview(call);
+  if (const NodeId node = call.get_node_parameter();
+      node != kNoNode)  // It selects passes, and hides no problem.
+    overview.passes = list_passes(call, overview.snapshot, node);
   return make_json_response(
       {{"node", call.node.get_self().name},
        {"role", to_string(call.node.get_self().role)},

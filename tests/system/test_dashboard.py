@@ -88,3 +88,29 @@ def test_lab_run_leaves_an_html_report(browser, run_lab, tmp_path):
     assert "every promise held" in get_text(browser, "#violations")
     assert f"{report['downlink_efficiency']:.1%}" in get_text(browser, ".tiles")
     assert len(browser.find_elements(By.CSS_SELECTOR, "#passes rect")) == 2
+
+
+def test_address_restores_the_view_and_refreshes_keep_the_focus(browser, start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    name = "n" * 90
+    transfer = push_path(cluster, write_random_file(tmp_path / name))
+    url = cluster.run_json("sat-01", "dashboard")["url"]
+    browser.get(url + "\u20ac")
+    wait_until(lambda: get_text(browser, "#login"))
+    browser.get(url)
+    click_button(browser, name)
+    browser.refresh()
+    wait_until(lambda: transfer["id"] in get_text(browser, "dialog"))
+    click_button(browser, "Close")
+
+    browser.execute_script("document.querySelector('#transfers td button').focus()")
+    connection_text = get_text(browser, "#connection")
+    wait_until(lambda: get_text(browser, "#connection") != connection_text)
+    assert browser.execute_script("return document.activeElement.textContent") == name
+    for width in (390, 1440):
+        browser.set_window_size(width, 1200)
+        section = browser.find_element(By.ID, "transfers")
+        assert section.get_property("scrollWidth") <= section.get_property("clientWidth")
+
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('main'))")
+    wait_until(lambda: "text is selected" in get_text(browser, "#connection"))

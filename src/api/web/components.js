@@ -17,7 +17,7 @@ function createElement(tag, attributes = {}, ...children) {
 function formatBytes(sizeBytes) {
   if (sizeBytes == null) return "–";
   if (sizeBytes < 1000) return `${sizeBytes} B`;
-  const exponent = Math.floor(Math.log10(sizeBytes) / 3);
+  const exponent = Math.floor(Math.log10(sizeBytes / 0.99995) / 3);  // 999.95 rounds to the next unit.
   return `${(sizeBytes / 1000 ** exponent).toFixed(1)} ${" kMGTPE"[exponent]}B`;
 }
 
@@ -30,8 +30,13 @@ function formatRelativeTime(time, now) {
   return seconds > 0 ? `in ${text}` : `${text} ago`;
 }
 
-const formatPercent = (fraction, digitCount = 0) =>
-  fraction == null ? "–" : `${(100 * fraction).toFixed(digitCount)}%`;
+// A fraction below 1 never shows as 100%.
+function formatPercent(fraction, digitCount = 0) {
+  if (fraction == null) return "–";
+  const maximumPercent = fraction < 1 ? 100 - 10 ** -digitCount : Infinity;
+  return `${Math.min(100 * fraction, maximumPercent).toFixed(digitCount)}%`;
+}
+
 const formatCount = (count) => count.toLocaleString("en-US");
 const renderText = (className, text) => createElement("span", { class: className }, text);
 const renderBadge = (className, text = className) => renderText(`badge ${className}`, text);
@@ -63,8 +68,10 @@ function renderRangeBar(ranges, totalBytes) {
 
 // `columns` maps each heading to a function from a row to its cell.
 function renderTable(columns, rows) {
-  const renderRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, renderRow("th", Object.keys(columns)),
+  const headings = Object.keys(columns);
+  const renderRow = (tag, cells) =>
+    createElement("tr", {}, cells.map((cell, index) => createElement(tag, { "data-column": headings[index] }, cell)));
+  return createElement("table", {}, renderRow("th", headings),
     rows.map((row) => renderRow("td", Object.values(columns).map((renderCell) => renderCell(row)))));
 }
 

@@ -7,7 +7,7 @@ const COLLAPSED_EXAMPLE_COUNT = 3;
 const STATE_FILTERS = { Unfinished: "queued,active,failed", Failed: "failed", Visible: "visible",
   "Refused or abandoned": "refused,abandoned", All: "" };
 
-const state = { overview: null, pageCursors: [], selectedId: null, expandedKinds: new Set() };
+const state = { overview: null, updateTime: null, pageCursors: [], selectedId: null, expandedKinds: new Set() };
 
 const heading = createElement("h1", {}, "obt");
 const connectionStatus = createElement("span", { id: "connection" });
@@ -20,7 +20,7 @@ const [problemList, tiles, transferList, transferDetails] = Array.from({ length:
 const nodeList = new PagedView(10, renderNodeTable);
 const timeline = new Timeline("Passes (UTC; efficiency against planned capacity)",
   (time) => new Date(time).toISOString().slice(11, 19));
-const dialog = createElement("dialog", {},
+const dialog = createElement("dialog", { onclose: writeAddress },
   createElement("header", {}, createElement("h2", {}, "Transfer"),
     createElement("button", { onclick: () => dialog.close() }, "Close")),
   transferDetails);
@@ -38,16 +38,27 @@ function saveToken(token) {
   refreshPage();
 }
 
-function takeTokenFromAddress() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  history.replaceState(null, "", location.pathname);
-  sessionStorage.token = token;
+const addressControls = { filter: nodeFilter, state: stateFilter, ...timeline.getControls() };
+
+function readAddress() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  if (parameters.has("token")) sessionStorage.token = parameters.get("token");
+  for (const [name, control] of Object.entries(addressControls)) control.value = parameters.get(name) ?? control.value;
+  if (parameters.has("transfer")) showTransfer(parameters.get("transfer"));
+  writeAddress();
+}
+
+// The address omits the token, so that it can be shared.
+function writeAddress() {
+  const parameters = new URLSearchParams(Object.entries(addressControls).map(([name, { value }]) => [name, value]));
+  if (dialog.open) parameters.set("transfer", state.selectedId);
+  history.replaceState(null, "", `#${parameters}`);
 }
 
 async function fetchDocument(path, parameters = {}) {
+  const token = (sessionStorage.token ?? "").replace(/[^!-~]/g, "?");  // fetch() throws on a non-ASCII header.
   const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.token ?? ""}` },
+    headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   tokenSection.hidden = response.status !== 401;
@@ -107,8 +118,8 @@ function renderNodeTable(nodes) {
 
 function showOverview(overview, filterText) {
   const matchesFilter = (name) => name.toLowerCase().includes(filterText);
-  const sumBacklog = (key) =>
-    formatBytes(overview.nodes.reduce((sum, node) => sum + ((node.role === "orbital" && node[key]) || 0), 0));
+  const backlogNodes = overview.nodes.filter((node) => overview.role !== "archive" || node.role === "orbital");
+  const sumBacklog = (key) => formatBytes(backlogNodes.reduce((sum, node) => sum + (node[key] ?? 0), 0));
   document.title = heading.textContent = `obt · ${overview.node}`;
   problemList.replaceChildren(overview.problems.length > 0
     ? renderDescriptions(overview.problems.map(renderProblem))
@@ -137,10 +148,27 @@ function showTransfers(page, orbitalNodeName) {
       page.truncated && (() => showTransferPage([...cursors, page.next_before]))));
 }
 
+// Redrawing replaces the focused button, so the focus moves to the button that takes its place.
+function redrawWithFocus(redraw) {
+  const focusedElement = document.activeElement;
+  const section = focusedElement.closest("section, dialog");
+  const listEqualButtons = () => [...(section?.querySelectorAll("button") ?? [])]
+    .filter((button) => button.textContent === focusedElement.textContent);
+  const index = listEqualButtons().indexOf(focusedElement);
+  redraw();
+  if (!focusedElement.isConnected) listEqualButtons()[index]?.focus({ preventScroll: true });
+}
+
+function showStaleness(className, cause) {
+  const age = state.updateTime && ` The data is from ${formatRelativeTime(state.updateTime, new Date().toISOString())}.`;
+  connectionStatus.replaceChildren(renderBadge(className, `Not updated: ${cause}.${age ?? ""}`));
+}
+
 let latestRefreshNumber = 0;
 
 async function refreshPage() {
   const refreshNumber = ++latestRefreshNumber;
+  writeAddress();
   const filterText = nodeFilter.value.trim().toLowerCase();
   const selectedNode = state.overview?.nodes.find((node) => node.name.toLowerCase() === filterText);
   const orbitalNodeName = selectedNode?.role === "orbital" ? selectedNode.name : "";
@@ -150,30 +178,35 @@ async function refreshPage() {
       fetchDocument("status", {
         node: orbitalNodeName, state: stateFilter.value, limit: TRANSFER_PAGE_SIZE, before: state.pageCursors.at(-1) ?? "",
       }),
-      dialog.open && fetchDocument(`transfers/${state.selectedId}`).catch((error) => error),
+      dialog.open && fetchDocument(`transfers/${encodeURIComponent(state.selectedId)}`).catch((error) => error),
     ]);
     if (refreshNumber !== latestRefreshNumber) return;
     state.overview = overview;
-    showOverview(overview, filterText);
-    showTransfers(page, orbitalNodeName);
-    if (transfer instanceof Error) transferDetails.replaceChildren(transfer.message);
-    else if (transfer) transferDetails.replaceChildren(...renderTransferDetails(transfer, showTransfer));
+    state.updateTime = new Date().toISOString();
+    redrawWithFocus(() => {
+      showOverview(overview, filterText);
+      showTransfers(page, orbitalNodeName);
+      if (transfer instanceof Error) transferDetails.replaceChildren(transfer.message);
+      else if (transfer) transferDetails.replaceChildren(...renderTransferDetails(transfer, showTransfer));
+    });
     content.hidden = false;
     connectionStatus.replaceChildren(renderText("muted", `${overview.role} node, as of ${overview.time.slice(0, 19)}Z`));
   } catch (error) {
-    connectionStatus.replaceChildren(renderBadge("bad", `Not updated: ${error.message}`));
+    const isUnreachable = ["TypeError", "TimeoutError"].includes(error.name);
+    showStaleness("bad", isUnreachable ? `${state.overview?.node ?? "the node"} does not answer` : error.message);
   }
 }
 
 async function refreshPeriodically() {
   // Redrawing would cancel a click or a text selection that is under way.
-  const isInteracting = document.querySelector(":active") || getSelection().toString();
-  if (!state.overview || !(document.hidden || isInteracting)) await refreshPage();
+  if (state.overview && getSelection().toString()) showStaleness("warning", "text is selected");
+  else if (!state.overview || !(document.hidden || document.querySelector(":active"))) await refreshPage();
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
 }
 
 tokenSection.hidden = true;
 document.body.append(createElement("header", {}, heading, connectionStatus, nodeFilter), tokenSection, content, dialog);
-addEventListener("hashchange", takeTokenFromAddress);
-takeTokenFromAddress();
+addEventListener("hashchange", readAddress);
+addEventListener("change", writeAddress);
+readAddress();
 refreshPeriodically();

@@ -61,6 +61,10 @@ class Timeline {
       createElement("div", { class: "legend" }, legend), this.#grouping, this.#zoom, this.#position);
   }
 
+  getControls() {
+    return { rows: this.#grouping, zoom: this.#zoom, position: this.#position };
+  }
+
   showPasses(passes, now) {
     this.#passes = passes;
     this.#now = now;
