@@ -1,5 +1,7 @@
 // Usage: catalog_benchmark FILE_COUNT DATA_DIRECTORY
 // Fills a gateway's catalog with visible files. catalog_queries.py runs it, and then measures that gateway.
+#include <cmath>
+
 #include "core/split_mix.h"
 #include "platform/posix_file_system.h"
 #include "platform/process_settings.h"

@@ -40,7 +40,7 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 
 HttpResponse list_transfers(const ApiCall& call) {
   CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
-  Overview overview = collect_overview(call);
+  Overview overview = collect_overview({call.node, call.request, /*query=*/{}});
   NodeSnapshot& snapshot = overview.snapshot;
   const NodeNameLookup get_node_name = call.get_name_lookup();
   const NodeSummary& summary = snapshot.nodes.front();
