@@ -103,6 +103,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
+        - {name: name, in: query, schema: {type: string}}
         - {name: direction, in: query, schema: {type: string, enum: [push, pull]}}
         - {name: state, in: query, schema: {type: string}, description: "States, separated by commas."}
         - $ref: "#/components/parameters/limit"
@@ -151,7 +152,34 @@ paths:
     parameters: *id_parameter
     get:
       summary: The stored bytes of a visible file or of a complete failed push, or a directory's tar archive. Compare them with `sha256`.
-      responses: {"200": {description: The bytes, content: {application/octet-stream: {}}}, default: *error}
+      parameters:
+        - {name: Range, in: header, schema: {type: string, example: bytes=1000-}, description: One range of a visible file.}
+      responses:
+        "200": {description: The bytes, content: {application/octet-stream: {}}}
+        "206": {description: The range, content: {application/octet-stream: {}}}
+        "416": {description: The range starts after the end of the file.}
+        default: *error
+  /v1/transfers/{id}/delete:
+    parameters: *id_parameter
+    post:
+      summary: Delete a visible or recovered file. 409 while a pull reads it.
+      responses: *transfer_responses
+  /v1/prune:
+    post:
+      summary: Delete the files that both `keep` and `older_than` allow. At least one of the two is required.
+      parameters:
+        - $ref: "#/components/parameters/node_filter"
+        - $ref: "#/components/parameters/stream_filter"
+        - {name: keep, in: query, schema: {type: integer, default: 1}, description: The newest files of each stream to keep.}
+        - {name: older_than, in: query, schema: {type: string, example: 30d}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+      responses:
+        "200": {description: "`file_count`, their `size_bytes`, and the first 10,000 `files`."}
+        default: *error
+  /v1/archive/accept:
+    post:
+      summary: Accept an archive node's store as the fleet's archive, although it is empty, foreign or restored.
+      responses: {"200": {description: The `store`.}, default: *error}
   /v1/transfers/{id}/verify:
     parameters: *id_parameter
     post:
@@ -175,7 +203,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
-        - {name: sequence, in: query, schema: {type: integer}}
+        - {name: sequence, in: query, schema: {type: string}, description: "A number, or `latest`."}
+        - {name: state, in: query, schema: {type: string, enum: [visible, recovered, deleted], default: visible}}
         - {name: name, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"
@@ -193,7 +222,7 @@ paths:
     get:
       summary: Each publication, refusal and abandonment once, in the order in which this node learned of them.
       parameters:
-        - {name: after, in: query, schema: {type: integer, default: 0}, description: The last cursor processed.}
+        - {name: after, in: query, schema: {type: integer, default: 0}, description: The last cursor processed. 400 if other events precede it on this node.}
         - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 10000}}
         - {name: wait, in: query, schema: {type: string, example: 30s}, description: How long to wait for an event.}
       responses:
@@ -204,7 +233,7 @@ paths:
               schema:
                 properties:
                   cursor: {type: integer, description: The `after` of the next request.}
-                  expired_count: {type: integer, description: Events up to this cursor have left the history.}
+                  expired_count: {type: integer, description: Always 0.}
                   events: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
         default: *error
   /v1/advice:
@@ -307,7 +336,7 @@ components:
       properties:
         truncated: {type: boolean, description: Older matches exist.}
         next_before: {type: string, nullable: true}
-        expired_count: {type: integer, description: Final transfers that have left the node's history.}
+        expired_count: {type: integer, description: Always 0.}
     Transfer:
       properties:
         id: {type: string}
@@ -332,6 +361,7 @@ components:
         final_time: {type: string, format: date-time, nullable: true, description: Once final.}
         sequence: {type: integer, description: Once visible.}
         path: {type: string, description: Once visible.}
+        is_deleted: {type: boolean, description: Once visible.}
         custodians:
           type: array
           description: Until final.

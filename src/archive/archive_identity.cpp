@@ -29,8 +29,8 @@ Record load_intact_record(ObjectStore& store, const std::string& key) {
   }
 }
 
-bool is_store_empty(ObjectStore& store) {
-  return store.list_children("records").empty() && store.list_children("shards").empty();
+bool has_publications(ObjectStore& store) {
+  return !store.list_children("records").empty() || !store.list_children("objects").empty();
 }
 
 ArchiveIdentity create_identity(ObjectStore& store, const StoreProbe& probe) {
@@ -41,7 +41,8 @@ ArchiveIdentity create_identity(ObjectStore& store, const StoreProbe& probe) {
   if (!copies.ids.empty()) {
     store.replace_record(kIdentityKey, encode_record(ArchiveIdentity{copies.ids, probe.random_value}));
   } else if (probe.creation == IdentityCreation::kAlways ||
-             (probe.creation == IdentityCreation::kUnlessStoreIsEmpty && !is_store_empty(store))) {
+             (probe.creation == IdentityCreation::kUnlessStoreIsEmpty &&
+              (has_publications(store) || !store.list_children("shards").empty()))) {
     store.create_record(kIdentityKey,
                         encode_record(ArchiveIdentity{{probe.random_value}, probe.random_value}));
   } else {
@@ -83,16 +84,18 @@ StoreProbeResult probe_store(ObjectStore& store, const StoreProbe& probe) {
   result.is_verified = have_common_id(stored.ids, probe.expected.ids);
   if (!result.is_verified) {
     if (!stored.ids.empty()) store.sync_records(Path(kIdentityKey).parent_path());  // It will be remembered.
-    result.is_empty = is_store_empty(store);
+    result.is_empty = !has_publications(store);
     return result;
   }
 
   result.positions = probe.expected.positions;
   result.positions.try_emplace(probe.gateway);
+  bool has_current_ids = false;
   result.was_behind = probe.is_rollback_known;
   for (auto& [gateway, position] : result.positions) {
-    stored.positions[gateway] =
-        load_intact_record<PositionRecord>(store, format_position_key(gateway)).position;
+    const auto record = load_intact_record<PositionRecord>(store, format_position_key(gateway));
+    if (gateway == probe.gateway) has_current_ids = record.ids == stored.ids;
+    stored.positions[gateway] = record.position;
     if (stored.positions[gateway] < position) result.was_behind = true;
     position = std::max(position, stored.positions[gateway]);
   }
@@ -103,7 +106,7 @@ StoreProbeResult probe_store(ObjectStore& store, const StoreProbe& probe) {
   }
   if (probe.should_advance) ++result.positions[probe.gateway];
   for (const auto& [gateway, position] : result.positions) {
-    if (position > stored.positions[gateway])
+    if (position > stored.positions[gateway] || (gateway == probe.gateway && !has_current_ids))
       store.replace_record(format_position_key(gateway), encode_record(PositionRecord{position, stored.ids}));
   }
   return result;

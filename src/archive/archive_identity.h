@@ -47,7 +47,7 @@ struct StoreProbe {
 struct StoreProbeResult {
   ArchiveIdentity identity;
   bool is_verified = false;  // The store has an expected id, and now has at least the expected positions.
-  bool is_empty = false;     // It is not verified, and has no publications and no shards.
+  bool is_empty = false;     // It is not verified, and has no publications.
   bool was_behind = false;
   ArchivePositions positions;
 };

@@ -41,17 +41,23 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, PeerTable& peers, MessageRo
     if (state == ContactState::kOpen) request_reply(peer);
     if (memory_.ids.empty()) update_state();
   });
-  if (auto problem = read_node_record<Problem>(context.store, kRollbackRecord); !problem.message.empty())
+  if (auto problem = read_node_record<Problem>(context.store, kRollbackRecord); !problem.message.empty()) {
+    is_rollback_reported_ = true;
     context_.problems.report_problem(kStoreRolledBack, std::move(problem));
+  }
   const StoreProbe probe = create_probe();
   handle_probe_result(probe, probe_store(store_.get_unguarded_store(), probe));
   probe_timer_.arm_after(kProbeInterval);
 }
 
+bool ArchiveMonitor::is_archive_new() const {
+  const auto agrees = [this](const auto& reply) { return have_common_id(reply.second.ids, get_store_ids()); };
+  return !had_memory_at_start_ && std::ranges::none_of(replies_, agrees);
+}
+
 // A gateway that remembers no archive first asks the ground nodes.
 std::optional<NodeId> ArchiveMonitor::find_awaited_witness() const {
-  const auto agrees = [this](const auto& reply) { return have_common_id(reply.second.ids, get_store_ids()); };
-  if (!memory_.ids.empty() || std::ranges::any_of(replies_, agrees)) return std::nullopt;
+  if (!memory_.ids.empty() || !is_archive_new()) return std::nullopt;
   const bool is_starting = context_.loop.get_time() < start_time_ + kSilentWitnessTimeout;
   for (const NodeId node : peers_.list_other_ground_nodes()) {
     if (!replies_.contains(node) && (is_starting || peers_.is_open(node))) return node;
@@ -65,7 +71,7 @@ bool ArchiveMonitor::has_confirmation(NodeId witness) const {
 
 void ArchiveMonitor::request_reply(NodeId witness) {
   ArchiveAnnouncement announcement{.is_reply_requested = true};
-  if (is_open_) announcement.archive = memory_;
+  if (is_open_) announcement = {memory_, /*is_reply_requested=*/true, get_generation()};
   if (context_.is_orbital(witness)) announcement.archive.positions.clear();
   router_.send_message(witness, announcement);
 }
@@ -161,6 +167,7 @@ void ArchiveMonitor::handle_probe_result(const StoreProbe& probe, StoreProbeResu
   probe_error_.reset();
   probe_result_ = std::move(result);
   for (const auto& [gateway, position] : probe_result_.positions) verified_positions_[gateway] = position;
+  is_rollback_reported_ |= probe.is_accepting || probe_result_.was_behind;
   if (probe.is_accepting) {
     spdlog::info("event=store_accepted store={}", context_.cluster.archive.store);
     put_node_record(context_.store, kRollbackRecord, Problem());
@@ -262,10 +269,11 @@ void ArchiveMonitor::update_memory() {
   memory_.merge_memory({.positions = probe_result_.positions});
   // An unused store that no other node has confirmed may be a bare mount point.
   if (!replies_.empty() || memory_ != ArchiveMemory()) memory_.merge_memory({get_store_ids()});
-  if (memory_ == previous_memory) return;
+  if (memory_ == previous_memory && open_generation_ == get_generation()) return;
   put_node_record(context_.store, kArchiveMemoryRecord, memory_);
   for (const NodeId peer : peers_.get_open_peers()) {
-    if (context_.is_station(peer)) router_.send_message(peer, ArchiveAnnouncement{memory_});
+    if (context_.is_station(peer))
+      router_.send_message(peer, ArchiveAnnouncement{.archive = memory_, .generation = get_generation()});
   }
 }
 

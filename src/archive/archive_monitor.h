@@ -23,6 +23,8 @@ class ArchiveMonitor {
 
   const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
   bool is_store_open() const { return is_open_; }
+  bool is_archive_new() const;  // Nobody remembered it when this process started.
+  bool is_rollback_reported() const { return is_rollback_reported_; }  // Even if it was accepted since.
   std::uint64_t get_generation() const { return probe_result_.identity.generation; }
   bool has_confirmation(NodeId witness) const;  // It has replied, and remembers no other archive.
   void request_reply(NodeId witness);
@@ -69,6 +71,7 @@ class ArchiveMonitor {
   std::uint64_t activity_count_ = 0;
   std::uint64_t success_count_ = 0;
   bool is_open_ = false;
+  bool is_rollback_reported_ = false;
   bool is_probing_ = false;
   Timer probe_timer_{context_.loop, [this] { start_probe(); }};
   Timer timeout_timer_{context_.loop, [this] { handle_probe_timeout(); }};

@@ -26,6 +26,11 @@ struct DeletionRecord {
 
 std::string format_deletion_key(std::uint64_t index) { return fmt::format("deletions/{:012}", index); }
 
+bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
+  return file.direction == Direction::kPush && !file.is_missing &&
+         pulled_files.contains(file.content->sha256);
+}
+
 void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   std::vector<BlockingJob> jobs;
   jobs.reserve(keys.size());
@@ -99,15 +104,31 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
   return latest_files;
 }
 
+std::vector<TransferId> PublishedFiles::list_absent_newest_files(const CatalogQuery& query) const {
+  std::vector<TransferId> ids;
+  for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    for (auto files = catalog_.list_files(stream, UINT64_MAX, 1); !files.empty();
+         files = catalog_.list_files(stream, files.back().sequence, kMaximumBatchSize)) {
+      mark_absent_files(files);
+      auto file = files.begin();
+      for (; file != files.end() && file->is_deleted; ++file) ids.push_back(file->id);
+      if (file != files.end()) break;
+    }
+  }
+  return ids;
+}
+
 void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
                                          const BatchVisitor& visitor) const {
+  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
     std::uint64_t newer_count = 0;
     visit_stream(stream, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
       for (TransferStatus& file : files) {
         const bool is_old = !rule.published_before || file.final_time < rule.published_before;
-        if (newer_count++ >= rule.kept_count && is_old) expired_files.push_back(std::move(file));
+        if (newer_count++ >= rule.kept_count && is_old && !is_pulled(file, pulled_files))
+          expired_files.push_back(std::move(file));
       }
       if (!expired_files.empty()) visitor(std::move(expired_files));
       return true;
@@ -121,10 +142,24 @@ void PublishedFiles::read_file(const TransferStatus& file, Range range, const By
   store_->read_object_range(descriptor, range, sink);
 }
 
+std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
+  std::map<Sha256Digest, TransferId> pulled_files;
+  catalog_.visit_pending_statuses([&](const TransferStatus& status) {
+    if (status.content && status.name.starts_with("objects/"))
+      pulled_files[status.content->sha256] = status.id;
+  });
+  return pulled_files;
+}
+
 void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   OBT_CHECK(!files.empty());
+  const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
   DeletionRecord record;
   for (const TransferStatus& file : files) {
+    if (is_pulled(file, pulled_files)) {
+      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
+                  to_string(pulled_files.at(file.content->sha256)), file.path);
+    }
     record.ids.push_back(file.id);
     if (!file.is_missing) record.keys.push_back(format_file_key(file));
   }

@@ -24,18 +24,22 @@ class PublishedFiles {
   // The matches that exist, or with query.is_deleted the others.
   CatalogPage list_files(CatalogQuery query) const;
   std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;  // One for each stream.
+  // The files of each stream that are absent, and newer than all that exist.
+  std::vector<TransferId> list_absent_newest_files(const CatalogQuery& query) const;
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
                            const BatchVisitor& visitor) const;
   // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
   void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
 
+  // Throws kAlreadyExists if a pending pull reads one of them.
   void delete_files(std::span<const TransferStatus> files) const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
   void forget_deletions() const;  // After a restore, which may have brought files back.
 
  private:
-  std::uint64_t apply_new_deletions() const;  // Returns the number of records.
+  std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
+  std::uint64_t apply_new_deletions() const;                     // Returns the number of records.
   // Visits batches of existing files by descending sequence number, while `visitor` returns true.
   void visit_stream(const CatalogStream& stream,
                     const std::function<bool(std::vector<TransferStatus>)>& visitor) const;

@@ -158,7 +158,7 @@ class NodeEngine final : public Engine {
       write_watchdog_->writability_observers.add_observer(update_publishing);
       update_publishing();
     } else {
-      archive_witness_.emplace(agent_.context, agent_.router);
+      archive_witness_ = std::make_unique<ArchiveWitness>(agent_.context, agent_.router);
     }
     const RoleServices services{agent_,
                                 catalog_,
@@ -166,7 +166,8 @@ class NodeEngine final : public Engine {
                                 passes_,
                                 environment.file_system,
                                 archive_monitor_.get(),
-                                environment.use_ingest_threads ? count_encoder_threads() : 0};
+                                environment.use_ingest_threads ? count_encoder_threads() : 0,
+                                archive_witness_.get()};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);
@@ -222,7 +223,7 @@ class NodeEngine final : public Engine {
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
   std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.
-  std::optional<ArchiveWitness> archive_witness_;
+  std::unique_ptr<ArchiveWitness> archive_witness_;
   std::optional<WriteWatchdog> write_watchdog_;
   std::unique_ptr<NodeRole> role_;
 };

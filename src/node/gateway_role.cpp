@@ -18,8 +18,13 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
                catalog_, services.passes),
       decommissions_(agent_.context, agent_.peers, archive.get_object_store()),
+      indexer_(agent_.context.loop, agent_.context.problems, catalog_, archive.get_object_store()),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
-                   catalog_, statuses_, failures_, survey_, decommissions_),
+                   catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_, indexer_),
+      log_recovery_(agent_.context, archive_monitor_, catalog_, archive.get_object_store(),
+                    publication_.get_publisher()),
+      reconciler_(agent_.context, agent_.router, archive_monitor_, log_recovery_, indexer_, catalog_,
+                  archive.get_object_store(), publication_.get_publisher()),
       recovered_files_(agent_.context, archive.get_object_store()),
       bases_(agent_.context, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
              archive.get_object_store()),
@@ -43,6 +48,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
 }
 
 void GatewayRole::connect_pushes() {
+  archive_monitor_.generation_observers.add_observer([this] { indexer_.handle_store_change(); });
+  sources_.report_observers.add_observer([this](NodeId node) {
+    // A restated outcome passes every chain before the head, so the running one must be linked first.
+    if (chains_.is_history_known(node, sources_.get_boot_id(node))) reconciler_.handle_report(node);
+  });
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   sources_.knowledge_observers.add_observer(
       [this](const CustodyEntry& entry) { statuses_.schedule_update(entry.id); });

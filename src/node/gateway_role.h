@@ -1,6 +1,7 @@
 // An archive node: the destination of pushes, the source of pulls, and the operator's view of the fleet.
 #pragma once
 
+#include "archive/outcome_reconciler.h"
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
 #include "push/relay/copy_rebuilder.h"
@@ -27,7 +28,8 @@ class GatewayRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
   std::vector<NodeSummary> list_summaries() const override;
   bool is_catching_up() const override {
-    return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs();
+    return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs() ||
+           !indexer_.is_complete() || !log_recovery_.is_finished();
   }
 
  private:
@@ -83,7 +85,10 @@ class GatewayRole final : public TransferEndpoint {
                             agent_.auditor, sources_,     decommissions_};
   GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
                        agent_.ledger,  agent_.receiver, decommissions_};
+  CatalogIndexer indexer_;
   PublicationDriver publication_;
+  LogRecovery log_recovery_;
+  OutcomeReconciler reconciler_;
   LogRefresher log_refresher_{agent_.context,
                               agent_.peers,
                               agent_.ledger,

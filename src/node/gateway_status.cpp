@@ -75,6 +75,8 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
 
 std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
                                                     const Obstacle& obstacle) const {
+  if (const std::optional<std::string> error = publication_.get_publisher().find_error(entry.id))
+    return Reason{ReasonCode::kStoreUnavailable, *error};
   if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);
   if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);

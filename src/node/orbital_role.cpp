@@ -9,7 +9,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
                 statuses_),
       inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
       inbox_(services.get_publisher_environment(), agent_.context.boot_id, agent_.ledger, replies_, catalog_,
-             statuses_, schedule_, registry_, inbox_space_),
+             statuses_, schedule_, registry_, inbox_space_, agent_.context.problems),
       bases_(agent_.context, services.file_system, agent_.ledger, agent_.storage,
              services.encoder_thread_count),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {

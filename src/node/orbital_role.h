@@ -1,6 +1,7 @@
 // An orbital node: the source of pushes and the destination of pulls.
 #pragma once
 
+#include "archive/outcome_witness.h"
 #include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
 #include "push/source/base_supplier.h"
@@ -78,6 +79,7 @@ class OrbitalRole final : public TransferEndpoint {
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
+  OutcomeWitness outcome_witness_{agent_.context, agent_.router, agent_.ledger, catalog_};
   RefusalReporter refusals_;
   GroundReporter reporter_{
       agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {

@@ -17,6 +17,10 @@ constexpr Duration kSaturatedBacklogTime = 300ms;
 
 StationRole::StationRole(const RoleServices& services)
     : agent_(services.agent), catalog_(services.catalog), passes_(services.passes) {
+  services.archive_witness->restart_observers.add_observer([this] {
+    released_ids_.clear();
+    release_order_.clear();
+  });
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(

@@ -42,13 +42,19 @@ void StreamCursor::add_chain_end(const ChainEnd& end) {
   }
 }
 
+void StreamCursor::reserve_sequences(std::uint64_t highest_sequence) {
+  reserved_count += subtract_saturating(highest_sequence, last_sequence);
+  last_sequence = std::max(last_sequence, highest_sequence);
+}
+
 void StreamCursor::move_to(const ChainOrder& chains, const StreamEntry& entry, std::uint64_t sequence) {
-  last_sequence = sequence;
+  last_sequence = std::max(last_sequence, sequence);
+  reserved_count = last_sequence - sequence;
   last_id = entry.id;
   if (entry.position.chain == kInitialChain) return;
   position = entry.position;
-  // The chain is not linked if the store has lost that record.
-  epoch = chains.find_epoch(position.chain).value_or(chains.get_head().epoch + 1);
+  // The chain is not linked if the store has lost that record. The head may then be newer.
+  epoch = chains.find_epoch(position.chain).value_or(chains.get_head().epoch);
   std::erase_if(chain_ends, [&](const ChainEnd& end) { return has_passed(chains, end.position); });
 }
 

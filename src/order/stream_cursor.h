@@ -50,6 +50,7 @@ struct StreamCursor {
   std::uint64_t epoch = 0;           // Every chain with a lower epoch has been passed.
   ChainPosition abandoned_through;   // An operator abandoned the undecided pushes of this chain up to here.
   std::vector<ChainEnd> chain_ends;  // The cursor stops at each of these.
+  std::uint64_t reserved_count = 0;  // The last sequence numbers belong to files whose records are lost.
 
   // Whether a push at `other` can no longer get a sequence number.
   bool has_passed(const ChainOrder& chains, const ChainPosition& other) const;
@@ -57,11 +58,12 @@ struct StreamCursor {
   Obstacle find_obstacle(const ChainOrder& chains, const StreamEntry& entry) const;
 
   void add_chain_end(const ChainEnd& end);
+  void reserve_sequences(std::uint64_t highest_sequence);
   void move_to(const ChainOrder& chains, const StreamEntry& entry, std::uint64_t sequence);
   // Moves to just before `entry`, whatever precedes it.
   void skip_to(const ChainOrder& chains, const StreamEntry& entry);
 
-  OBT_FIELDS(last_sequence, last_id, position, epoch, abandoned_through, chain_ends)
+  OBT_FIELDS(last_sequence, last_id, position, epoch, abandoned_through, chain_ends, reserved_count)
   OBT_VERSION_1_FIELDS(last_sequence, last_id, kRetiredField<TransferId>,
                        kRetiredField<std::optional<TransferId>>)
 };

@@ -102,10 +102,21 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
   request_update();
 }
 
-void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outcomes) {
+void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outcomes,
+                                     std::function<void()> callback) {
   for (const PublicationOutcome& outcome : outcomes)
     restatements_[outcome.manifest.id] = to_decision(outcome);
+  restatement_callbacks_.push_back(std::move(callback));
   request_update();
+}
+
+void NodePublisher::restart_log() {
+  should_restart_ = is_recovering_ = true;
+  request_update();
+}
+
+void NodePublisher::resume_log() {
+  if (std::exchange(is_recovering_, false)) request_update();
 }
 
 void NodePublisher::enqueue_stream(const std::string& name) {
@@ -118,7 +129,17 @@ void NodePublisher::enqueue_stream(const std::string& name) {
 }
 
 void NodePublisher::update_node() {
-  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_;
+  if (should_restart_ && !is_log_busy_) {
+    should_restart_ = has_searched_gap_ = has_searched_snapshot_ = false;
+    takeover_time_.reset();
+    replace_state({});
+  }
+  if (is_caught_up_ && !should_restart_ && restatements_.empty()) {
+    for (auto& callback : std::exchange(restatement_callbacks_, {}))
+      context_.defer_callback(std::move(callback));
+  }
+  const bool may_propose =
+      is_caught_up_ && !is_log_busy_ && !takeover_time_ && (!is_recovering_ || !restatements_.empty());
   std::optional<ChainUpdate> chain_update = may_propose ? chain_publisher_.propose_update() : std::nullopt;
   CandidatesByStream candidates = is_caught_up_ ? advance_streams() : CandidatesByStream();
   schedule_poll();
@@ -205,21 +226,59 @@ IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
 }
 
 void NodePublisher::start_batch_job(IntentRecord intent) {
-  const auto segment = std::make_shared<LogSegment>();
+  const auto result = std::make_shared<BatchResult>();
   const bool is_overdue = takeover_time_ && *takeover_time_ <= context_.environment.loop.get_time();
   const Takeover takeover = is_overdue ? Takeover::kAnyBatch : Takeover::kOwnBatch;
   submit_log_job(
-      [this, segment, takeover, index = position_.next_index, intent = std::move(intent)] {
-        *segment = intent.is_empty() ? log_.read_batches(index, takeover) : log_.append_batch(index, intent);
+      [this, result, takeover, position = position_, intent = std::move(intent),
+       should_search_gap = !has_searched_gap_ && !context_.is_inbox,
+       is_archive_new = context_.client.is_archive_new()] {
+        if (!context_.is_inbox && !log_.has_position(position)) return;
+        const std::uint64_t index = position.next_index;
+        const LogSegment& segment = result->segment.emplace(
+            intent.is_empty() ? log_.read_batches(index, takeover) : log_.append_batch(index, intent));
+        if (!should_search_gap || !segment.is_at_end) return;
+        result->gap = find_log_gap(context_.object_store, log_, node_.name, index + segment.commits.size(),
+                                   !is_archive_new && !segment.has_open_batch);
       },
-      [this, segment, callback_count = refresh_callbacks_.size()] {
-        handle_segment(*segment);
-        if (!segment->is_at_end) return start_snapshot_search();
-        has_searched_snapshot_ = false;
-        const std::vector callbacks(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
-        refresh_callbacks_.erase(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
-        for (const auto& callback : callbacks) callback();
+      [this, result, callback_count = refresh_callbacks_.size()] {
+        handle_batch_result(*result, callback_count);
       });
+}
+
+void NodePublisher::handle_batch_result(const BatchResult& result, std::size_t callback_count) {
+  if (!result.segment) {
+    is_caught_up_ = false;
+    suspend_log(retry_delay_.take_delay());
+    if (should_restart_) return;
+    return context_.client.handle_lost_records(fmt::format(
+        "batch {} of the log of {} is missing or different", position_.next_index - 1, node_.name));
+  }
+  handle_segment(*result.segment);
+  if (result.gap) return skip_gap(*result.gap);
+  if (!result.segment->is_at_end) return start_snapshot_search();
+  has_searched_gap_ = true;
+  has_searched_snapshot_ = false;
+  const std::vector callbacks(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
+  refresh_callbacks_.erase(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
+  for (const auto& callback : callbacks) callback();
+}
+
+void NodePublisher::skip_gap(const LogGap& gap) {
+  const std::string evidence =
+      fmt::format("batch {} of the log of {} is missing", position_.next_index, node_.name);
+  spdlog::warn("event=log_gap_skipped next_index={} cause={}", gap.next_index, evidence);
+  takeover_time_.reset();
+  if (gap.snapshot) return replace_state(*gap.snapshot);
+  is_caught_up_ = false;
+  has_searched_gap_ = gap.next_index == position_.next_index;
+  position_ = {.next_index = gap.next_index, .follows_gap = true};
+  for (const auto& [stream, sequence] : gap.highest_sequences) {
+    const TransferId id{0, context_.environment.random.draw_value<std::uint64_t>()};
+    restatements_[id] = {{.id = id, .stream = stream}, DecisionKind::kReserve, sequence};
+  }
+  // A gateway that has read the lost batches has derived another state, so all must start again.
+  if (!is_recovering_) context_.client.handle_lost_records(evidence);
 }
 
 void NodePublisher::handle_segment(const LogSegment& segment) {
@@ -238,9 +297,10 @@ void NodePublisher::handle_segment(const LogSegment& segment) {
     if (!context_.is_inbox && is_snapshot_due(position_.next_index, cursors_.size())) write_snapshot();
   }
   is_caught_up_ = segment.is_at_end;
+  if (!segment.commits.empty() || streams_.empty())
+    context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   if (segment.commits.empty()) return;
   retry_delay_ = {};
-  log_error_.reset();
   node_.writer.put_position(position_);
   if (context_.is_inbox) trim_inbox_log();
   if (!has_chain_update) return;
@@ -317,7 +377,7 @@ void NodePublisher::submit_log_job(std::function<void()> work, std::function<voi
       return on_success();
     }
     spdlog::warn("publication for {} will be retried: {}", node_.name, error->what());
-    log_error_ = error->what();
+    context_.record_error(log_error_, error, node_.id, std::nullopt);
     is_caught_up_ = false;  // The failed operation may have created a record.
     suspend_log(retry_delay_.take_delay());
   };

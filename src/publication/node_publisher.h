@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "publication/chain_publisher.h"
+#include "publication/log_gap.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -17,7 +18,9 @@ class NodePublisher {
   void add_manifest(const Manifest& manifest);
   void abandon_predecessors(const Manifest& manifest);
   void refresh_outcomes(std::function<void()> callback);
-  void restate_outcomes(const std::vector<PublicationOutcome>& outcomes);
+  void restate_outcomes(const std::vector<PublicationOutcome>& outcomes, std::function<void()> callback);
+  void restart_log();
+  void resume_log();
   std::optional<ChainSummary> exchange_lineage(const Lineage& lineage);
   // Replaces everything that was derived from the log, and reads on from there. Pending transfers stay.
   // No log operation may be running.
@@ -27,6 +30,11 @@ class NodePublisher {
 
  private:
   using CandidatesByStream = std::map<std::string, std::vector<Candidate>>;
+
+  struct BatchResult {
+    std::optional<LogSegment> segment;  // Absent if the store has lost the last batch that was read.
+    std::optional<LogGap> gap;          // After the segment.
+  };
 
   StreamPublisher& get_stream(const std::string& name);  // Creates it if necessary.
   void add_lineage(const Lineage& lineage, LineageSource source);
@@ -41,6 +49,8 @@ class NodePublisher {
       const CandidatesByStream& candidates) const;  // In proposals for each stream.
   IntentRecord create_intent(const CandidatesByStream& candidates, std::optional<ChainUpdate> update) const;
   void start_batch_job(IntentRecord intent);
+  void handle_batch_result(const BatchResult& result, std::size_t callback_count);
+  void skip_gap(const LogGap& gap);
   void handle_segment(const LogSegment& segment);
   void apply_chain_update(const ChainUpdate& update);
   void apply_decision(const Decision& decision);
@@ -71,9 +81,13 @@ class NodePublisher {
   std::set<std::string> queued_streams_;
   std::set<std::string> blocked_streams_;  // By a missing manifest.
   std::map<TransferId, Decision> restatements_;
+  std::vector<std::function<void()>> restatement_callbacks_;
   std::vector<std::function<void()>> refresh_callbacks_;
   bool is_caught_up_ = false;           // The last log operation reached the end of the log.
   bool has_searched_snapshot_ = false;  // Since it was last caught up.
+  bool has_searched_gap_ = false;
+  bool should_restart_ = false;
+  bool is_recovering_ = false;  // From restart_log() to resume_log().
   bool is_log_busy_ = false;
   std::optional<std::string> log_error_;
   std::optional<MonotonicTime> takeover_time_;  // Set while the next batch is open on another gateway.

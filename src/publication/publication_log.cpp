@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
+#include <charconv>
 #include <ranges>
 
 #include "object_store/record_format.h"
@@ -52,7 +53,7 @@ std::string format_decided_key(const std::string& node_name, const Manifest& man
 
 std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std::string& node_name,
                                              const ObjectStore& store) {
-  if (decision.kind == DecisionKind::kSkip) return std::nullopt;
+  if (decision.kind == DecisionKind::kSkip || decision.kind == DecisionKind::kReserve) return std::nullopt;
   PublicationOutcome outcome{.manifest = decision.manifest,
                              .state = kStatesByDecisionKind.at(static_cast<std::size_t>(decision.kind)),
                              .sequence = decision.sequence,
@@ -75,6 +76,25 @@ Decision to_decision(const PublicationOutcome& outcome) {
 
 bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count) {
   return next_index % (kSnapshotInterval * std::bit_ceil(stream_count / kStreamsPerSnapshotInterval)) == 0;
+}
+
+std::uint32_t compute_checksum(const CommitRecord& commit) {
+  Encoder encoder;
+  for (const Decision& decision : commit.decisions) {
+    encoder.write(decision.manifest.id);
+    encoder.write(decision.time);
+  }
+  if (commit.chain_update) {
+    for (const ChainDecision& decision : commit.chain_update->decisions) encoder.write(decision.chain);
+  }
+  return compute_crc32c(encoder.take_bytes());
+}
+
+std::uint64_t skip_lost_batches(const IntervalSet& stored_batches, std::uint64_t index) {
+  for (const Range range : stored_batches) {
+    if (range.end > index) return std::max(range.begin, index);
+  }
+  return index;
 }
 
 PublicationLog::PublicationLog(ObjectStore& store, const std::string& name, NodeId self)
@@ -103,6 +123,32 @@ LogSegment PublicationLog::append_batch(std::uint64_t index, const IntentRecord&
   return {.commits = {finish_batch(index, intent, StagingOrigin::kThisProcess)}, .is_at_end = true};
 }
 
+IntervalSet PublicationLog::list_batches() const {
+  IntervalSet batches;
+  for (const std::string& name : store_.list_children(key_)) {
+    std::uint64_t index = 0;
+    std::from_chars(name.data(), name.data() + name.size(), index);
+    if (format_key(index, kCommit) == key_ + '/' + name) batches.add_range({index, index + 1});
+  }
+  return batches;
+}
+
+bool PublicationLog::has_position(const PublicationLogPosition& position) const {
+  if (position.next_index == 0 || position.follows_gap) return true;
+  const std::optional<CommitRecord> commit = read_commit(position.next_index - 1);
+  return commit && (!position.checksum || position.checksum == compute_checksum(*commit));
+}
+
+std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index) const {
+  try {
+    return load_record<SnapshotRecord>(store_, format_key(index, kSnapshot));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    spdlog::warn("ignoring a snapshot: {}", error.what());
+    return std::nullopt;
+  }
+}
+
 void PublicationLog::write_snapshot(const SnapshotRecord& snapshot) const {
   store_.create_record(format_key(snapshot.position.next_index, kSnapshot), encode_record(snapshot));
 }
@@ -119,13 +165,7 @@ std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
   std::uint64_t candidate =
       (index + bisect_indices(0, distance, is_skippable)) / kSnapshotInterval * kSnapshotInterval;
   for (int count = 1; candidate > index; ++count) {
-    try {
-      if (auto snapshot = load_record<SnapshotRecord>(store_, format_key(candidate, kSnapshot)))
-        return snapshot;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kMalformedData) throw;
-      spdlog::warn("ignoring a snapshot: {}", error.what());
-    }
+    if (auto snapshot = read_snapshot(candidate)) return snapshot;
     // Large snapshots are at multiples of higher powers of two.
     candidate =
         count < kAdjacentSnapshotAttempts ? candidate - kSnapshotInterval : candidate & (candidate - 1);
@@ -145,7 +185,18 @@ std::string PublicationLog::format_key(std::uint64_t index, std::string_view kin
 }
 
 std::optional<CommitRecord> PublicationLog::read_commit(std::uint64_t index) const {
-  return load_record<CommitRecord>(store_, format_key(index, kCommit));
+  try {
+    return load_record<CommitRecord>(store_, format_key(index, kCommit));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    const auto intent = load_record<IntentRecord>(store_, format_key(index, kIntent));
+    if (!intent) throw;
+    // The intent and the objects determine the commit.
+    spdlog::error("event=record_rebuilt cause={}", error.what());
+    CommitRecord commit = expose_objects(*intent, StagingOrigin::kUnknown);
+    store_.replace_record(format_key(index, kCommit), encode_record(commit));
+    return commit;
+  }
 }
 
 // The number of concurrent requests doubles, because a reader usually lacks at most one batch.

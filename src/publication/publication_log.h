@@ -22,7 +22,8 @@ enum class DecisionKind {
   kAbandon,
   kRecover,  // The push is superseded, and its file goes to recovered/.
   kSkip,     // The push stays pending, and the cursor moves to just before it.
-  kMaximum = kSkip,
+  kReserve,  // The stream has a file with this sequence number, and no record of it.
+  kMaximum = kReserve,
 };
 
 struct Decision {
@@ -81,8 +82,10 @@ struct StreamSnapshot {
 
 struct PublicationLogPosition {
   std::uint64_t next_index = 0;
+  std::optional<std::uint32_t> checksum;  // Of the previous batch.
+  bool follows_gap = false;               // The previous batch is known to be lost.
 
-  OBT_FIELDS(next_index)
+  OBT_FIELDS(next_index, checksum, follows_gap)
   OBT_VERSION_1_FIELDS(next_index, kRetiredField<TransferId>)
 };
 
@@ -110,6 +113,10 @@ struct LogSegment {
   bool has_open_batch = false;        // The next batch has the intent of another gateway, and no commit.
 };
 
+std::uint32_t compute_checksum(const CommitRecord& commit);
+// The first of stored_batches from `index` on, or `index` if there is none.
+std::uint64_t skip_lost_batches(const IntervalSet& stored_batches, std::uint64_t index);
+
 enum class Takeover { kOwnBatch, kAnyBatch };
 
 // Methods block, are thread-safe and throw Error.
@@ -121,6 +128,12 @@ class PublicationLog {
   LogSegment read_batches(std::uint64_t index, Takeover takeover = Takeover::kOwnBatch) const;
   // Decides batch `index`. If that batch exists, this equals read_batches().
   LogSegment append_batch(std::uint64_t index, const IntentRecord& intent) const;
+  std::optional<CommitRecord> read_commit(std::uint64_t index) const;
+  std::vector<CommitRecord> read_commits(std::uint64_t index) const;  // A bounded number of consecutive ones.
+  IntervalSet list_batches() const;                                   // The committed ones.
+  bool has_position(
+      const PublicationLogPosition& position) const;  // False if the store has lost the batch before it.
+  std::optional<SnapshotRecord> read_snapshot(std::uint64_t index) const;  // nullopt if it is damaged.
   void write_snapshot(const SnapshotRecord& snapshot) const;
   // A snapshot after batch `index` that at least history_batch_count batches follow; normally the last such.
   std::optional<SnapshotRecord> find_snapshot(std::uint64_t index, std::uint64_t history_batch_count) const;
@@ -129,8 +142,6 @@ class PublicationLog {
 
  private:
   std::string format_key(std::uint64_t index, std::string_view kind) const;
-  std::optional<CommitRecord> read_commit(std::uint64_t index) const;
-  std::vector<CommitRecord> read_commits(std::uint64_t index) const;  // A bounded number of consecutive ones.
   CommitRecord expose_objects(const IntentRecord& intent, StagingOrigin origin) const;
   CommitRecord finish_batch(std::uint64_t index, const IntentRecord& intent, StagingOrigin origin) const;
 

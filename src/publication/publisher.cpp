@@ -76,9 +76,12 @@ class LogPublisher final : public Publisher {
     loop.schedule_callback(loop.get_time(), std::move(callback));
   }
 
-  void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes) override {
-    if (NodePublisher* node = find_node(orbital_node)) node->restate_outcomes(outcomes);
+  void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes,
+                        std::function<void()> callback) override {
+    find_node(orbital_node)->restate_outcomes(outcomes, std::move(callback));
   }
+  void restart_log(NodeId orbital_node) override { find_node(orbital_node)->restart_log(); }
+  void resume_log(NodeId orbital_node) override { find_node(orbital_node)->resume_log(); }
 
   std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) override {
     NodePublisher* node = find_node(orbital_node);

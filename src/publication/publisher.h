@@ -49,6 +49,9 @@ class PublisherClient {
   virtual void handle_local_copy_mismatch(const TransferId& id) = 0;
   // The store lacks the base of this delta. The call is repeated every few seconds until it has the base.
   virtual void handle_missing_base(const TransferId& /*id*/) {}
+  // The staging of `id`, or without it the node's log, is retried after `error`; or with nullopt works again.
+  virtual void handle_store_error(NodeId /*orbital_node*/, const std::optional<TransferId>& /*id*/,
+                                  const std::optional<Error>& /*error*/) {}
 
   // An inbox needs none of the remaining methods.
 
@@ -65,6 +68,8 @@ class PublisherClient {
   // back. It replaces the node's previous request.
   virtual void start_survey(const SurveyRequest& request) { request.callback(true); }
   virtual void cancel_survey(NodeId /*orbital_node*/) {}
+  virtual bool is_archive_new() const { return true; }                  // So it cannot have lost a whole log.
+  virtual void handle_lost_records(const std::string& /*evidence*/) {}  // It leads to restart_log().
   virtual void handle_chain_decisions(NodeId /*orbital_node*/) {}
   // `id` is the first pending transfer of its stream, and what it waits for has changed.
   virtual void handle_obstacle(NodeId /*orbital_node*/, const TransferId& /*id*/,
@@ -100,7 +105,11 @@ class Publisher {
   // Reads what other gateways logged for the node. It finishes an interrupted publication soon afterwards.
   virtual void refresh_outcomes(NodeId orbital_node, std::function<void()> callback) = 0;
   // Logs outcomes whose records the store has lost, before any other decision and without a guard.
-  virtual void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes) = 0;
+  virtual void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes,
+                                std::function<void()> callback) = 0;
+  // Reads the node's log again from its start, and logs only restatements until resume_log().
+  virtual void restart_log(NodeId orbital_node) = 0;
+  virtual void resume_log(NodeId orbital_node) = 0;
 
   // Takes the lineage of the node's running process. Returns nullopt while the log is being read.
   virtual std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) = 0;

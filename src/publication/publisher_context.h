@@ -28,6 +28,14 @@ struct PublisherContext {
   void defer_callback(std::function<void()> callback) const {
     environment.loop.schedule_callback(environment.loop.get_time(), std::move(callback));
   }
+
+  // Sets `text` to the error's, and tells the client if that changes it.
+  void record_error(std::optional<std::string>& text, const std::optional<Error>& error, NodeId orbital_node,
+                    const std::optional<TransferId>& id) const {
+    const auto new_text = error ? std::optional<std::string>(error->what()) : std::nullopt;
+    if (std::exchange(text, new_text) != new_text)
+      defer_callback([=, this] { client.handle_store_error(orbital_node, id, error); });
+  }
 };
 
 // Exponential backoff.

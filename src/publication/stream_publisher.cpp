@@ -88,6 +88,7 @@ void StreamPublisher::remove_manifest(const TransferId& id) {
   const auto entry = transfers_.extract(id);
   OBT_CHECK(entry);
   reset_staging(entry.mapped());
+  set_staging_error(entry.mapped(), std::nullopt);
   if (logged_abandonments_.erase(id) > 0) node_.writer.erase_abandonment(entry.mapped().manifest);
   for (std::set<TransferId>* ids : {&abandonment_requests_, &released_ids_, &recoverable_ids_})
     ids->erase(id);
@@ -277,12 +278,14 @@ std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision
   const bool was_reported = logged_abandonments_.contains(manifest.id);
   if (decision.kind == DecisionKind::kSkip) {
     cursor_.skip_to(node_.chains, StreamEntry::from_manifest(manifest));
+  } else if (decision.kind == DecisionKind::kReserve) {
+    cursor_.reserve_sequences(decision.sequence);
   } else if (decision.kind == DecisionKind::kAbandon && decision.sequence == 0) {
     node_.writer.put_abandonment(manifest);
     restore_abandonment(manifest);
   } else {
     if (transfers_.contains(manifest.id)) remove_manifest(manifest.id);
-    if (decision.sequence > cursor_.last_sequence)
+    if (decision.sequence > cursor_.last_sequence - cursor_.reserved_count)
       cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
   }
   node_.writer.put_cursor(manifest.stream, cursor_);

@@ -102,6 +102,7 @@ class StreamPublisher {
   bool advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load);
   void handle_staging_result(TransferId id, const StagingResult& result);
   static void reset_staging(Transfer& transfer);
+  void set_staging_error(Transfer& transfer, const std::optional<Error>& error);
   void retry_staging(Transfer& transfer);
   void record_fallback_paths(const PublicationOutcome& outcome);
 

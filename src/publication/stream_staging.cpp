@@ -68,12 +68,16 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
          load.size_bytes < kMaximumStagingBytes;
 }
 
+void StreamPublisher::set_staging_error(Transfer& transfer, const std::optional<Error>& error) {
+  context_.record_error(transfer.staging_error, error, node_.id, transfer.manifest.id);
+}
+
 void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& result) {
   Transfer& transfer = transfers_.at(id);
   request_update_();
   if (const auto* object = std::get_if<StagedObject>(&result)) {
     transfer.object = *object;
-    transfer.staging_error.reset();
+    set_staging_error(transfer, std::nullopt);
     return;
   }
   retry_staging(transfer);
@@ -81,7 +85,7 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
   if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
-    transfer.staging_error = error->what();
+    set_staging_error(transfer, *error);
   } else if (transfer.fallback_path) {
     transfer.source = *std::exchange(transfer.fallback_path, std::nullopt);
   } else if (!std::holds_alternative<TransferId>(transfer.source)) {

@@ -23,7 +23,6 @@ struct CatalogOptions {
 class Catalog {
  public:
   using Visitor = std::function<void(const TransferStatus&)>;
-  static constexpr std::size_t kDefaultHistoryLimit = kRecentStatusCount;
 
   Catalog(CustodyStore& store, const ClusterConfig& cluster, EventLoop& loop, ProblemRegistry& problems,
           CatalogOptions options = {});
@@ -61,7 +60,8 @@ class Catalog {
   // Returns durable events only. Throws kInvalidArgument for a cursor that follows other events than here.
   std::vector<CatalogEvent> wait_for_events(std::uint64_t after_cursor, std::size_t limit,
                                             Duration timeout) const;
-  std::vector<TransferStatus> list_missing_files(std::size_t limit) const;  // Those that are not abandoned.
+  // The newest that are not abandoned, of one node or of all.
+  std::vector<TransferStatus> list_missing_files(std::size_t limit, const std::string& node_name = "") const;
   // See CatalogDatabase.
   std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,

@@ -249,6 +249,7 @@ void Catalog::run_on_current_database(const std::function<void(CatalogDatabase&)
 std::vector<CatalogStream> Catalog::list_streams(const CatalogQuery& query) const {
   std::vector<CatalogStream> streams;
   run_on_current_database([&](CatalogDatabase& database) { streams = database.list_streams(query); });
+  std::erase_if(streams, [](const CatalogStream& stream) { return is_supply_stream(stream.name); });
   return streams;
 }
 
@@ -266,10 +267,12 @@ std::uint64_t Catalog::get_missing_count() const {
   return written_counts_.by_state[TransferState::kFailed];
 }
 
-std::vector<TransferStatus> Catalog::list_missing_files(std::size_t limit) const {
+std::vector<TransferStatus> Catalog::list_missing_files(std::size_t limit,
+                                                        const std::string& node_name) const {
   std::vector<TransferStatus> files;
   run_on_current_database([&](CatalogDatabase& database) {
-    files = database.list_statuses({.states = {TransferState::kFailed}, .limit = limit});
+    files =
+        database.list_statuses({.node_name = node_name, .states = {TransferState::kFailed}, .limit = limit});
   });
   for (TransferStatus& file : files) complete_status(file);
   return files;

@@ -90,18 +90,11 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
     status.idempotency_key = pending->idempotency_key;
     status.custody_bytes = pending->custody_bytes;
   }
-  status.final_time = final_time;
   stale_ids_.erase(status.id);
   background_ids_.erase(status.id);
   if (status.deadline) deadlines_.erase({*status.deadline, status.id});
+  set_final_time(status, final_time);
   track_failure(status);
-  if (status.state == TransferState::kVisible) {
-    if (status.content) status.custody_bytes = status.content->payload_bytes;
-    if (status.deadline) {
-      status.deadline_status =
-          final_time <= *status.deadline ? DeadlineStatus::kOnTrack : DeadlineStatus::kLate;
-    }
-  }
   spdlog::log(status.state == TransferState::kVisible ? spdlog::level::debug : spdlog::level::info,
               "event=transfer_final id={} state={} sequence={}", to_string(status.id),
               to_string(status.state), status.sequence);
@@ -112,30 +105,20 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
 }
 
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
-  TransferStatus status = describe_manifest(outcome.manifest);
-  status.node_name = outcome.node_name;
-  status.is_order_unproven = outcome.is_order_unproven;
-  finalize_status(std::move(status), outcome.state, outcome.sequence, outcome.time);
+  const std::optional<TransferStatus> known =
+      outcome.is_missing ? catalog_.find_status(outcome.manifest.id) : std::nullopt;
+  if (known && is_final(known->state) && !known->is_missing) catalog_.amend_status(describe_outcome(outcome));
+  publish_final_status(describe_outcome(outcome), outcome.time);
 }
 
 void StatusPublisher::finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence,
                                       WallTime time) {
   clear_progress(status);
   status.state = state;
-  if (state == TransferState::kVisible) {
-    status.sequence = sequence;
+  status.reason = explain_final_state(state);
+  if (state == TransferState::kVisible) status.sequence = sequence;
+  if (state == TransferState::kVisible || state == TransferState::kRecovered)
     status.path = format_visible_path(context_.cluster, status);
-  } else if (state == TransferState::kRecovered) {
-    status.path = format_visible_path(context_.cluster, status);
-    status.reason = {ReasonCode::kOutOfOrder,
-                     "the file is intact, but it would be out of order: its stream has continued without it"};
-  } else if (state == TransferState::kAbandoned) {
-    status.reason = {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
-  } else {
-    status.reason = {
-        ReasonCode::kRefusedByNode,
-        "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it"};
-  }
   publish_final_status(std::move(status), time);
 }
 

@@ -16,6 +16,54 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .position = manifest.position};
 }
 
+TransferStatus describe_outcome(const PublicationOutcome& outcome) {
+  TransferStatus status = describe_manifest(outcome.manifest);
+  status.node_name = outcome.node_name;
+  status.state = outcome.state;
+  status.sequence = outcome.state == TransferState::kVisible ? outcome.sequence : 0;
+  status.path = outcome.path;
+  status.is_order_unproven = outcome.is_order_unproven;
+  set_final_time(status, outcome.time);
+  return copy_with_missing_flag(std::move(status), outcome.is_missing);
+}
+
+void set_final_time(TransferStatus& status, WallTime final_time) {
+  status.final_time = final_time;
+  if (status.state == TransferState::kVisible) {
+    if (status.content) status.custody_bytes = status.content->payload_bytes;
+    if (status.deadline) {
+      status.deadline_status =
+          final_time <= *status.deadline ? DeadlineStatus::kOnTrack : DeadlineStatus::kLate;
+    }
+  }
+}
+
+Reason explain_final_state(TransferState state) {
+  switch (state) {
+    case TransferState::kRecovered:
+      return {ReasonCode::kOutOfOrder,
+              "the file is intact, but it would be out of order: its stream has continued without it"};
+    case TransferState::kAbandoned:
+      return {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
+    case TransferState::kRefused:
+      return {
+          ReasonCode::kRefusedByNode,
+          "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it"};
+    default:
+      return {};
+  }
+}
+
+void report_store_error(ProblemRegistry& problems, const std::string& subject,
+                        const std::optional<Error>& error) {
+  constexpr ProblemKind kPublicationBlocked{"publication_blocked", Severity::kCritical};
+  if (!error) return problems.clear_problem(kPublicationBlocked, subject);
+  problems.report_problem(kPublicationBlocked, {.subject = subject,
+                                                .message = fmt::format("publication for {} is retried: {}",
+                                                                       subject, error->what()),
+                                                .remedy = "Remove the cause that the message names."});
+}
+
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges) {
   std::erase_if(status.custodians, [&](const CustodianStatus& custodian) { return custodian.node == node; });
   if (!ranges.empty()) status.custodians.push_back({node, ranges});
@@ -45,7 +93,7 @@ TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing) {
   status.is_missing = is_missing;
   status.reason = is_missing
                       ? Reason{ReasonCode::kObjectMissing, "it was published, but the archive has lost it"}
-                      : Reason{};
+                      : explain_final_state(status.state);
   return status;
 }
 

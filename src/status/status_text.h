@@ -2,8 +2,10 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "core/problem.h"
 #include "custody/custody_entry.h"
 #include "messaging/node_context.h"
+#include "publication/publisher.h"
 #include "status/transfer_status.h"
 
 namespace obt {
@@ -13,6 +15,12 @@ inline constexpr std::string_view kStorageReason = "waiting for storage on the n
 inline constexpr std::string_view kOvertakenReason = "it would be out of order";
 
 TransferStatus describe_manifest(const Manifest& manifest);
+TransferStatus describe_outcome(const PublicationOutcome& outcome);
+void set_final_time(TransferStatus& status, WallTime final_time);  // And the fields that follow from it.
+Reason explain_final_state(TransferState state);
+// Lists or clears the problem for a call of PublisherClient::handle_store_error().
+void report_store_error(ProblemRegistry& problems, const std::string& subject,
+                        const std::optional<Error>& error);
 // Adds or replaces the custodian. Empty ranges remove it.
 void set_custodian(TransferStatus& status, NodeId node, const IntervalSet& ranges);
 // Where a visible transfer is, on its orbital node or in the archive.

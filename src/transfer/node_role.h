@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/archive_monitor.h"
+#include "archive/archive_witness.h"
 #include "custody/custody_agent.h"
 #include "status/pass_log.h"
 #include "status/status_publisher.h"
@@ -17,6 +18,7 @@ struct RoleServices {
   FileSystem& file_system;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
+  ArchiveWitness* archive_witness = nullptr;  // Other nodes only.
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

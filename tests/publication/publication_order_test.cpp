@@ -173,7 +173,7 @@ TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {
 
 TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChain) {
   gateway->publisher->restate_outcomes(
-      kOrbitalNode, {{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}});
+      kOrbitalNode, {{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}}, [] {});
   TestTransfer successor = make_push_after_restart(10, 2);
   successor.manifest.lineage.clear();
   deliver_transfers({successor});

@@ -30,8 +30,9 @@ struct ObservedFile {
   std::string stream;
   std::uint64_t sequence = 0;
   std::string name;
-  Sha256Digest sha256{};         // Of its bytes when it appeared.
-  bool is_intact_at_end = true;  // False if it changed or disappeared afterwards.
+  Sha256Digest sha256{};            // Of its bytes when it appeared.
+  bool is_intact_at_end = true;     // False if it changed or disappeared afterwards.
+  bool is_lost_with_store = false;  // The store was restored from a backup that lacks it.
 };
 
 struct ObservedTraceEvent {
@@ -84,6 +85,7 @@ struct Observation {
       final_statuses;  // Of the orbital and archive nodes that are up.
   // Simulator only: the orbital nodes whose logs show that every ground node answered every survey.
   std::set<NodeId> fully_surveyed_nodes;
+  bool has_store_loss = false;         // Simulator only: the store was restored, or records expired.
   bool has_operator_override = false;  // A node was decommissioned, or predecessors were abandoned.
   std::map<NodePair, ChannelCounters> space_channels;
   std::map<NodePair, ReportedTraffic>

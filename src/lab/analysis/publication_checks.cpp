@@ -23,7 +23,8 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
   if (file.node != transfer.node || file.direction != transfer.direction || file.stream != transfer.stream) {
     return "is not in the stream that it was submitted to";
   }
-  if (!file.is_intact_at_end && !has_lost_inbox(run, file, transfer.time, kUnlimitedDuration)) {
+  if (!file.is_intact_at_end && !file.is_lost_with_store &&
+      !has_lost_inbox(run, file, transfer.time, kUnlimitedDuration)) {
     return "changed or disappeared after it became visible";
   }
   // A node that loses its disk before it replies also loses the idempotency key.

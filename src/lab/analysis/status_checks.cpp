@@ -8,10 +8,11 @@ namespace {
 constexpr Duration kDeadlineStatusDelay = 2s;
 
 bool has_destructive_fault(const RunIndex& run) {
-  return std::ranges::any_of(run.observation.faults, [](const ObservedFault& fault) {
-    return fault.type == FaultType::kDiskLoss || fault.type == FaultType::kCorruption ||
-           (fault.type == FaultType::kCrash && fault.end == kUnlimitedDuration);
-  });
+  return run.observation.has_store_loss ||
+         std::ranges::any_of(run.observation.faults, [](const ObservedFault& fault) {
+           return fault.type == FaultType::kDiskLoss || fault.type == FaultType::kCorruption ||
+                  (fault.type == FaultType::kCrash && fault.end == kUnlimitedDuration);
+         });
 }
 
 Duration get_maximum_clock_offset(const Scenario& scenario) {
@@ -59,7 +60,7 @@ class StatusChecker {
       return "although nobody abandoned it";
     }
     if (status.state == kRecovered && !run_.has_fault(status.orbital_node, FaultType::kDiskLoss) &&
-        !run_.observation.has_operator_override) {
+        !run_.observation.has_operator_override && !run_.observation.has_store_loss) {
       return "although its node lost no disk";
     }
     if (status.state == kFailed && !has_destructive_fault_) {

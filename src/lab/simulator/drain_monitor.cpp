@@ -122,6 +122,7 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
 // The design tolerates one lost ground machine or one bit flip, but not the loss of the source's disk.
 bool DrainMonitor::could_faults_destroy(const TransferStatus& status) const {
   if (status.direction == Direction::kPull) return false;
+  if (context_.observation.has_store_loss) return true;  // The other copies of a published file are freed.
   int lost_copy_count = 0;
   for (const ObservedFault& fault : context_.observation.faults) {
     const bool is_machine_lost = fault.type == FaultType::kDiskLoss ||

@@ -82,6 +82,13 @@ void PublicationMonitor::delete_files_if(const std::function<bool(const Observed
   });
 }
 
+void PublicationMonitor::mark_lost_files() {
+  for (const PresentFile& present : present_files_) {
+    ObservedFile& file = context_.observation.files[present.file_index];
+    file.is_lost_with_store = file.direction == Direction::kPush && !present.disk->get_status(file.path);
+  }
+}
+
 void PublicationMonitor::verify_files() {
   for (const PresentFile& present : present_files_) verify_file(present);
 }

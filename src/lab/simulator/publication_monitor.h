@@ -16,6 +16,8 @@ class PublicationMonitor {
                      const TransferId& id);  // A visible push must be durable by then.
   void delete_pulled_files();
   void delete_files(NodeId orbital_node, Direction direction);
+  void mark_lost_files();  // Sets ObservedFile::is_lost_with_store.
+  void cancel_release_audits() { unaudited_pushes_.clear(); }
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
 
  private:

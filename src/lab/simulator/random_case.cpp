@@ -1,5 +1,6 @@
 // The generator of random simulation cases. Changing it changes the meaning of every seed.
 #include "lab/simulator/simulation_case.h"
+#include "lab/simulator/store_faults.h"
 #include "simulation/seeded_random.h"
 
 namespace obt {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
+constexpr double kStoreFaultProbability = 0.2;
 constexpr double kForkCaseProbability = 0.1;
 constexpr Duration kDrainTimeout = 1800s;
 constexpr Duration kDrainPassLength = 4s;
@@ -39,6 +41,7 @@ class CaseGenerator {
     if (random_.draw_bool(kLargeCaseProbability)) scale_sizes_and_rates();
     if (random_.draw_bool(kForkCaseProbability)) add_stream_forks();
     add_lost_blocks();
+    if (random_.draw_bool(kStoreFaultProbability)) add_store_fault(result_, draw_time(), random_);
     return std::move(result_);
   }
 

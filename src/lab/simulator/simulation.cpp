@@ -9,6 +9,7 @@
 #include "lab/simulator/event_log.h"
 #include "lab/simulator/publication_monitor.h"
 #include "lab/simulator/simulated_faults.h"
+#include "lab/simulator/store_faults.h"
 #include "object_store/directory/directory_store.h"
 #include "publication/publication_log.h"
 
@@ -82,6 +83,7 @@ class Simulation final : private NodeObserver {
   std::optional<std::string> find_remaining_work() const {
     if (auto transfer = drain_.find_pending_transfer()) return transfer;
     if (!faults_.is_finished()) return "a node has not restarted";
+    if (auto loss = store_faults_.find_unreported_loss()) return loss;
     return context_.settings.must_drain ? drain_.find_stored_data() : std::nullopt;
   }
 
@@ -180,6 +182,7 @@ class Simulation final : private NodeObserver {
   SimulatedClient client_{context_, nodes_};
   SimulatedFaults faults_{context_, nodes_, network_, client_};
   PublicationMonitor publications_{context_};
+  StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
   DrainMonitor drain_{context_, nodes_, client_};
   std::map<std::tuple<NodeId, std::uint64_t, TransferId>, IntervalSet> audited_ranges_;  // Also by process.
   std::map<std::pair<NodeId, TransferId>, std::string> logged_statuses_;

@@ -44,6 +44,15 @@ struct BaseFault {
   Duration time{};
 };
 
+enum class StoreFaultType { kRestore, kExpiry, kUnmount };
+
+struct StoreFault {
+  StoreFaultType type = StoreFaultType::kRestore;
+  Duration time{};
+  Duration snapshot_time{};  // Of the backup, or of the newest records that expire.
+  Duration duration{};       // Of an unmount.
+};
+
 struct StationDrain {
   NodeId station = kNoNode;
   Duration start{};
@@ -78,6 +87,7 @@ struct SimulationCase {
   Scenario scenario;
   std::vector<DeviceFault> device_faults;
   std::vector<BaseFault> base_faults;
+  std::optional<StoreFault> store_fault;
   std::optional<StationDrain> station_drain;
   std::vector<PriorityChange> priority_changes;
   std::vector<Decommission> decommissions;

@@ -56,7 +56,7 @@ class DirectoryStore final : public ObjectStore {
   void remove_record(const std::string& key) override { file_system_.remove_path(get_path(key)); }
 
   std::vector<std::string> list_children(const std::string& key) override {
-    if (!file_system_.get_status(get_path(key))) return {};
+    if (!file_system_.get_status(get_path(key)).value_or(FileStatus()).is_directory) return {};
     return file_system_.list_directory(get_path(key));
   }
 

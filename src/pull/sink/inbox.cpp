@@ -11,7 +11,8 @@ bool is_open_pull(const CustodyEntry& entry) {
 
 Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Ledger& ledger,
              const ReplyTable& replies, const Catalog& catalog, StatusPublisher& statuses,
-             TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space)
+             TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space,
+             ProblemRegistry& problems)
     : loop_(environment.loop),
       boot_id_(boot_id),
       ledger_(ledger),
@@ -21,6 +22,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
       schedule_(schedule),
       registry_(registry),
       space_(space),
+      problems_(problems),
       tickets_(environment.store),
       bases_(environment, space),
       publisher_(create_inbox_publisher(environment, *this)) {

@@ -17,7 +17,7 @@ class Inbox final : private PublisherClient {
  public:
   Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Ledger& ledger,
         const ReplyTable& replies, const Catalog& catalog, StatusPublisher& statuses,
-        TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space);
+        TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space, ProblemRegistry& problems);
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
   void abandon_pull(CustodyEntry& entry);
@@ -43,6 +43,10 @@ class Inbox final : private PublisherClient {
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId& id) override;
   void handle_missing_base(const TransferId& id) override;
+  void handle_store_error(NodeId, const std::optional<TransferId>& id,
+                          const std::optional<Error>& error) override {
+    report_store_error(problems_, id ? to_string(*id) : "the inbox", error);
+  }
 
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);
@@ -66,6 +70,7 @@ class Inbox final : private PublisherClient {
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
   InboxSpace& space_;
+  ProblemRegistry& problems_;
   TicketStore tickets_;
   InboxBases bases_;
   PullQueue queue_{[this](const CustodyEntry& entry) { return schedule_.get_rank(entry); }};

@@ -5,7 +5,8 @@ namespace obt {
 PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Archive& archive,
                                      const NodeContext& context, PeerTable& peers, Ledger& ledger,
                                      Catalog& catalog, StatusPublisher& statuses, FailureDetector& failures,
-                                     GroundSurvey& survey, DecommissionList& decommissions)
+                                     GroundSurvey& survey, DecommissionList& decommissions,
+                                     ArchiveMonitor& monitor, CatalogIndexer& indexer)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
@@ -14,6 +15,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       failures_(failures),
       survey_(survey),
       decommissions_(decommissions),
+      monitor_(monitor),
+      indexer_(indexer),
       publisher_(create_archive_publisher(environment, archive, *this)) {
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
@@ -144,12 +147,22 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
 
 void PublicationDriver::load_outcomes(const std::vector<TransferId>& ids,
                                       const std::function<void()>& callback) {
-  catalog_.load_statuses(ids, [this, ids, callback] {
+  const auto release_decided_transfers = [this, ids, callback] {
     for (const TransferId& id : ids) {
       if (has_outcome(id)) release_transfer(id);
     }
     callback();
-  });
+  };
+  indexer_.index_logs([=, this] { catalog_.load_statuses(ids, release_decided_transfers); });
+}
+
+// The monitor reports a store that is closed or unavailable.
+void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
+                                           const std::optional<Error>& error) {
+  const bool is_store_working = monitor_.is_store_open() && !monitor_.get_obstacle();
+  report_store_error(context_.problems, id ? to_string(*id) : context_.get_name(orbital_node),
+                     is_store_working ? error : std::nullopt);
+  id ? statuses_.schedule_update(*id) : status_scan_.start(orbital_node);
 }
 
 void PublicationDriver::release_transfer(const TransferId& id) {

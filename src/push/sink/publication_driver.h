@@ -1,6 +1,8 @@
 // Feeds a gateway's pushes to the publisher, and releases them once they are decided.
 #pragma once
 
+#include "archive/archive_monitor.h"
+#include "archive/catalog_indexer.h"
 #include "push/sink/failure_detector.h"
 #include "push/sink/ground_survey.h"
 #include "status/status_publisher.h"
@@ -11,7 +13,8 @@ class PublicationDriver final : private PublisherClient {
  public:
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
                     PeerTable& peers, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
-                    FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions);
+                    FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions,
+                    ArchiveMonitor& monitor, CatalogIndexer& indexer);
 
   Publisher& get_publisher() const { return *publisher_; }
   void abandon_predecessors(CustodyEntry& entry);
@@ -33,7 +36,11 @@ class PublicationDriver final : private PublisherClient {
   void handle_missing_base(const TransferId& id) override {
     if (CustodyEntry* entry = ledger_.find_entry(id)) missing_base_observers.notify_observers(*entry);
   }
-  std::size_t get_history_capacity() const override { return Catalog::kDefaultHistoryLimit; }
+  void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
+                          const std::optional<Error>& error) override;
+  bool is_archive_new() const override { return monitor_.is_archive_new(); }
+  void handle_lost_records(const std::string& evidence) override { monitor_.report_rollback(evidence); }
+  std::size_t get_history_capacity() const override { return kRecentStatusCount; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
@@ -61,6 +68,8 @@ class PublicationDriver final : private PublisherClient {
   FailureDetector& failures_;
   GroundSurvey& survey_;
   const DecommissionList& decommissions_;
+  ArchiveMonitor& monitor_;
+  CatalogIndexer& indexer_;
   StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
   std::unique_ptr<Publisher> publisher_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;

@@ -1,0 +1,78 @@
+#include "archive/outcome_witness.h"
+
+#include "archive/log_recovery.h"
+#include "status/status_text.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kMaximumStatusesPerList = 32;
+
+}  // namespace
+
+OutcomeWitness::OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog)
+    : context_(context), router_(router), ledger_(ledger), catalog_(catalog) {
+  router_.add_handler<OutcomeQuery>(std::bind_front(&OutcomeWitness::handle_query, this));
+  router_.add_handler<FileNotice>(std::bind_front(&OutcomeWitness::handle_notice, this));
+}
+
+void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuery& query) {
+  if (!context_.is_gateway(origin.node)) return;
+  const auto list = std::make_shared<OutcomeList>();
+  context_.loop.submit_work(
+      WorkLane::kRequest, [this, list, query] { *list = read_outcomes(query); },
+      [this, list, query, gateway = origin.node](const std::optional<Error>& error) {
+        if (error) return;  // The gateway asks again.
+        // A push that was abandoned here stays in the ledger until the archive has logged that.
+        std::erase_if(list->statuses,
+                      [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });
+        for (const TransferStatus& status : list->statuses) list->ids.push_back(status.id);
+        if (!query.are_statuses_requested) list->statuses.clear();
+        router_.send_message(gateway, *list);
+      });
+}
+
+OutcomeList OutcomeWitness::read_outcomes(const OutcomeQuery& query) const {
+  const std::size_t limit = query.are_statuses_requested ? kMaximumStatusesPerList : kMaximumIdsPerMessage;
+  OutcomeList list{.nonce = query.nonce, .cursor = query.after_cursor};
+  std::vector<CatalogEvent> events;
+  try {
+    events = catalog_.wait_for_events(query.after_cursor, limit, 0s);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument) throw;
+    return read_outcomes({query.nonce, 0, query.are_statuses_requested});  // The cursor is from another disk.
+  }
+  list.is_at_end = events.size() < limit;
+  for (CatalogEvent& event : events) {
+    list.cursor = event.cursor;
+    event.status.idempotency_key.clear();
+    event.status.path.clear();
+    if (is_logged_outcome(event.status)) list.statuses.push_back(std::move(event.status));
+  }
+  for (const TransferStatus& file : catalog_.list_missing_files(kMaximumListedMissingIds))
+    list.missing_ids.push_back(file.id);
+  return list;
+}
+
+void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice& notice) {
+  if (!context_.is_gateway(origin.node)) return;
+  set_missing_flags(notice.missing_ids, true);
+  set_missing_flags(notice.restored_ids, false);
+  if (notice.abandoned_ids.empty()) return;
+  // After an error the next OutcomeList causes another notice.
+  context_.loop.submit_work(
+      WorkLane::kRequest, [this, ids = notice.abandoned_ids] { catalog_.apply_change({.deleted_ids = ids}); },
+      [](const std::optional<Error>&) {});
+}
+
+void OutcomeWitness::set_missing_flags(const std::vector<TransferId>& ids, bool is_missing) {
+  catalog_.load_statuses(ids, [this, ids, is_missing] {
+    for (const TransferId& id : ids) {
+      const std::optional<TransferStatus> status = catalog_.find_status(id);
+      if (status && is_logged_outcome(*status) && !status->path.empty() && status->is_missing != is_missing)
+        catalog_.amend_status(copy_with_missing_flag(*status, is_missing));
+    }
+  });
+}
+
+}  // namespace obt

@@ -1,0 +1,27 @@
+// Tells a gateway which outcomes this orbital node has heard of, and learns which files the archive has lost.
+#pragma once
+
+#include "archive/messages.h"
+#include "custody/ledger.h"
+#include "messaging/message_router.h"
+#include "status/catalog.h"
+
+namespace obt {
+
+class OutcomeWitness {
+ public:
+  OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog);
+
+ private:
+  void handle_query(const MessageOrigin& origin, const OutcomeQuery& query);
+  OutcomeList read_outcomes(const OutcomeQuery& query) const;
+  void handle_notice(const MessageOrigin& origin, const FileNotice& notice);
+  void set_missing_flags(const std::vector<TransferId>& ids, bool is_missing);
+
+  NodeContext& context_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  Catalog& catalog_;
+};
+
+}  // namespace obt

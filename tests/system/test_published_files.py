@@ -1,0 +1,181 @@
+"""Listing, fetching and deleting published files, also after the gateway or the configuration changes."""
+
+import json
+import os
+import resource
+from functools import partial
+from pathlib import Path
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from archive_cluster import remove_path
+from command_support import get_token_header, open_connection, push_path, send_request, write_random_file
+from lab_support import wait_until
+
+# ruff: noqa: F811
+
+on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+
+
+def download_content(cluster, transfer, **headers):
+    headers |= get_token_header(cluster, "archive-1")
+    target = f"/v1/transfers/{transfer['id']}/content"
+    return send_request(open_connection(cluster, "archive-1"), "GET", target, headers=headers)
+
+
+def test_file_that_is_deleted_in_the_store_is_not_listed_or_served(cluster):
+    cluster.publish_file("a")
+    deleted = cluster.publish_file("b")
+    remove_path(cluster.store / "objects/sat-01/s/00000002")
+    assert cluster.list_files() == cluster.list_files("--limit", 1) == {1: "a"}
+    assert cluster.list_files("sat-01/s/latest") == {1: "a"}
+    assert cluster.list_files("--state", "deleted") == {2: "b"}
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+    assert download_content(cluster, deleted)[0] == 404
+
+
+def test_long_listing_omits_exactly_the_deleted_files(cluster):
+    cluster.wait_for_file([cluster.submit_file(f"f {number}") for number in range(1, 81)][-1])
+    for sequence in (1, 40, 80):
+        remove_path(cluster.store / f"objects/sat-01/s/{sequence:08}")
+    assert set(cluster.list_files()) == set(range(1, 81)) - {1, 40, 80}
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 77
+
+
+def test_replacement_node_continues_the_streams_of_its_name(cluster):
+    cluster.publish_file("a")
+    cluster.wipe_node("sat-01")
+    remove_path(cluster.directory / "keys/sat-01")
+    cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
+    remove_path(cluster.get_data_directory("archive-1"))
+    cluster.start_nodes(*cluster.nodes)
+    assert cluster.publish_file("b")["sequence"] == 2
+    assert cluster.list_files("sat-01/s") == {1: "a", 2: "b"}
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 2
+
+
+def test_files_of_a_removed_node_keep_its_name(cluster):
+    cluster.publish_file("a")
+    cluster.configure_nodes({"sat-02": 2, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes("gs-01")
+    for _ in range(2):
+        cluster.start_nodes("archive-1")
+        assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+        assert "sat-01/s/00000001/a" in cluster.run_command("archive-1", "ls").stdout
+        assert cluster.run_command("archive-1", "get", "sat-01/s/latest", "-").stdout == "a"
+        cluster.wipe_node("archive-1")
+
+
+@on_directory_store
+def test_cursor_of_a_replaced_gateway_skips_no_event(cluster, tmp_path):
+    def list_events(cursor, **options):
+        output = cluster.run_command("archive-1", "events", "--after", cursor, "--json", **options).stdout
+        return [json.loads(line) for line in output.splitlines()]
+
+    cluster.publish_file("a")
+    # A new gateway does not learn of old refusals.
+    push_path(cluster, tmp_path / "a", "--deadline", "0", "--if-infeasible", "refuse", expected_status=3)
+    wait_until(lambda: len(list_events(0)) == 2)
+    cursors = [event["cursor"] for event in list_events(0)]
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    for name in "bc":
+        cluster.publish_file(name)
+    list_events(cursors[1], expected_status=1)
+    assert [event["name"] for event in list_events(cursors[0])] == ["b", "c"]
+
+
+@on_directory_store
+def test_damaged_catalog_is_rebuilt(cluster):
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    for path in cluster.get_data_directory("archive-1").glob("catalog.sqlite*"):
+        path.write_bytes(os.urandom(8192))
+    cluster.start_nodes("archive-1")
+    assert cluster.list_files() == {1: "a"}
+    assert (cluster.get_data_directory("archive-1") / "catalog.sqlite.corrupt").exists()
+
+
+def test_rm_and_prune_delete_files_for_every_gateway(cluster):
+    transfers = [cluster.publish_file(name) for name in "abcde"]
+    cluster.publish_file("other", stream="t")
+    cluster.run_command("archive-1", "rm", "sat-01/t", expected_status=2)
+    cluster.run_command("archive-1", "rm", "sat-01/t/0", expected_status=1)
+    cluster.run_command("archive-1", "prune", expected_status=2)
+    assert cluster.run_json("archive-1", "rm", "sat-01/s/latest")["files"][0]["name"] == "e"
+    assert cluster.run_json("archive-1", "status", "sat-01/s/latest")["name"] == "d"
+    remove_path(cluster.store / "objects/sat-01/s/00000004")  # It must not count as a kept file.
+    assert cluster.run_json("archive-1", "prune", "--older-than", "1h")["file_count"] == 0
+    for options in (["--dry-run"], []):
+        result = cluster.run_json("archive-1", "prune", "sat-01/s", "--keep", 2, *options)
+        assert [file["name"] for file in result["files"]] == ["a"]
+    assert cluster.run_json("archive-1", "prune", "--older-than", "0s")["file_count"] == 1
+    assert sorted(path.name for path in cluster.store.glob("objects/*/*/*/*")) == ["c", "other"]
+
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    assert cluster.publish_file("f")["sequence"] == 6
+    assert cluster.list_files("sat-01/s") == {3: "c", 6: "f"}
+    assert cluster.get_status(transfers[0])["is_deleted"]
+
+
+@on_directory_store
+def test_interrupted_deletion_is_finished_after_a_restart(cluster):
+    transfer = cluster.publish_file("a")
+    directory = Path(transfer["path"]).parent
+    moved_directory = directory.rename(cluster.directory / "moved")
+    directory.symlink_to(directory)  # The removal fails after the deletion is recorded.
+    cluster.run_command("archive-1", "rm", transfer["id"], expected_status=1)
+    cluster.kill_nodes("archive-1")
+    directory.unlink()
+    moved_directory.rename(directory)
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: not directory.exists())
+
+
+@on_directory_store
+def test_prune_empties_an_inbox(cluster, tmp_path):
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    for _ in range(3):
+        cluster.run_command("sat-01", "pull", "shard", "--stream", "s", "--wait")
+    cluster.run_command("sat-01", "prune", "s", "--keep", 1)
+    assert [path.name for path in cluster.get_data_directory("sat-01").glob("inbox/s/*")] == ["00000003"]
+    assert cluster.list_files("s/latest", node="sat-01") == {3: "shard"}
+
+
+def test_downloads_support_ranges(cluster, tmp_path):
+    source = write_random_file(tmp_path / "step/model", 20_000_000)
+    for path in (source, source.parent):
+        transfer = push_path(cluster, path, "--wait")
+        status, content = download_content(cluster, transfer)
+        assert (status, len(content)) == (200, transfer["size_bytes"])
+        for header, expected in {
+            "0-0": content[:1],
+            "5-17000000": content[5:17_000_001],
+            "19999999-": content[19_999_999:],
+            "-7": content[-7:],
+            f"1-{2**70}": content[1:],
+        }.items():
+            assert download_content(cluster, transfer, Range=f"bytes={header}") == (206, expected)
+        assert download_content(cluster, transfer, Range=f"bytes={len(content)}-")[0] == 416
+        assert download_content(cluster, transfer, Range="bytes=0-1,5-6")[0] == 200
+
+
+def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(cluster, tmp_path):
+    source = write_random_file(tmp_path / "model", 40_000_000)
+    transfer = push_path(cluster, source, "--wait")
+    destination = tmp_path / "downloads/model"
+    limit_file_size = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (9_000_000, 9_000_000))
+    cluster.run_command(
+        "archive-1", "get", transfer["id"], destination, expected_status=None, preexec_fn=limit_file_size
+    )
+    assert "at offset 9000000" in cluster.run_command("archive-1", "get", transfer["id"], destination).stderr
+    assert list(destination.parent.iterdir()) == [destination]
+    assert destination.read_bytes() == source.read_bytes()
+
+    with cluster.start_command("archive-1", "get", transfer["id"], "-", text=False) as process:
+        first_bytes = process.stdout.read(1000)
+        cluster.kill_nodes("archive-1")
+        cluster.start_nodes("archive-1")
+        assert first_bytes + process.stdout.read() == source.read_bytes()
+    assert process.returncode == 0

@@ -1,0 +1,93 @@
+"""A gateway publishes only to the fleet's store, and says why it cannot."""
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from archive_cluster import copy_path, remove_path
+from lab_support import wait_until
+
+# ruff: noqa: F811
+
+
+def wait_for_store_reason(cluster, transfer, text):
+    wait_until(lambda: text in cluster.get_status(transfer).get("reason", ""))
+    assert cluster.get_status(transfer)["reason_code"] == "store_unavailable"
+
+
+@pytest.mark.parametrize("gateway", ["running", "restarted", "wiped"])
+def test_gateway_refuses_an_empty_store_until_the_real_one_is_back(cluster, gateway, tmp_path):
+    cluster.publish_file("a")
+    if gateway != "running":
+        (cluster.wipe_node if gateway == "wiped" else cluster.kill_nodes)("archive-1")
+    cluster.store.rename(tmp_path / "unmounted")
+    if gateway != "running":
+        cluster.start_nodes("archive-1")
+    transfer = cluster.submit_file("b", stream="new")
+    wait_for_store_reason(cluster, transfer, "empty")
+    assert cluster.list_problem_kinds() & {"store_empty", "store_foreign"}
+    assert not (cluster.store / "objects").exists()
+
+    remove_path(cluster.store)
+    (tmp_path / "unmounted").rename(cluster.store)
+    cluster.wait_for_file(transfer)
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 2
+    assert not cluster.list_problem_kinds() & {"store_empty", "store_foreign", "store_rolled_back"}
+
+
+def test_wiped_gateway_refuses_the_store_of_another_fleet(cluster, tmp_path):
+    cluster.publish_file("foreign")
+    for node in cluster.nodes:
+        cluster.wipe_node(node)
+    cluster.store.rename(tmp_path / "foreign-store")
+    cluster.start_nodes(*cluster.nodes)
+    cluster.publish_file("a")
+
+    cluster.wipe_node("archive-1")
+    cluster.store.rename(tmp_path / "own-store")
+    (tmp_path / "foreign-store").rename(cluster.store)
+    cluster.start_nodes("archive-1")
+    transfer = cluster.submit_file("b")
+    wait_for_store_reason(cluster, transfer, "gs-01 remembers")
+    assert "foreign" in cluster.run_command("archive-1", "ls", expected_status=1).stderr
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard", expected_status=1)
+
+    cluster.store.rename(tmp_path / "foreign-store")
+    (tmp_path / "own-store").rename(cluster.store)
+    cluster.wait_for_file(transfer)
+    assert cluster.list_files() == {1: "a", 2: "b"}
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_unreachable_store_is_a_reason_and_a_problem(cluster):
+    cluster.publish_file("a")
+    cluster.minio.kill_process()
+    transfer = cluster.submit_file("b")
+    wait_for_store_reason(cluster, transfer, "NetworkError")
+    assert "store_unavailable" in cluster.list_problem_kinds()
+    assert "not checked" in cluster.run_json("archive-1", "ls")["warning"]
+    cluster.minio.start_process()
+    cluster.wait_for_file(transfer)
+    wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_file_is_published_into_an_empty_sequence_directory(cluster, tmp_path):
+    (cluster.store / "objects/sat-01/s/00000001").mkdir(parents=True)
+    cluster.publish_file("a")
+    assert (cluster.store / "objects/sat-01/s/00000001/a").read_text() == "a"
+
+    inbox_directory = cluster.get_data_directory("sat-01") / "inbox/s/00000001"
+    inbox_directory.mkdir(parents=True)
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
+    cluster.run_command("sat-01", "pull", "shard", "--stream", "s", "--wait")
+    assert (inbox_directory / "shard").read_text() == "a"
+
+
+def test_foreign_file_is_kept_and_named_in_the_reason(cluster):
+    cluster.publish_file("a")
+    stream_directory = cluster.store / "objects/sat-01/s"
+    copy_path(stream_directory / "00000001/a", stream_directory / "00000002/b")
+    transfer = cluster.submit_file("b")
+    wait_for_store_reason(cluster, transfer, "exists with other content")
+    remove_path(stream_directory / "00000002/b")
+    assert cluster.wait_for_file(transfer)["sequence"] == 2
+    assert cluster.run_command("archive-1", "get", "sat-01/s/2", "-").stdout == "b"

@@ -1,0 +1,128 @@
+"""After a store has lost records, the loss is reported, and streams continue with new sequence numbers."""
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from archive_cluster import copy_path, remove_path
+from command_support import list_transfers
+from lab_support import wait_until
+
+# ruff: noqa: F811
+
+
+def create_backup(cluster):
+    cluster.kill_nodes("archive-1")
+    copy_path(cluster.store, cluster.directory / "backup/store")
+    copy_path(cluster.get_data_directory("archive-1"), cluster.directory / "backup/disk")
+    cluster.start_nodes("archive-1")
+
+
+def restore_backup(cluster, gateway):
+    if gateway != "running":
+        (cluster.kill_nodes if gateway == "restarted" else cluster.wipe_node)("archive-1")
+    cluster.store.rename(cluster.directory / "lost-store")
+    (cluster.directory / "backup/store").rename(cluster.store)
+    if gateway == "restored":
+        (cluster.directory / "backup/disk").rename(cluster.get_data_directory("archive-1"))
+    if gateway != "running":
+        cluster.start_nodes("archive-1")
+
+
+def wait_for_state(cluster, transfer, state):
+    for node in ("archive-1", "sat-01"):
+        wait_until(lambda node=node: cluster.get_status(transfer, node).get("state") == state)
+
+
+@pytest.mark.parametrize("gateway", ["running", "restarted", "restored", "wiped"])
+def test_restored_store_reports_the_missing_file_and_reuses_no_sequence_number(cluster, gateway):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    lost = cluster.publish_file("b")
+    restore_backup(cluster, gateway)
+    assert cluster.publish_file("c")["sequence"] == 3
+    wait_for_state(cluster, lost, "failed")
+    wait_until(lambda: {"store_rolled_back", "file_missing"} <= cluster.list_problem_kinds())
+
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    assert cluster.publish_file("d")["sequence"] == 4
+    assert cluster.list_files() == {1: "a", 3: "c", 4: "d"}
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 3
+    assert [file["name"] for file in list_transfers(cluster, "archive-1", "--state", "failed")] == ["b"]
+
+
+def test_missing_files_can_be_put_back_or_abandoned(cluster):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    transfers = []
+    for name in "bc":  # Each restart starts a chain that the backup does not know.
+        cluster.kill_nodes("sat-01")
+        cluster.start_nodes("sat-01")
+        transfers.append(cluster.publish_file(name))
+        cluster.run_command("sat-01", "events")  # Waits until the outcome is durable.
+    cluster.kill_nodes("sat-01")
+    restore_backup(cluster, "restored")
+    cluster.start_nodes("sat-01")
+    for transfer in transfers:
+        wait_for_state(cluster, transfer, "failed")
+    key = "objects/sat-01/s/00000002"
+    (cluster.directory / "lost-store" / key).rename(cluster.store / key)
+    cluster.run_command("archive-1", "abandon", transfers[1]["id"])
+    wait_for_state(cluster, transfers[0], "visible")
+    wait_for_state(cluster, transfers[1], "abandoned")
+    cluster.run_command("archive-1", "archive", "accept")
+    wait_until(lambda: not cluster.list_problem_kinds() & {"store_rolled_back", "file_missing"})
+    cluster.publish_file("d")
+    assert cluster.list_files() == {1: "a", 2: "b", 4: "d"}
+
+
+def test_pulls_continue_after_a_restore(cluster, tmp_path):
+    cluster.publish_file("a")
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
+
+    def pull_shard():
+        return cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))["sequence"]
+
+    assert pull_shard() == 1
+    create_backup(cluster)
+    assert pull_shard() == 2
+    restore_backup(cluster, "restored")
+    assert pull_shard() == 3
+
+
+def test_accepted_empty_store_continues_the_streams(cluster):
+    lost = cluster.publish_file("a")
+    cluster.wipe_node("archive-1")
+    remove_path(cluster.store)
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: "store_foreign" in cluster.list_problem_kinds())
+    cluster.run_command("archive-1", "archive", "accept")
+    assert cluster.publish_file("b")["sequence"] == 2
+    wait_for_state(cluster, lost, "failed")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "wiped_nodes"),
+    [
+        ("records/sat-01/*0[01].*", ["archive-1"]),
+        ("records/sat-01/*02.*", ["archive-1"]),
+        ("records/sat-01", []),
+        ("records/sat-01", ["archive-1", "sat-01"]),
+        ("identity/archive", ["archive-1"]),
+    ],
+    ids=["oldest", "middle", "all", "all_witnesses", "identity"],
+)
+def test_streams_continue_after_records_expire(cluster, pattern, wiped_nodes):
+    for name in "abc":
+        cluster.publish_file(name)
+    stopped_nodes = {"archive-1", *wiped_nodes}
+    cluster.kill_nodes(*stopped_nodes)
+    for path in [*cluster.store.glob(pattern), *map(cluster.get_data_directory, wiped_nodes)]:
+        remove_path(path)
+    cluster.start_nodes(*stopped_nodes)
+    assert cluster.publish_file("d")["sequence"] == 4
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    assert cluster.publish_file("e")["sequence"] == 5
+    if "sat-01" not in wiped_nodes:
+        wait_until(lambda: cluster.list_files() == dict(enumerate("abcde", 1)))
+    assert list_transfers(cluster, "archive-1", "--state", "failed") == []
