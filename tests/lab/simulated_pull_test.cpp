@@ -1,0 +1,143 @@
+// The order of pulls under faults, and how stations share a backhaul among them.
+#include "lab/scenario_file.h"
+#include "lab/simulated_fleet.h"
+
+namespace obt {
+namespace {
+
+using enum EventAction;
+
+struct SimulatedPullTest : SimulatedFleet {
+  static constexpr NodeId kOtherArchive = kArchive + 1;
+
+  void add_pull(Duration time, std::uint64_t size_bytes = 1000, NodeId gateway = kNoNode) {
+    scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", size_bytes});
+    scenario.transfers.back().ordered_by = gateway;
+  }
+
+  void expect_rows_in_order() {
+    const Report report = run_fleet();
+    for (std::size_t index = 0; index < report.rows.size(); ++index)
+      EXPECT_THAT(report.rows[index].path, testing::HasSubstr(fmt::format("/{:08}/", index + 1)));
+  }
+
+  // Returns the events in which `node` stored data of a pull.
+  std::vector<ObservedTraceEvent> run_and_list_arrivals(const std::set<NodeId>& nodes) {
+    std::vector<ObservedTraceEvent> arrivals;
+    options.inspect_nodes = [&, next_index = std::size_t{0}](const SimulationContext& context, const auto&) mutable {
+      for (; next_index < context.observation.trace.size(); ++next_index) {
+        const ObservedTraceEvent& observed = context.observation.trace[next_index];
+        if (nodes.contains(observed.node) && observed.event.type == TraceEventType::kStored) arrivals.push_back(observed);
+      }
+    };
+    run_fleet();
+    return arrivals;
+  }
+
+  static std::uint64_t count_bytes(const std::vector<ObservedTraceEvent>& arrivals, NodeId node) {
+    std::uint64_t size_bytes = 0;
+    for (const ObservedTraceEvent& arrival : arrivals) size_bytes += arrival.node == node ? arrival.event.ranges.count_bytes() : 0;
+    return size_bytes;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SimulatedPullTest, testing::Values(LinkProtocol::kCompact),
+                         [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+TEST_P(SimulatedPullTest, GroundRequestsThroughTwoGatewaysKeepTheirOrder) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pass(kStation, 8s, 12s);
+  add_pass(kStation, 30s, 34s);
+  for (const auto& [first, second] : {std::pair(kArchive, kOtherArchive), std::pair(kOtherArchive, kArchive)}) {
+    scenario.transfers.clear();
+    add_pull(2s, 1000, first);
+    add_pull(5s, 1000, second);
+    for (const ScenarioEvent& fault :
+         {ScenarioEvent{.time = 1s, .action = kClockSkew, .target = second, .clock_offset = -1h},
+          ScenarioEvent{1s, kPartition, first, 20s}}) {
+      scenario.events = {fault};
+      expect_rows_in_order();
+    }
+  }
+}
+
+TEST_P(SimulatedPullTest, GroundRequestsSurviveTheWipeOfTheOnlyGateway) {
+  for (const Duration time : {0s, 1s, 8s}) add_pull(time, 1000, kArchive);
+  add_pass(kStation, 20s, 24s);
+  scenario.plan.clear();  // No station holds the offers in advance.
+  scenario.events = {{2s, kWipe, kArchive, 1s}};
+  expect_rows_in_order();
+}
+
+TEST_P(SimulatedPullTest, RestoredDiskDoesNotRepeatAPull) {
+  add_pull(0s, 100'000);
+  add_pull(8s);
+  add_pass(kStation, 2s, 5s);
+  add_pass(kStation, 10s, 15s);
+  scenario.events = {{.time = 6s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 1s}};
+  std::size_t file_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const auto&) { file_count = context.observation.files.size(); };
+  expect_all_visible();
+  EXPECT_EQ(file_count, 2);
+}
+
+TEST_P(SimulatedPullTest, LostPullsGoFirstAfterAWipeAClockStepAndARestart) {
+  add_pull(0s, 800'000);
+  add_pull(0s);
+  add_pull(6s);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 10s, 25s);
+  scenario.events = {{4s, kWipe, kSatellite, 1s},
+                     {.time = 4s, .action = kClockSkew, .target = kSatellite, .clock_offset = -1h},
+                     {7s, kKill, kSatellite, 1s}};
+  expect_rows_in_order();
+}
+
+TEST_P(SimulatedPullTest, NewPullWaitsWithoutATimeoutForAStationThatHidesARequest) {
+  add_pull(500ms);
+  add_pull(6s);
+  add_pass(kStation, 1s, 3s);
+  for (const Duration start : {7s, 300s, 610s}) add_pass(kOtherStation, start, start + 5s);
+  scenario.events = {{0s, kPartition, kStation, 600s}, {4s, kWipe, kSatellite, 1s}};
+  expect_rows_in_order();
+}
+
+TEST_P(SimulatedPullTest, PullThatIsAbandonedBeforeItsTicketBlocksNothing) {
+  for (int count = 0; count < 3; ++count) add_pull(0s);
+  add_pass(kStation, 2s, 4s);
+  scenario.events = {{.time = 1s, .action = kAbandon, .target = kSatellite, .transfer_index = 1}};
+  EXPECT_EQ(run_fleet().rows.back().state, RowState::kVisible);
+}
+
+TEST_P(SimulatedPullTest, RestartWithALongQueueDelaysNoPublication) {
+  add_pull(0s, 1'000'000);
+  for (int count = 0; count < 5000; ++count) add_pull(0s, 100);
+  add_pull(420s);
+  add_pass(kStation, 400s, 402s);
+  add_pass(kStation, 430s, 440s);
+  scenario.events = {{410s, kKill, kSatellite, 1s}};
+  EXPECT_LT(run_fleet().rows.front().visible_time.value(), 439s);
+}
+
+TEST_P(SimulatedPullTest, PrefetchingForAnAbsentNodeLeavesTheUplinkFull) {
+  scenario = read_scenario("scenarios/prefetch_for_absent_node");
+  EXPECT_GE(run_fleet().metrics.uplink.get_efficiency().value(), 0.94);
+}
+
+TEST_P(SimulatedPullTest, SecondNodeOnOneBackhaulStartsWithinASecond) {
+  scenario = read_scenario("scenarios/shared_backhaul_pulls");
+  const ScenarioContact& pass = scenario.contacts.back();
+  const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({pass.node});
+  ASSERT_FALSE(arrivals.empty());
+  EXPECT_LT(arrivals.front().time, pass.start + 1s);
+  EXPECT_GT(count_bytes(arrivals, pass.node), compute_capacity_bytes(pass.uplink, pass.end - pass.start) / 10 * 8);
+}
+
+TEST_P(SimulatedPullTest, StationsFetchLittleMoreThanTheNodeReceives) {
+  for (int index = 0; index < 4; ++index) add_pass(index % 2 == 0 ? kStation : kOtherStation, index * 40s + 1s, index * 40s + 21s);
+  for (int count = 0; count < 12; ++count) add_pull(0s, 2'000'000);
+  const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({kSatellite, kStation, kOtherStation});
+  EXPECT_LT(count_bytes(arrivals, kStation) + count_bytes(arrivals, kOtherStation), count_bytes(arrivals, kSatellite) / 10 * 14);
+}
+
+}  // namespace
+}  // namespace obt
