@@ -25,6 +25,7 @@ def write_scenario(directory: Path) -> Path:
     header, row = "node,station,start,end,downlink_mbps,uplink_mbps", "sat,gs,0,7200,300,20"
     (directory / "plan.csv").write_text(f"{header}\n{row}\n")
     (directory / "contacts.csv").write_text(f"{header},loss_percent,delay_ms,burst_packets\n{row},3,20,1\n")
+    (directory / "transfers.csv").write_text("time,node,direction,stream,size_bytes,deadline,if_infeasible\n")
     return directory
 
 

@@ -110,12 +110,12 @@ TEST_P(SimulatedPullTest, PullThatIsAbandonedBeforeItsTicketBlocksNothing) {
 
 TEST_P(SimulatedPullTest, RestartWithALongQueueDelaysNoPublication) {
   add_pull(0s, 1'000'000);
-  for (int count = 0; count < 5000; ++count) add_pull(0s, 100);
-  add_pull(420s);
-  add_pass(kStation, 400s, 402s);
-  add_pass(kStation, 430s, 440s);
-  scenario.events = {{410s, kKill, kSatellite, 1s}};
-  EXPECT_LT(run_fleet().rows.front().visible_time.value(), 439s);
+  for (int count = 0; count < 1000; ++count) add_pull(0s, 100);
+  add_pull(120s);
+  add_pass(kStation, 100s, 102s);
+  add_pass(kStation, 130s, 136s);
+  scenario.events = {{110s, kKill, kSatellite, 1s}};
+  EXPECT_LT(run_fleet().rows.front().visible_time.value(), 135s);
 }
 
 TEST_P(SimulatedPullTest, PrefetchingForAnAbsentNodeLeavesTheUplinkFull) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kConsideredContactCount = 8;
 constexpr std::uint64_t kMinimumVolumeBytes = kMebibyte;
+constexpr Duration kHandoverTime = 3s;  // Until a station notices the end of a pass.
 constexpr Duration kUnplannedContactDelay = 24h;
 constexpr BitRate kUnplannedUplink{20'000'000};
 
@@ -23,13 +24,13 @@ std::uint64_t compute_planned_bytes(std::span<const Contact> contacts, WallTime 
 
 // Planned rates count whole packets before loss, so the planned volume already exceeds what a pass carries.
 PrefetchHorizon compute_prefetch_horizon(const ContactPlan& plan, NodeId orbital_node, NodeId station,
-                                         WallTime now, bool is_in_contact) {
-  const std::vector<Contact> contacts =
-      plan.list_upcoming_contacts(orbital_node, now, kConsideredContactCount);
+                                         WallTime now, std::optional<Duration> contact_age) {
+  const bool is_in_contact = contact_age.has_value();
+  const std::vector<Contact> contacts = plan.list_upcoming_contacts(orbital_node, now - contact_age.value_or(0s), kConsideredContactCount);
   const auto own = std::ranges::find(contacts, station, &Contact::station);
   // Another pass takes an unknown part of the node's list, and its station then passes on a newer one.
   if (!is_in_contact && !contacts.empty() && (own == contacts.end() || contacts.front().end <= own->start))
-    return {.review_delay = contacts.front().end - now};
+    return {.review_delay = contacts.front().end - now + kHandoverTime};
   if (own == contacts.end())
     return {kMinimumVolumeBytes, is_in_contact ? 0s : kUnplannedContactDelay, kUnplannedUplink};
   std::uint64_t volume_bytes = std::max(compute_planned_bytes(contacts, now, own->end), kMinimumVolumeBytes);

@@ -12,8 +12,9 @@ struct PrefetchHorizon {
   std::optional<Duration> review_delay;  // Another station's pass comes first, and ends after this long.
 };
 
+// contact_age is absent unless the node is in contact with `station`.
 PrefetchHorizon compute_prefetch_horizon(const ContactPlan& plan, NodeId orbital_node, NodeId station,
-                                         WallTime now, bool is_in_contact);
+                                         WallTime now, std::optional<Duration> contact_age);
 
 // The binary logarithm of the time until the node needs the byte that follows preceding_bytes.
 std::uint64_t classify_lead_time(const PrefetchHorizon& horizon, std::uint64_t preceding_bytes);

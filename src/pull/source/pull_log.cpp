@@ -25,18 +25,18 @@ PullLogSegment PullLog::read_records(const PullLogPosition& position) const {
       std::clamp(listed_count, kMinimumRecordsPerRead, kMaximumRecordsPerRead));
   std::optional<PullRecord> previous;
   std::vector<BlockingJob> jobs;
-  if (position.next_index > 0) jobs.emplace_back([&] { previous = read_record(position.next_index - 1); });
+  if (position.last_nonce != 0) jobs.emplace_back([&] { previous = read_record(position.next_index - 1); });
   for (std::size_t offset = 0; offset < records.size(); ++offset)
     jobs.emplace_back([&, offset] { records[offset] = read_record(end.next_index + offset); });
   store_.run_jobs(jobs);
-  if (position.next_index > 0 && (!previous || previous->nonce != position.last_nonce))
+  if (position.last_nonce != 0 && (!previous || previous->nonce != position.last_nonce))
     return {.is_rolled_back = true};
 
   for (std::optional<PullRecord>& record : records) {
     segment.is_at_end = !record && end.next_index >= end.listed_end_index;
     if (segment.is_at_end) break;
     ++end.next_index;
-    if (record) end.last_nonce = segment.records.emplace_back(std::move(*record)).nonce;
+    end.last_nonce = record ? segment.records.emplace_back(std::move(*record)).nonce : 0;
   }
   if (!segment.records.empty()) store_.sync_records(key_);
   return segment;
