@@ -67,10 +67,15 @@ def measure_queue(arguments: argparse.Namespace, directory: Path, pending_count:
     scenario = write_scenario(directory / "scenario")
     with start_lab_cluster(arguments.binary, scenario, directory / "output") as cluster_file:
         fleet = Fleet(arguments.binary, cluster_file, arguments.submitter)
-        for name, size_bytes, count in (("large", 16_000_000, pending_count), ("small", 1000, arguments.count)):
+        for name, size_bytes, count in (
+            ("large", 16_000_000, pending_count),
+            ("small", 1000, arguments.count),
+        ):
             fleet.run_command("archive", "put", "-", name, content=os.urandom(size_bytes))
             start_time, start_cpu = time.monotonic(), fleet.read_cpu_seconds()
-            last_id = fleet.submit_pulls(name, count, arguments.streams or count, priority=int(name == "small"))
+            last_id = fleet.submit_pulls(
+                name, count, arguments.streams or count, priority=int(name == "small")
+            )
             if name == "large":
                 fleet.wait_until_sized(last_id)
             else:

@@ -80,6 +80,16 @@ paths:
                   transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
         default: *error
   /v1/shards:
+    get:
+      summary: The shards in the order of their names, on an archive node.
+      parameters: [{name: prefix, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: "`shards` has the reply of `POST /v1/shards` for each."
+          content:
+            application/json:
+              schema: {properties: {shards: {type: array, items: {type: object}}}}
+        default: *error
     post:
       summary: Store the body as a shard, on an archive node.
       parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/directory"}]

@@ -43,6 +43,7 @@ HttpResponse make_listing_response(JsonWriter document, const char* name,
 HttpResponse push_file(const ApiCall& call);
 HttpResponse pull_shard(const ApiCall& call);
 HttpResponse put_shard(const ApiCall& call);
+HttpResponse show_shards(const ApiCall& call);
 
 // batch_handler.cpp
 HttpResponse submit_batch(const ApiCall& call);

@@ -25,6 +25,7 @@ const Route kRoutes[] = {
     {"POST", "/v1/pushes", push_file, list_submission_parameters({"directory"})},
     {"POST", "/v1/pulls", pull_shard, list_submission_parameters({"node"})},
     {"POST", "/v1/batches", submit_batch},
+    {"GET", "/v1/shards", show_shards, {"prefix"}},
     {"POST", "/v1/shards", put_shard, {"name", "directory"}},
     {"GET",
      "/v1/status",

@@ -47,6 +47,14 @@ HttpResponse make_submission_response(const ApiCall& call, const TransferStatus&
                             status.state == TransferState::kRefused ? kRefusedHttpStatus : 200);
 }
 
+Json describe_shard(const ShardEntry& shard) {
+  return {{"object", shard.object},
+          {"size_bytes", shard.content.size_bytes},
+          {"sha256", format_hex(shard.content.sha256)},
+          {"is_directory", shard.content.is_directory},
+          {"payload_bytes", shard.content.payload_bytes}};
+}
+
 }  // namespace
 
 HttpResponse push_file(const ApiCall& call) {
@@ -79,11 +87,15 @@ HttpResponse put_shard(const ApiCall& call) {
   const Content content =
       call.node.get_archive().put_shard({object, get_boolean_parameter(call.query, "directory"),
                                          call.request.read_body, count_encoder_threads()});
-  return make_json_response({{"object", object},
-                             {"size_bytes", content.size_bytes},
-                             {"sha256", format_hex(content.sha256)},
-                             {"is_directory", content.is_directory},
-                             {"payload_bytes", content.payload_bytes}});
+  return make_json_response(describe_shard({object, content}));
+}
+
+HttpResponse show_shards(const ApiCall& call) {
+  Json shards = Json::array();
+  for (const ShardEntry& shard :
+       list_shards(*call.node.get_archive().get_object_store(), get_parameter(call.query, "prefix")))
+    shards.push_back(describe_shard(shard));
+  return make_json_response({{"shards", std::move(shards)}});
 }
 
 }  // namespace obt

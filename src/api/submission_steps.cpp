@@ -12,7 +12,10 @@ namespace {
 void check_same_submission(const TransferStatus& status, Direction direction, const Submission& submission) {
   if (status.direction != direction) throw_key_conflict(status, "direction");
   if (status.stream != submission.stream) throw_key_conflict(status, "stream");
-  if (status.name != submission.name) throw_key_conflict(status, "name");
+  // The pull of a visible push takes on the name of that file.
+  const bool is_resolved = status.content && !status.content->origin.empty() &&
+                           status.name.starts_with((Path(submission.name).parent_path() / "").native());
+  if (status.name != submission.name && !is_resolved) throw_key_conflict(status, "name");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/data_sets.h"
 #include "cli/submission_options.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
@@ -22,6 +23,7 @@ struct SubmitOptions {
   std::string destinations;
   std::string idempotency_key;
   bool should_wait = false;
+  bool is_data_set = false;
   std::string timeout;
 
   void add_options(Command command) {
@@ -96,14 +98,21 @@ std::set<NodeId> parse_destinations(const ClusterConfig& cluster, const std::str
   return destinations;
 }
 
-ExitStatus order_shards(ClientSession& session, const SubmitOptions& options) {
+ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
   Submission submission = options.create_submission();
+  const Json shards = options.name.ends_with('/') ? list_shards(session, options.name) : Json();
+  if (shards.is_array() && shards.empty())
+    throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", options.name);
   Json transfers = Json::array();
   for (const NodeId id : parse_destinations(session.cluster, options.destinations)) {
     const std::string& name = session.cluster.get_node(id).name;
     if (!options.idempotency_key.empty()) submission.idempotency_key = options.idempotency_key + '/' + name;
-    transfers.push_back(session.client.pull_shard(submission, name));
+    if (shards.is_null()) {
+      transfers.push_back(session.client.pull_shard(submission, name));
+    } else {
+      std::ranges::move(pull_data_set(session, submission, shards, name), std::back_inserter(transfers));
+    }
   }
   ExitStatus status = ExitStatus::kSuccess;
   for (Json& transfer : transfers)
@@ -126,8 +135,10 @@ Json wait_for_admission(ApiClient& client, Json transfer) {
 }
 
 ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
-  if (!options.destinations.empty()) return order_shards(session, options);
+  if (!options.destinations.empty()) return request_from_ground(session, options);
   if (session.node.role == Role::kArchive) throw UsageError("on an archive node, pull needs --to NODES");
+  if (options.name.ends_with('/'))
+    throw UsageError("only an archive node knows the shards below a prefix; run this there, with --to NODES");
   const auto wait_deadline = options.get_wait_deadline();
   const Submission submission = options.create_submission();
   Json transfer = session.client.pull_shard(submission);
@@ -137,6 +148,7 @@ ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
 }
 
 ExitStatus run_put(ClientSession& session, const SubmitOptions& options) {
+  if (options.is_data_set) return put_data_set(session, options.path, options.name);
   const Upload upload = open_upload(options.path);
   const Json shard =
       session.client.put_shard(options.name, upload.is_directory, upload.size_bytes, upload.source);
@@ -160,7 +172,10 @@ void register_push(Command command) {
 
 void register_pull(Command command) {
   SubmitOptions& options = set_client_action(command, run_pull);
-  command.add_option("object", &options.name, "The name that `obt put` gave the shard").set_required();
+  command
+      .add_option("object", &options.name,
+                  "A shard, PREFIX/ for all below it, or objects/NODE/STREAM/SEQUENCE|latest")
+      .set_required();
   options.add_options(command);
   command
       .add_option("--to", &options.destinations,
@@ -169,13 +184,16 @@ void register_pull(Command command) {
   command.set_footer(
       "The shard appears as DATA_DIRECTORY/inbox/STREAM/SEQUENCE/NAME. Delete it to free its space.\n"
       "Examples: obt pull corpus/shard-17 --stream training --node sat-01\n"
-      "          obt pull corpus/shard-17 --stream training --node archive-1 --to sat-01,sat-02");
+      "          obt pull objects/sat-01/checkpoints/latest --stream restore --node sat-02\n"
+      "          obt pull corpus/ --stream training --node archive-1 --to sat-01,sat-02");
 }
 
 void register_put(Command command) {
   SubmitOptions& options = set_client_action(command, run_put);
   command.add_option("path", &options.path, "A file, a directory, or - for standard input").set_required();
   command.add_option("object", &options.name, "The name that `obt pull` asks for").set_required();
+  command.add_flag("--each", &options.is_data_set,
+                   "Store each new or changed file of the directory as the shard OBJECT/RELATIVE_PATH");
   command.set_footer(
       "Putting an object again replaces it for later pulls.\n"
       "Example: obt put shard-17.jsonl corpus/shard-17 --node archive-1");
@@ -187,6 +205,7 @@ void register_submit_commands(Command root) {
   register_push(root.add_subcommand("push", "Send a file or directory from an orbital node to the archive"));
   register_pull(root.add_subcommand("pull", "Request a shard from the archive for an orbital node"));
   register_put(root.add_subcommand("put", "Store a shard in the archive for nodes to pull"));
+  register_shards_command(root);
 }
 
 }  // namespace obt

@@ -43,6 +43,18 @@ Error make_change_error(const Path& path) {
 
 }  // namespace
 
+void read_file_range(FileSystem& file_system, const Path& path, Range range, const ByteSink& sink) {
+  const auto file = file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered);
+  const Buffer buffer = Buffer::allocate(std::min(kBulkChunkBytes, range.size()));
+  while (!range.empty()) {
+    const MutableByteView chunk = buffer.get_view().first(std::min(buffer.size(), range.size()));
+    const std::size_t size_bytes = file->read_at(range.begin, chunk);
+    if (size_bytes == 0) return;
+    sink(chunk.first(size_bytes));
+    range.begin += size_bytes;
+  }
+}
+
 TarPacker::TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode)
     : file_system_(file_system), root_(std::move(root)), cache_mode_(cache_mode), entries_(list_entries()) {}
 
@@ -62,6 +74,25 @@ void TarPacker::write_archive(const ByteSink& sink) const {
     throw make_change_error(root_ / (is_added ? current->path : listed->path));
   }
   sink(kTarTrailer);
+}
+
+void TarPacker::write_range(Range range, const ByteSink& sink) const {
+  std::uint64_t offset = 0;
+  // Passes the archive's next size_bytes, and returns the part of them that is in `range`.
+  const auto advance_offset = [&](std::uint64_t size_bytes) {
+    const std::uint64_t begin = std::exchange(offset, offset + size_bytes);
+    return Range{std::clamp(range.begin, begin, offset) - begin,
+                 std::clamp(range.end, begin, offset) - begin};
+  };
+  const auto write_framing = [&](ByteView framing) {
+    if (const Range part = advance_offset(framing.size()); !part.empty())
+      sink(framing.subspan(part.begin, part.size()));
+  };
+  visit_layout(write_framing, [&](const TarEntry& entry) {
+    if (const Range part = advance_offset(entry.size_bytes); !part.empty())
+      read_file_range(file_system_, root_ / entry.path, part, sink);
+  });
+  write_framing(kTarTrailer);
 }
 
 bool TarPacker::has_equal_framing(File& tar_file) const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "content/bulk_file.h"
+#include "core/interval_set.h"
 
 namespace obt {
 
@@ -23,6 +24,9 @@ struct TarEntry {
   bool operator==(const TarEntry&) const = default;
 };
 
+// Passes the part of `range` that the file has to `sink`.
+void read_file_range(FileSystem& file_system, const Path& path, Range range, const ByteSink& sink);
+
 class TarPacker {
  public:
   // Lists `root`. Throws kInvalidArgument for a special file, a dangling link or a path that is too long.
@@ -33,6 +37,7 @@ class TarPacker {
   // Passes exactly compute_size_bytes() bytes to `sink`. If the directory has changed since it was listed, it
   // throws kInvalidArgument before the last byte.
   void write_archive(const ByteSink& sink) const;
+  void write_range(Range range, const ByteSink& sink) const;  // Reads only the files that `range` covers.
   // Whether `tar_file` equals this archive outside the contents of its files.
   bool has_equal_framing(File& tar_file) const;
 

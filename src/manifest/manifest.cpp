@@ -39,6 +39,12 @@ void validate_component(std::string_view description, std::string_view component
 
 void validate_content(const Manifest& manifest) {
   const Content& content = *manifest.content;
+  if (!content.origin.empty()) {
+    validate_object_name(content.origin);
+    if (manifest.direction != Direction::kPull || !content.origin.starts_with("objects/"))
+      throw Error(ErrorCode::kInvalidArgument, "origin \"{}\" must belong to a pull and be below objects/",
+                  content.origin);
+  }
   if (content.size_bytes > kMaximumPayloadBytes) {
     throw Error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {}", content.size_bytes,
                 kMaximumPayloadBytes);

@@ -40,6 +40,7 @@ struct Content {
   std::uint64_t payload_bytes = 0;
   Sha256Digest payload_sha256{};
   std::uint32_t segment_bytes = kMaximumSegmentBytes;
+  std::string origin;  // Of a pull of a visible push: that file's key in the store.
   // The remaining fields are for kBlocks.
   std::uint64_t verbatim_bytes = 0;  // The payload starts with this much of the file.
   std::optional<BaseFile> base;
@@ -49,7 +50,7 @@ struct Content {
 
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
-             verbatim_bytes, base, can_be_base, oldest_base_sequence)
+             verbatim_bytes, base, can_be_base, oldest_base_sequence, origin)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };
@@ -84,6 +85,9 @@ struct Manifest {
   std::optional<BaseFile> offered_base;  // Of a pull's request: the reply may be a delta against this file.
   Bytes unknown_fields;
 
+  const std::string& get_resolved_name() const {
+    return content && !content->origin.empty() ? content->origin : name;
+  }
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,

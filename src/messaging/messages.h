@@ -29,6 +29,7 @@ enum class MessageType {
   kSurveyReply,
   kStalledPullList,
   kPullOfferList,
+  kInboxCheck,
   kPullLogNotice,
   kDiskReport,
   kDiskReportReply,

@@ -14,7 +14,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
       archive_monitor_(*services.archive_monitor),
-      shards_(agent_.context, agent_.ledger, replies_, archive, services.encoder_thread_count),
+      shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, services.encoder_thread_count),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
                catalog_, services.passes),
       decommissions_(agent_.context, agent_.peers, archive.get_object_store()),
@@ -83,7 +83,6 @@ void GatewayRole::connect_pulls() {
   sources_.report_observers.add_observer([this](NodeId orbital_node) {
     pulls_.handle_report(orbital_node, sources_.get_boot_id(orbital_node));
   });
-  agent_.claims.signal_observers.add_observer(std::bind_front(&PullSource::handle_signal, &pulls_));
   agent_.router.add_handler<Demand>([this](const MessageOrigin& origin, const Demand& demand) {
     if (origin.path != MessagePath::kDirect || !agent_.context.is_station(origin.node)) return;
     demands_.set_demand(origin.node, demand);
@@ -185,7 +184,8 @@ const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId p
 
 IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
   if (entry.direction == Direction::kPull) {
-    const bool is_served = entry.find_content() != nullptr && !entry.is_abandonment_requested;
+    const bool is_served = entry.find_content() != nullptr && !entry.is_abandonment_requested &&
+                           !shards_.find_read_failure(entry.id);
     return is_served ? demands_.get_demanded_ranges(entry, peer) - entry.get_progress(peer).claim.ranges
                      : IntervalSet();
   }

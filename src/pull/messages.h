@@ -82,6 +82,15 @@ struct PullOfferList {
   OBT_FIELDS(offers, last_requests)
 };
 
+// From a gateway: pulls that the log records as visible. The orbital node returns it, with unknown_ids.
+struct InboxCheck {
+  static constexpr MessageType kType = MessageType::kInboxCheck;
+  std::vector<TransferId> ids;
+  std::vector<TransferId> unknown_ids;
+
+  OBT_FIELDS(ids, unknown_ids)
+};
+
 // Between gateways: the sender has appended to the node's pull log.
 struct PullLogNotice {
   static constexpr MessageType kType = MessageType::kPullLogNotice;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstring>
 #include <mutex>
 
 #include "content/payload/payload_decoder.h"
@@ -15,13 +16,6 @@ namespace {
 constexpr double kMaximumDeltaFraction = 0.97;
 
 std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
-
-struct NameRecord {
-  std::string object;
-  Content content;
-
-  OBT_FIELDS(object, content)
-};
 
 struct CheckpointRecord {
   Content content;  // It has no base.
@@ -116,13 +110,13 @@ Content put_shard(ObjectStore& store, const ShardUpload& upload) {
     store.replace_record(format_checkpoint_key(format_hex(content.sha256)),
                          encode_record(CheckpointRecord{content, std::move(file.index)}));
   }
-  store.replace_record(format_name_key(upload.object), encode_record(NameRecord{upload.object, content}));
+  store.replace_record(format_name_key(upload.object), encode_record(ShardEntry{upload.object, content}));
   return content;
 }
 
 std::optional<Content> find_shard(ObjectStore& store, const std::string& object) {
   if (!is_supply_stream(object)) {
-    const auto record = load_record<NameRecord>(store, format_name_key(object));
+    const auto record = load_record<ShardEntry>(store, format_name_key(object));
     return record ? std::optional(record->content) : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
@@ -142,6 +136,26 @@ Content select_delta(ObjectStore& store, const Content& content, const BaseFile&
   delta.base = base;
   delta.is_directory = content.is_directory;
   return delta;
+}
+
+std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix) {
+  const std::vector<std::string> names = store.list_children("shards/names");
+  std::vector<ShardEntry> shards(names.size());
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(names.size());
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    jobs.emplace_back([&, index] {
+      shards[index] = load_record<ShardEntry>(store, "shards/names/" + names[index]).value_or(ShardEntry{});
+    });
+  }
+  store.run_jobs(jobs);
+  std::erase_if(shards, [&](const ShardEntry& shard) {
+    return shard.object.empty() || !shard.object.starts_with(prefix);
+  });
+  std::ranges::sort(shards, [](const ShardEntry& left, const ShardEntry& right) {
+    return strverscmp(left.object.c_str(), right.object.c_str()) < 0;
+  });
+  return shards;
 }
 
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,

@@ -20,4 +20,14 @@ Content select_delta(ObjectStore& store, const Content& content, const BaseFile&
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
                              Range range);
 
+struct ShardEntry {
+  std::string object;
+  Content content;
+
+  OBT_FIELDS(object, content)
+};
+
+// Sorted by name, with numbers compared by value. It reads the name record of every shard in the store.
+std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix);
+
 }  // namespace obt

@@ -9,7 +9,7 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .orbital_node = manifest.orbital_node,
           .direction = manifest.direction,
           .stream = manifest.stream,
-          .name = manifest.name,
+          .name = manifest.get_resolved_name(),
           .content = manifest.content,
           .priority = manifest.priority,
           .deadline = manifest.deadline,

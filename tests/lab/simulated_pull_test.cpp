@@ -24,10 +24,12 @@ struct SimulatedPullTest : SimulatedFleet {
   // Returns the events in which `node` stored data of a pull.
   std::vector<ObservedTraceEvent> run_and_list_arrivals(const std::set<NodeId>& nodes) {
     std::vector<ObservedTraceEvent> arrivals;
-    options.inspect_nodes = [&, next_index = std::size_t{0}](const SimulationContext& context, const auto&) mutable {
+    options.inspect_nodes = [&, next_index = std::size_t{0}](const SimulationContext& context,
+                                                             const auto&) mutable {
       for (; next_index < context.observation.trace.size(); ++next_index) {
         const ObservedTraceEvent& observed = context.observation.trace[next_index];
-        if (nodes.contains(observed.node) && observed.event.type == TraceEventType::kStored) arrivals.push_back(observed);
+        if (nodes.contains(observed.node) && observed.event.type == TraceEventType::kStored)
+          arrivals.push_back(observed);
       }
     };
     run_fleet();
@@ -36,7 +38,8 @@ struct SimulatedPullTest : SimulatedFleet {
 
   static std::uint64_t count_bytes(const std::vector<ObservedTraceEvent>& arrivals, NodeId node) {
     std::uint64_t size_bytes = 0;
-    for (const ObservedTraceEvent& arrival : arrivals) size_bytes += arrival.node == node ? arrival.event.ranges.count_bytes() : 0;
+    for (const ObservedTraceEvent& arrival : arrivals)
+      size_bytes += arrival.node == node ? arrival.event.ranges.count_bytes() : 0;
     return size_bytes;
   }
 };
@@ -47,7 +50,8 @@ TEST_P(SimulatedPullTest, GroundRequestsThroughTwoGatewaysKeepTheirOrder) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_pass(kStation, 8s, 12s);
   add_pass(kStation, 30s, 34s);
-  for (const auto& [first, second] : {std::pair(kArchive, kOtherArchive), std::pair(kOtherArchive, kArchive)}) {
+  for (const auto& [first, second] :
+       {std::pair(kArchive, kOtherArchive), std::pair(kOtherArchive, kArchive)}) {
     scenario.transfers.clear();
     add_pull(2s, 1000, first);
     add_pull(5s, 1000, second);
@@ -73,9 +77,12 @@ TEST_P(SimulatedPullTest, RestoredDiskDoesNotRepeatAPull) {
   add_pull(8s);
   add_pass(kStation, 2s, 5s);
   add_pass(kStation, 10s, 15s);
-  scenario.events = {{.time = 6s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 1s}};
+  scenario.events = {
+      {.time = 6s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 1s}};
   std::size_t file_count = 0;
-  options.inspect_nodes = [&](const SimulationContext& context, const auto&) { file_count = context.observation.files.size(); };
+  options.inspect_nodes = [&](const SimulationContext& context, const auto&) {
+    file_count = context.observation.files.size();
+  };
   expect_all_visible();
   EXPECT_EQ(file_count, 2);
 }
@@ -129,14 +136,18 @@ TEST_P(SimulatedPullTest, SecondNodeOnOneBackhaulStartsWithinASecond) {
   const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({pass.node});
   ASSERT_FALSE(arrivals.empty());
   EXPECT_LT(arrivals.front().time, pass.start + 1s);
-  EXPECT_GT(count_bytes(arrivals, pass.node), compute_capacity_bytes(pass.uplink, pass.end - pass.start) / 10 * 8);
+  EXPECT_GT(count_bytes(arrivals, pass.node),
+            compute_capacity_bytes(pass.uplink, pass.end - pass.start) / 10 * 8);
 }
 
 TEST_P(SimulatedPullTest, StationsFetchLittleMoreThanTheNodeReceives) {
-  for (int index = 0; index < 4; ++index) add_pass(index % 2 == 0 ? kStation : kOtherStation, index * 40s + 1s, index * 40s + 21s);
+  for (int index = 0; index < 4; ++index)
+    add_pass(index % 2 == 0 ? kStation : kOtherStation, index * 40s + 1s, index * 40s + 21s);
   for (int count = 0; count < 12; ++count) add_pull(0s, 2'000'000);
-  const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({kSatellite, kStation, kOtherStation});
-  EXPECT_LT(count_bytes(arrivals, kStation) + count_bytes(arrivals, kOtherStation), count_bytes(arrivals, kSatellite) / 10 * 14);
+  const std::vector<ObservedTraceEvent> arrivals =
+      run_and_list_arrivals({kSatellite, kStation, kOtherStation});
+  EXPECT_LT(count_bytes(arrivals, kStation) + count_bytes(arrivals, kOtherStation),
+            count_bytes(arrivals, kSatellite) / 10 * 14);
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ namespace {
 using testing::ElementsAre;
 
 struct PullLogTest : testing::Test {
-  PullLogPosition append_records(std::initializer_list<std::uint64_t> nonces, PullLogPosition position = {}) const {
+  PullLogPosition append_records(std::initializer_list<std::uint64_t> nonces,
+                                 PullLogPosition position = {}) const {
     for (const std::uint64_t nonce : nonces) position = log.append_record(position, {nonce}).end;
     return position;
   }
@@ -32,7 +33,8 @@ struct PullLogTest : testing::Test {
 
   SimulatedFileSystem disk{1};
   SeededRandom random{1};
-  std::shared_ptr<ObjectStore> store = create_directory_store({.root = "/store", .owner_name = "test"}, disk, random);
+  std::shared_ptr<ObjectStore> store =
+      create_directory_store({.root = "/store", .owner_name = "test"}, disk, random);
   PullLog log{*store, "sat"};
 };
 

@@ -23,16 +23,6 @@ void validate_key(const std::string& key) {
   }
 }
 
-// Passes on only the bytes of a stream that are within `range`.
-ByteSink create_range_filter(Range range, const ByteSink& sink) {
-  return [range, &sink, offset = std::uint64_t{0}](ByteView chunk) mutable {
-    const std::uint64_t begin = std::max(range.begin, offset);
-    const std::uint64_t end = std::min(range.end, offset + chunk.size());
-    if (begin < end) sink(chunk.subspan(begin - offset, end - begin));
-    offset += chunk.size();
-  };
-}
-
 class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(const DirectoryStoreOptions& options, FileSystem& file_system, RandomSource& random)
@@ -95,16 +85,12 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override {
-    if (descriptor.is_directory) return read_object(descriptor, create_range_filter(range, sink));
-    const auto file = file_system_.open_file(get_path(descriptor.key), OpenMode::kRead, CacheMode::kBuffered);
-    const Buffer buffer = Buffer::allocate(std::min(kBulkChunkBytes, range.size()));
-    while (!range.empty()) {
-      const MutableByteView chunk = buffer.get_view().first(std::min(buffer.size(), range.size()));
-      const std::size_t size_bytes = file->read_at(range.begin, chunk);
-      if (size_bytes == 0) return;
-      sink(chunk.first(size_bytes));
-      range.begin += size_bytes;
-    }
+    const Path path = get_path(descriptor.key);
+    if (!descriptor.is_directory) return read_file_range(file_system_, path, range, sink);
+    if (!file_system_.get_status(path)) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+    const Path tar_path = get_retained_tar_path(descriptor);
+    if (file_system_.get_status(tar_path)) return read_file_range(file_system_, tar_path, range, sink);
+    TarPacker(file_system_, path).write_range(range, sink);
   }
 
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {

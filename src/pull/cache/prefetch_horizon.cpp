@@ -26,7 +26,8 @@ std::uint64_t compute_planned_bytes(std::span<const Contact> contacts, WallTime 
 PrefetchHorizon compute_prefetch_horizon(const ContactPlan& plan, NodeId orbital_node, NodeId station,
                                          WallTime now, std::optional<Duration> contact_age) {
   const bool is_in_contact = contact_age.has_value();
-  const std::vector<Contact> contacts = plan.list_upcoming_contacts(orbital_node, now - contact_age.value_or(0s), kConsideredContactCount);
+  const std::vector<Contact> contacts =
+      plan.list_upcoming_contacts(orbital_node, now - contact_age.value_or(0s), kConsideredContactCount);
   const auto own = std::ranges::find(contacts, station, &Contact::station);
   // Another pass takes an unknown part of the node's list, and its station then passes on a newer one.
   if (!is_in_contact && !contacts.empty() && (own == contacts.end() || contacts.front().end <= own->start))

@@ -148,7 +148,8 @@ void ShardCache::schedule_updates(std::set<NodeId>& orbital_nodes) {
 
 Demand ShardCache::compute_demand(NodeId orbital_node) {
   const PrefetchHorizon horizon = compute_prefetch_horizon(
-      *context_.plan, orbital_node, context_.self, context_.get_wall_time(), peers_.is_open(orbital_node) ? std::optional(peers_.get_state_age(orbital_node)) : std::nullopt);
+      *context_.plan, orbital_node, context_.self, context_.get_wall_time(),
+      peers_.is_open(orbital_node) ? std::optional(peers_.get_state_age(orbital_node)) : std::nullopt);
   Demand demand{.orbital_node = orbital_node};
   std::uint64_t preceding_bytes = 0;
   std::uint64_t demanded_bytes = 0;

@@ -211,7 +211,9 @@ void Inbox::update_pull(CustodyEntry& entry) {
   unavailable_ids_.set_membership(entry.id, failure && failure->code != ReasonCode::kContentInvalid);
   bases_.update_pull(request);
   if (!awaits_ticket(request)) {
-    publisher_->add_manifest(request);
+    Manifest file = request;
+    file.name = request.get_resolved_name();
+    publisher_->add_manifest(file);
     if (entry.is_abandonment_requested) publisher_->request_abandonment(entry.id);
   }
   statuses_.schedule_update(entry.id);

@@ -10,7 +10,7 @@ constexpr Duration kReportInterval = 500ms;
 }  // namespace
 
 OfferReceiver::OfferReceiver(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                             const Catalog& catalog, StatusPublisher& statuses, Inbox& inbox)
+                             Catalog& catalog, StatusPublisher& statuses, Inbox& inbox)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -19,6 +19,7 @@ OfferReceiver::OfferReceiver(NodeContext& context, PeerTable& peers, MessageRout
       statuses_(statuses),
       inbox_(inbox) {
   router_.add_handler<PullOfferList>(std::bind_front(&OfferReceiver::handle_offers, this));
+  router_.add_handler<InboxCheck>(std::bind_front(&OfferReceiver::handle_inbox_check, this));
   inbox_.get_queue().pull_observers.add_observer(
       [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
   peers_.status_observers.add_observer(
@@ -27,7 +28,14 @@ OfferReceiver::OfferReceiver(NodeContext& context, PeerTable& peers, MessageRout
 
 void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferList& list) {
   if (!context_.is_gateway(origin.node)) return;
-  for (const PullOffer& offer : list.offers) handle_offer(origin.node, offer);
+  std::vector<TransferId> new_ids;
+  for (const PullOffer& offer : list.offers) {
+    validate_manifest(offer.request);
+    if (ledger_.find_entry(offer.request.id) == nullptr) new_ids.push_back(offer.request.id);
+  }
+  catalog_.load_statuses(std::move(new_ids), [this, gateway = origin.node, offers = list.offers] {
+    for (const PullOffer& offer : offers) handle_offer(gateway, offer);
+  });
   StalledPullList confirmations;
   for (const auto& [id, last_request] : list.last_requests) {
     const CustodyEntry* entry = ledger_.find_entry(id);
@@ -39,7 +47,6 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
 
 void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
   const Manifest& request = offer.request;
-  validate_manifest(request);
   if (request.orbital_node != context_.self || request.direction != Direction::kPull ||
       is_final(request.state))
     return;
@@ -48,6 +55,17 @@ void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
   } else if (ledger_.find_entry(request.id) != nullptr || ledger_.get_entries().size() < kMaximumEntryCount) {
     inbox_.accept_offer(offer);
   }
+}
+
+void OfferReceiver::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& check) {
+  if (!context_.is_gateway(origin.node)) return;
+  catalog_.load_statuses(check.ids, [this, gateway = origin.node, ids = check.ids] {
+    InboxCheck answer{ids, ids};
+    std::erase_if(answer.unknown_ids, [this](const TransferId& id) {
+      return catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kVisible;
+    });
+    router_.send_message(gateway, answer);
+  });
 }
 
 void OfferReceiver::report_stalled_pulls() {

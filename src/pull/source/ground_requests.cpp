@@ -40,8 +40,10 @@ void GroundRequests::handle_store_error(const Error& error, const PullRecord& un
     if (const auto request = find_request(ticket.request.id); request != requests_.end())
       request->may_be_logged = true;
   }
+  if (requests_.empty() || loop_.get_time() - requests_.front().submission_time < kStoreTimeout) return;
+  // The later ones are refused too, so that none is accepted without its predecessors.
   std::erase_if(requests_, [&](const Request& request) {
-    if (request.may_be_logged || loop_.get_time() - request.submission_time < kStoreTimeout) return false;
+    if (request.may_be_logged) return false;
     TransferStatus status = describe_manifest(request.ticket.request);
     status.state = TransferState::kRefused;
     status.reason = {ReasonCode::kStoreUnavailable,

@@ -2,7 +2,8 @@
 // the latest ones, and goes back through the log until the node knows all of a batch.
 #pragma once
 
-#include "custody/claim_auditor.h"
+#include "messaging/message_router.h"
+#include "pull/messages.h"
 #include "pull/source/pull_log.h"
 #include "status/catalog.h"
 
@@ -10,29 +11,27 @@ namespace obt {
 
 class InboxLossDetector {
  public:
-  InboxLossDetector(EventLoop& loop, ClaimAuditor& auditor, const Catalog& catalog, const PullLog& log,
+  InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const PullLog& log,
                     NodeId orbital_node)
-      : loop_(loop), auditor_(auditor), catalog_(catalog), log_(log), orbital_node_(orbital_node) {}
+      : loop_(loop), router_(router), catalog_(catalog), log_(log), orbital_node_(orbital_node) {}
 
   // Call it regularly while the node is in contact. The log ends before end_index.
   void check_inbox(const BootId& boot_id, std::uint64_t end_index);
-  // Returns the pulls that the node's signal shows to be lost.
-  std::vector<TransferId> handle_signal(const CustodySignal& signal);
+  // Returns the pulls that the node's answer shows to be lost.
+  std::vector<TransferId> handle_answer(const InboxCheck& answer);
 
  private:
   void read_earlier_outcomes();
-  void send_query();
 
   EventLoop& loop_;
-  ClaimAuditor& auditor_;
+  MessageRouter& router_;
   const Catalog& catalog_;
   const PullLog& log_;
   NodeId orbital_node_;
   BootId boot_id_{};
   std::uint64_t unread_end_index_ = 0;  // 0 once the search has ended.
-  std::set<TransferId> queried_ids_;
+  std::vector<TransferId> queried_ids_;
   bool is_reading_ = false;
-  bool has_batch_loss_ = false;
 };
 
 }  // namespace obt

@@ -38,7 +38,7 @@ struct PullRecord {
 
 struct PullLogPosition {
   std::uint64_t next_index = 0;
-  std::uint64_t last_nonce = 0;  // 0 if there is no intact record before next_index.
+  std::uint64_t last_nonce = 0;        // 0 if there is no intact record before next_index.
   std::uint64_t listed_end_index = 0;  // A record below it that is missing was deleted, and is skipped.
 
   OBT_FIELDS(next_index, last_nonce, listed_end_index)

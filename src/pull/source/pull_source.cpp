@@ -13,7 +13,7 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : log(source.shards_.get_object_store(), source.context_.get_name(orbital_node)),
       issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
              source.shards_, source, log, orbital_node),
-      loss_detector(source.context_.loop, source.auditor_, source.catalog_, log, orbital_node) {}
+      loss_detector(source.context_.loop, source.router_, source.catalog_, log, orbital_node) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
@@ -32,6 +32,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&PullSource::update_pull, this));
   router_.add_handler<StalledPullList>(std::bind_front(&PullSource::handle_stalled_pulls, this));
+  router_.add_handler<InboxCheck>(std::bind_front(&PullSource::handle_inbox_check, this));
   router_.add_handler<PullLogNotice>([this](const MessageOrigin& origin, const PullLogNotice& notice) {
     if (context_.is_gateway(origin.node) && context_.is_orbital(notice.orbital_node))
       get_node(notice.orbital_node).issuer.get_follower().schedule_read();
@@ -90,11 +91,10 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   resume_requests(orbital_node);
 }
 
-void PullSource::handle_signal(NodeId node, const CustodySignal& signal) {
-  const auto pulls = nodes_.find(node);
-  if (pulls == nodes_.end()) return;
-  for (const TransferId& id : pulls->second.loss_detector.handle_signal(signal))
-    pulls->second.issuer.add_lost_pull(id);
+void PullSource::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer) {
+  if (!context_.is_orbital(origin.node)) return;
+  NodePulls& node = get_node(origin.node);
+  for (const TransferId& id : node.loss_detector.handle_answer(answer)) node.issuer.add_lost_pull(id);
 }
 
 void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice) {
@@ -114,9 +114,17 @@ void PullSource::handle_demand(const Demand& demand) {
 void PullSource::update_pull(CustodyEntry& entry) {
   if (entry.direction != Direction::kPull || !entry.manifest || !context_.is_orbital(entry.orbital_node))
     return;
+  if (get_node(entry.orbital_node).issuer.get_book().contains(entry.id)) return submit_request(entry);
+  // A restored disk can repeat a request whose outcome is too old to be in memory.
+  catalog_.load_statuses({entry.id}, [this, id = entry.id] {
+    if (const CustodyEntry* loaded_entry = ledger_.find_entry(id)) submit_request(*loaded_entry);
+  });
+}
+
+void PullSource::submit_request(const CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
   NodePulls& node = get_node(entry.orbital_node);
-  if (catalog_.has_final_status(entry.id)) {  // Release 0.2.0 reopened the pulls of a restored disk.
+  if (catalog_.has_final_status(entry.id)) {
     const TransferStatus status = *catalog_.find_status(entry.id);
     return node.issuer.add_outcome(request, status.state, status.sequence, *status.final_time);
   }
@@ -196,13 +204,15 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
 }
 
 void PullSource::handle_lost_pull(const TransferId& id) {
-  std::optional<TransferStatus> status = catalog_.find_status(id);
-  if (!status || status->state != TransferState::kVisible) return;
-  status->path.clear();
-  status->reason = {ReasonCode::kLostWithDisk,
-                    fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
-                                context_.get_name(status->orbital_node))};
-  catalog_.amend_status(std::move(*status));
+  catalog_.load_statuses({id}, [this, id] {
+    std::optional<TransferStatus> status = catalog_.find_status(id);
+    if (!status || status->state != TransferState::kVisible) return;
+    status->path.clear();
+    status->reason = {ReasonCode::kLostWithDisk,
+                      fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
+                                  context_.get_name(status->orbital_node))};
+    catalog_.amend_status(std::move(*status));
+  });
 }
 
 void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {

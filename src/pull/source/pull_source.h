@@ -20,7 +20,6 @@ class PullSource final : private TicketListener {
 
   void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback);
   void handle_report(NodeId orbital_node, const BootId& boot_id);
-  void handle_signal(NodeId node, const CustodySignal& signal);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
   void handle_demand(const Demand& demand);
   void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
@@ -49,6 +48,8 @@ class PullSource final : private TicketListener {
   NodePulls& get_node(NodeId orbital_node);
   void restore_state();
   void poll_logs();
+  void submit_request(const CustodyEntry& entry);
+  void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);

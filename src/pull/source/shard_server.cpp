@@ -23,11 +23,12 @@ bool is_shard_lost(const Error& error) {
 }  // namespace
 
 ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-                         int encoder_thread_count)
+                         const Catalog& catalog, int encoder_thread_count)
     : context_(context),
       ledger_(ledger),
       replies_(replies),
       archive_(archive),
+      catalog_(catalog),
       encoder_thread_count_(encoder_thread_count) {
   ledger_.subscribe({EntryEvent::kManifestChanged}, [this](const CustodyEntry& entry) {
     const Manifest* reply = replies_.find_reply(entry.id);
@@ -47,6 +48,8 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
         if (ticket.content && ticket.request.offered_base)
           ticket.content = archive_.select_delta(*std::exchange(ticket.content, std::nullopt),
                                                  *ticket.request.offered_base, encoder_thread_count_);
+        if (!ticket.content)
+          ticket.content = find_published_push(get_object_store(), catalog_, ticket.request.name);
       } catch (const Error& error) {
         if (!is_shard_lost(error)) throw;
         spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(ticket.request.id), error.what());
@@ -81,12 +84,24 @@ void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const Re
   const auto fragment = std::make_shared<std::optional<Fragment>>();
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor,
-       range] { *fragment = archive.read_shard_fragment(content, descriptor, range); },
+      [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor, range,
+       reader = find_push_reader(entry)] {
+        *fragment = reader ? reader->read_fragment(descriptor, range)
+                           : archive.read_shard_fragment(content, descriptor, range);
+      },
       [this, fragment, callback, range, id = entry.id](const std::optional<Error>& error) {
         if (CustodyEntry* read_entry = ledger_.find_entry(id)) handle_read_result(*read_entry, range, error);
         callback(std::move(*fragment));
       });
+}
+
+std::shared_ptr<PublishedPushReader> ShardServer::find_push_reader(const CustodyEntry& entry) {
+  const Content& content = *entry.find_content();
+  if (content.origin.empty()) return nullptr;
+  std::shared_ptr<PublishedPushReader>& reader = push_readers_.edit(entry);
+  if (!reader || reader->get_content() != content)
+    reader = std::make_shared<PublishedPushReader>(get_object_store(), content);
+  return reader;
 }
 
 std::optional<Reason> ShardServer::find_read_failure(const TransferId& id) const {

@@ -4,6 +4,7 @@
 #include "core/round_robin_set.h"
 #include "publication/archive.h"
 #include "pull/reply_table.h"
+#include "pull/source/published_push.h"
 #include "pull/source/pull_log.h"
 
 namespace obt {
@@ -13,7 +14,7 @@ class ShardServer {
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
   ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-              int encoder_thread_count);
+              const Catalog& catalog, int encoder_thread_count);
 
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
@@ -36,6 +37,7 @@ class ShardServer {
     Range range;
   };
 
+  std::shared_ptr<PublishedPushReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
@@ -47,6 +49,8 @@ class ShardServer {
   ReplyTable& replies_;
   Archive& archive_;
   const int encoder_thread_count_;
+  const Catalog& catalog_;
+  EntryTable<std::shared_ptr<PublishedPushReader>> push_readers_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.

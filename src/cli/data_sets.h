@@ -1,0 +1,20 @@
+// Puts, lists and pulls the shards below one prefix.
+#pragma once
+
+#include "cli/client_session.h"
+
+namespace obt {
+
+// Stores each file below `directory` as PREFIX/RELATIVE_PATH, unless that shard has the file's content.
+ExitStatus put_data_set(ClientSession& session, const Path& directory, std::string prefix);
+
+// Requests the shards below submission.name for one node, in order. Returns them, up to the first refusal.
+Json pull_data_set(ClientSession& session, const Submission& submission, const Json& shards,
+                   const std::string& node_name);
+
+// In the order of their names, with numbers compared by value.
+Json list_shards(ClientSession& session, const std::string& prefix);
+
+void register_shards_command(Command root);
+
+}  // namespace obt

@@ -1,0 +1,40 @@
+// Serves a visible push as the payload of a pull, from its place below objects/.
+#pragma once
+
+#include <mutex>
+
+#include "object_store/object_store.h"
+#include "status/catalog.h"
+
+namespace obt {
+
+// Resolves objects/NODE/STREAM/SEQUENCE[/NAME], in which SEQUENCE may be `latest`. Blocks.
+std::optional<Content> find_published_push(ObjectStore& store, const Catalog& catalog,
+                                           const std::string& object);
+
+// The store has no hash chain for a published file, so this computes it while the file is read.
+class PublishedPushReader {
+ public:
+  PublishedPushReader(ObjectStore& store, Content content) : store_(store), content_(std::move(content)) {}
+
+  // Blocks, and is thread-safe. Throws kNotFound or kMalformedData if the file was deleted or changed.
+  Fragment read_fragment(const PayloadDescriptor& descriptor, Range range);
+  const Content& get_content() const { return content_; }
+
+ private:
+  struct Block {
+    Bytes bytes;
+    std::vector<ChainState> states;  // At each multiple of kMinimumSegmentBytes in it, and at its end.
+  };
+
+  const Block& get_block(std::uint64_t index);
+  Block read_block(std::uint64_t index);
+
+  ObjectStore& store_;
+  const Content content_;
+  std::mutex mutex_;
+  std::vector<ChainState> block_end_states_;
+  std::map<std::uint64_t, Block> cached_blocks_;
+};
+
+}  // namespace obt
