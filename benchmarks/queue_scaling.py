@@ -21,7 +21,8 @@ from node_processes import OBT, REPOSITORY, ApiConnection, read_memory_mebibytes
 BINARY = Path(os.environ.get("OBT_BINARY", OBT))
 ROLES = {"sat-01": "orbital", "sat-02": "orbital", "gs-01": "station", "archive-1": "archive"}
 MEASURED_NODES = ["sat-01", "gs-01", "archive-1"]
-WORKLOADS = ["one_stream", "many_streams", "deadlines", "pulls"]
+WORKLOADS = ["one_stream", "many_streams", "deadlines", "pulls", "ground_pulls", "data_set"]
+GROUND_WORKLOADS = ["ground_pulls", "data_set"]  # Requested at the gateway, in many streams and in one.
 MINIMUM_TRANSFER_COUNT = 20_000
 BATCH_SIZE = 500
 CONTENT = random.Random(1).randbytes(1000)
@@ -41,9 +42,9 @@ def write_scenario(directory: Path) -> None:
 
 
 def create_item(workload: str, index: int) -> dict[str, str]:
-    item = {"stream": "s" if workload == "one_stream" else f"s{index}"}
-    if workload == "pulls":
-        return item | {"direction": "pull", "name": "shard"}
+    item = {"stream": "s" if workload in ("one_stream", "data_set") else f"s{index}"}
+    if workload in ("pulls", *GROUND_WORKLOADS):
+        return item | {"direction": "pull", "name": "shard", "node": "sat-01"}
     if workload == "deadlines":
         deadline = datetime.now(UTC) + timedelta(seconds=random.randrange(3600, 6000))
         item |= {"stream": f"s{index % 1000}", "deadline": deadline.isoformat()}
@@ -51,12 +52,12 @@ def create_item(workload: str, index: int) -> dict[str, str]:
 
 
 class Fleet:
-    def __init__(self, cluster_file: Path) -> None:
+    def __init__(self, cluster_file: Path, submitter: str) -> None:
         self.cluster_file = cluster_file
         self.process_ids = {
             node: int((cluster_file.parent / "run" / f"{node}.pid").read_text()) for node in ROLES
         }
-        self.url = self.run_command("sat-01", "dashboard").decode()
+        self.url = self.run_command(submitter, "dashboard").decode()
 
     def run_command(self, node: str, *arguments: str) -> bytes:
         command = [str(BINARY), *arguments, "--cluster", str(self.cluster_file), "--node", node]
@@ -90,7 +91,7 @@ def measure_queue(directory: Path, workload: str, pending_count: int) -> None:
     write_scenario(directory / "scenario")
     (directory / "file").write_bytes(CONTENT)
     with start_lab_cluster(BINARY, directory / "scenario", directory / "cluster") as cluster_file:
-        fleet = Fleet(cluster_file)
+        fleet = Fleet(cluster_file, "archive-1" if workload in GROUND_WORKLOADS else "sat-01")
         fleet.run_command("archive-1", "put", str(directory / "file"), "shard")
         latencies = [fleet.measure_push_latency(directory / "file")]
         start_seconds = {node: fleet.read_cpu_seconds(node) for node in MEASURED_NODES}

@@ -4,6 +4,7 @@
 #include <archive_entry.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "content/containers/tar_header.h"
 #include "core/error.h"

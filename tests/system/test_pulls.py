@@ -1,9 +1,10 @@
 """Pulls keep their order and tell the truth when disks, stores and shards are lost."""
 
+import json
 import shutil
 
 import pytest
-from command_support import list_transfers, write_random_file
+from command_support import get_token_header, list_transfers, open_connection, send_request, write_random_file
 from lab_support import wait_until
 
 
@@ -131,7 +132,9 @@ def test_stream_continues_after_the_store_loses_tickets(cluster, tmp_path, is_ga
 
 def test_deleted_file_frees_its_storage(cluster, tmp_path):
     def get_used_bytes():
-        return cluster.run_json("sat-01", "status")["nodes"][0]["used_bytes"]
+        headers = get_token_header(cluster, "sat-01")
+        _, overview = send_request(open_connection(cluster, "sat-01"), "GET", "/v1/overview", headers=headers)
+        return json.loads(overview)["nodes"][0]["used_bytes"]
 
     put_shards(cluster, tmp_path, "a")
     pull_shard(cluster, "a", "--wait")
