@@ -70,8 +70,7 @@ void GatewayRole::connect_pushes() {
   agent_.router.add_handler<PredecessorAbandonment>(
       [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
         CustodyEntry* entry = agent_.ledger.find_entry(message.id);
-        if (entry != nullptr && agent_.context.is_gateway(origin.node))
-          publication_.abandon_predecessors(*entry);
+        if (entry != nullptr && agent_.context.is_gateway(origin.node)) apply_predecessor_abandonment(*entry);
       });
 }
 
@@ -121,10 +120,15 @@ void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback
 }
 
 void GatewayRole::abandon_predecessors(const TransferId& id, StatusCallback callback) {
-  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) publication_.abandon_predecessors(*entry);
+  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) apply_predecessor_abandonment(*entry);
   for (const NodeId gateway : agent_.peers.get_open_gateways())
     agent_.router.send_message(gateway, PredecessorAbandonment{id});
   statuses_.reply_when_durable(id, std::move(callback));
+}
+
+void GatewayRole::apply_predecessor_abandonment(CustodyEntry& entry) {
+  entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
+                                      : pulls_.abandon_predecessors(entry);
 }
 
 void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) {

@@ -54,6 +54,7 @@ class GatewayRole final : public TransferEndpoint {
   void handle_change(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
+  void apply_predecessor_abandonment(CustodyEntry& entry);
   // If another gateway owns the pending transfer, passes the command to it, replies and returns true.
   bool forward_to_owner(const TransferId& id, TransferCommand command, const StatusCallback& callback);
   void reply_when_applied(const TransferCommand& command, const TransferStatus& previous_status,

@@ -76,6 +76,16 @@ std::vector<TransferId> TicketBook::list_tickets(const std::string& stream) cons
   return ids;
 }
 
+std::set<TransferId> TicketBook::list_predecessors(const TransferId& id) const {
+  if (!contains(id)) return {};
+  const std::vector<TransferId> tickets = list_tickets(pulls_.at(id).stream->first);
+  std::set<TransferId> ids(tickets.begin(), std::ranges::find(tickets, id));
+  std::optional<TransferId> request = pulls_.at(id).previous_request;
+  while (request && request != id && contains(*request) && ids.insert(*request).second)
+    request = pulls_.at(*request).previous_request;
+  return ids;
+}
+
 // Leaves out the last request, so that a cycle of requests ends.
 std::vector<TransferId> TicketBook::list_successors(const Stream& stream,
                                                     const std::optional<TransferId>& request) {

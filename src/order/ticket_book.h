@@ -37,6 +37,7 @@ class TicketBook {
   std::optional<Ticket> find_ticket(const TransferId& id) const;
   std::optional<TransferId> find_last_request(const std::string& stream) const;
   std::vector<TransferId> list_tickets(const std::string& stream) const;  // In order.
+  std::set<TransferId> list_predecessors(const TransferId& id) const;
 
  private:
   struct Stream {

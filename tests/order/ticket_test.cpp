@@ -88,6 +88,15 @@ TEST(TicketBookTest, TicketNamesThePreviousOneOfItsStreamWithoutAnOutcome) {
   EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 0}));
 }
 
+TEST(TicketBookTest, PredecessorsAreEarlierTicketsAndEarlierRequests) {
+  TicketBook book;
+  book.set_ticket(kFirst, "s", 1);
+  book.add_request(kSecond, "s", std::nullopt);
+  book.add_request(kThird, "s", kSecond);
+  EXPECT_THAT(book.list_predecessors(kFirst), IsEmpty());
+  EXPECT_THAT(book.list_predecessors(kThird), testing::UnorderedElementsAre(kFirst, kSecond));
+}
+
 TEST(TicketQueueTest, ReleasesInTicketOrderForEveryOrderOfArrival) {
   const std::map<TransferId, Ticket> tickets = {{kFirst, {2, 0}}, {kSecond, {5, 2}}, {kThird, {6, 5}}};
   std::array arrivals = {kThird, kSecond, kFirst};

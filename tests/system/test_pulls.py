@@ -141,3 +141,13 @@ def test_deleted_file_frees_its_storage(cluster, tmp_path):
     assert get_used_bytes() >= (tmp_path / "a").stat().st_size
     shutil.rmtree(get_data_directory(cluster, "sat-01") / "inbox/shards/00000001")
     wait_until(lambda: get_used_bytes() == 0)
+
+
+@pytest.mark.parametrize("node", ["sat-01", "archive-1"])
+def test_abandoning_predecessors_unblocks_a_pull(cluster, tmp_path, node):
+    put_shards(cluster, tmp_path, "c")
+    transfers = [pull_shard(cluster, name) for name in "abc"]
+    wait_until(lambda: find_transfer(cluster, "archive-1", transfers[-1]))
+    cluster.run_command(node, "abandon", transfers[-1]["id"], "--predecessors")
+    for transfer, state in zip(transfers, ("abandoned", "abandoned", "visible"), strict=True):
+        wait_for_state(cluster, "archive-1", transfer, state)

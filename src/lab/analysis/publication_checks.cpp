@@ -28,10 +28,8 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
     return "changed or disappeared after it became visible";
   }
   // A node that loses its disk before it replies also loses the idempotency key.
-  const bool may_repeat =
-      has_lost_inbox(run, file, transfer.time, file.time) ||
-      run.has_fault(file.node, FaultType::kDiskLoss, transfer.time, observed.reply_time) ||
-      run.has_fault(transfer.ordered_by, FaultType::kDiskLoss, transfer.time, observed.reply_time);
+  const bool may_repeat = has_lost_inbox(run, file, transfer.time, file.time) ||
+                          run.has_fault(file.node, FaultType::kDiskLoss, transfer.time, observed.reply_time);
   const ObservedFile& first_file = *run.rows[row_index].files.front();
   if (&file != &first_file && !may_repeat)
     return fmt::format("is a second publication of {}", first_file.path);
@@ -90,11 +88,13 @@ bool may_be_passed(const RunIndex& run, std::size_t row_index) {
 bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t later_index) {
   const std::optional<Duration>& overlap_time = run.observation.transfers[later_index].overlap_time;
   if (overlap_time && *overlap_time <= run.observation.transfers[earlier_index].reply_time) return true;
-  // A ground request reaches the disk some time after its reply.
   const ScenarioTransfer& earlier = run.scenario.transfers[earlier_index];
-  const Duration later_time = earlier.ordered_by == kNoNode
-                                  ? run.observation.transfers[later_index].reply_time
-                                  : *run.rows[later_index].outcome.visible_time;
+  const ScenarioTransfer& later = run.scenario.transfers[later_index];
+  // The log has a ground request before its reply, so only a concurrent submission can precede it.
+  if (earlier.ordered_by != kNoNode)
+    return earlier.ordered_by != later.ordered_by &&
+           later.time <= run.observation.transfers[earlier_index].reply_time;
+  const Duration later_time = run.observation.transfers[later_index].reply_time;
   const bool are_on_one_disk = !run.has_fault(earlier.node, FaultType::kDiskLoss, earlier.time, later_time);
   if (are_on_one_disk) return false;
   return run.rows[earlier_index].files.empty() ? may_be_passed(run, earlier_index)
@@ -103,14 +103,16 @@ bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t la
 
 void check_submission_order(const RunIndex& run, const std::vector<std::size_t>& row_indexes,
                             std::vector<Violation>& violations) {
-  // A ground order joins its stream when it reaches the node, so only rows of one submitter are ordered.
-  // Each set holds the unblocking time, the sequence and the index of the submitter's earlier rows.
-  std::map<NodeId, std::set<std::tuple<Duration, std::uint64_t, std::size_t>>> predecessors;
+  // A request in orbit precedes a ground request only once it has reached the archive.
+  // Each set holds the unblocking time, the sequence and the index of earlier rows.
+  std::set<std::tuple<Duration, std::uint64_t, std::size_t>> all_rows;
+  decltype(all_rows) ground_rows;
   for (const std::size_t index : row_indexes) {
-    auto& earlier_rows = predecessors[run.scenario.transfers[index].ordered_by];
+    auto& earlier_rows = run.scenario.transfers[index].ordered_by == kNoNode ? all_rows : ground_rows;
     const ObservedFile* file = run.rows[index].files.empty() ? nullptr : run.rows[index].files.front();
     const auto position =
         earlier_rows.emplace(get_unblocking_time(run, index), file ? file->sequence : 0, index).first;
+    all_rows.insert(*position);
     if (!file) continue;
     const auto blocker = std::find_if(std::next(position), earlier_rows.end(), [&](const auto& earlier) {
       return !may_overtake(run, std::get<2>(earlier), index) &&

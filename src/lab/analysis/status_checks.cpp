@@ -68,7 +68,7 @@ class StatusChecker {
     }
     const std::optional<TransferStatus>& reply = run_.observation.transfers[row_index].reply;
     if (status.state == kRefused && reply && reply->id == status.id && !run_.rows[row_index].files.empty() &&
-        !run_.has_lost_submission(row_index)) {
+        run_.count_faults(status.orbital_node, FaultType::kDiskLoss) == 0) {
       return "although it became visible";
     }
     if (run_.is_orbital(node) && is_silently_late(row_index, status))

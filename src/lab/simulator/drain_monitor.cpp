@@ -21,19 +21,6 @@ void visit_pending_statuses(const SimulatedNodes& nodes,
   }
 }
 
-std::uint64_t count_pulled_bytes(const SimulationContext& context, NodeId node) {
-  std::uint64_t size_bytes = 0;
-  for (const ObservedFile& file : context.observation.files) {
-    if (file.node != node || file.direction != Direction::kPull) continue;
-    size_bytes += context.scenario.transfers.at(parse_transfer_name(file.name).value()).size_bytes;
-  }
-  return size_bytes;
-}
-
-bool awaits_unknown_pushes(const TransferStatus& status) {
-  return status.reason.code == ReasonCode::kWaitingForManifest && status.position;
-}
-
 }  // namespace
 
 void DrainMonitor::decommission_destroyed_nodes() {
@@ -84,10 +71,8 @@ std::optional<std::string> DrainMonitor::find_stored_data() const {
   for (const auto& [id, node] : nodes_) {
     if (!node.is_running()) continue;
     const NodeConfig& config = node.get_config();
-    // A node notices that pulled files were deleted only when it needs their storage.
     const std::uint64_t used_bytes = node.get_engine().get_snapshot().nodes.front().used_bytes;
-    if (used_bytes > count_pulled_bytes(context_, id) ||
-        !list_stored_extents(node.get_disk(), config.data_directory).empty()) {
+    if (used_bytes > 0 || !list_stored_extents(node.get_disk(), config.data_directory).empty()) {
       return fmt::format("{} still reports used_bytes={}", config.name, used_bytes);
     }
     std::optional<std::string> description;

@@ -81,6 +81,18 @@ void PullSource::submit_ground_request(Manifest request, const std::string& idem
   issuer.submit_ground_request(std::move(request), idempotency_key, std::move(callback));
 }
 
+void PullSource::abandon_predecessors(const CustodyEntry& entry) {
+  NodePulls& node = get_node(entry.orbital_node);
+  for (const TransferId& id : node.issuer.get_book().list_predecessors(entry.id)) {
+    CustodyEntry& predecessor = *ledger_.find_entry(id);
+    predecessor.is_abandonment_requested = true;
+    ledger_.save_entry(predecessor);
+    ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
+  }
+  if (!find_ticket(entry)) node.waived_boot_id = node.reported_boot_id;
+  resume_requests(entry.orbital_node);
+}
+
 void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   NodePulls& node = get_node(orbital_node);
   PullLogFollower& follower = node.issuer.get_follower();
@@ -167,7 +179,8 @@ void PullSource::poll_logs() {
 
 std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node) const {
   const auto node = nodes_.find(orbital_node);
-  if (node == nodes_.end() || !node->second.reported_boot_id) return std::nullopt;
+  if (node == nodes_.end() || node->second.reported_boot_id == node->second.waived_boot_id)
+    return std::nullopt;
   return history_gate_(orbital_node, *node->second.reported_boot_id);
 }
 

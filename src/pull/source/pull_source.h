@@ -19,6 +19,7 @@ class PullSource final : private TicketListener {
              ShardServer& shards, HistoryGate history_gate);
 
   void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback);
+  void abandon_predecessors(const CustodyEntry& entry);
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
   void handle_demand(const Demand& demand);
@@ -36,6 +37,7 @@ class PullSource final : private TicketListener {
     TicketIssuer issuer;
     InboxLossDetector loss_detector;
     std::optional<BootId> reported_boot_id;
+    std::optional<BootId> waived_boot_id;  // An operator has ended the history wait of this process.
     bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
   };
 
