@@ -95,7 +95,7 @@ Json pull_data_set(ClientSession& session, const Submission& submission, const J
         item.idempotency_key += '/' + format_hex(compute_sha256(as_bytes(item.name)));
       items.push_back(ApiClient::format_batch_pull(item, node_name));
     }
-    std::ranges::move(session.client.submit_batch(items)["transfers"], std::back_inserter(transfers));
+    std::ranges::move(session.client.submit_batch(items), std::back_inserter(transfers));
     print_progress(node_name + ": requested", transfers.size(), shards.size());
   }
   return transfers;

@@ -115,8 +115,13 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
     }
   }
   ExitStatus status = ExitStatus::kSuccess;
-  for (Json& transfer : transfers)
-    status = std::max(status, finish_submission(session, transfer, wait_deadline));
+  std::set<std::string> blocked_nodes;  // A failed pull blocks the later ones of its stream.
+  for (Json& transfer : transfers) {
+    const bool is_blocked = blocked_nodes.contains(transfer["node"]);
+    status =
+        std::max(status, finish_submission(session, transfer, is_blocked ? std::nullopt : wait_deadline));
+    if (transfer["state"] == "failed") blocked_nodes.insert(transfer["node"]);
+  }
   session.print_result({{"transfers", transfers}},
                        format_transfer_table(transfers, std::chrono::system_clock::now()));
   return status;

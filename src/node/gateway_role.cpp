@@ -36,7 +36,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              }),
       commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
-      mirror_(services, statuses_, sources_) {
+      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage, agent_.claims,
+              agent_.auditor, catalog_, statuses_, sources_) {
   agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] {

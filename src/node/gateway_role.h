@@ -9,8 +9,9 @@
 #include "push/sink/chain_service.h"
 #include "push/sink/log_refresher.h"
 #include "push/sink/recovered_files.h"
+#include "status/fleet_mirror.h"
 #include "transfer/command_dispatcher.h"
-#include "transfer/gateway/fleet_mirror.h"
+#include "transfer/node_role.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {

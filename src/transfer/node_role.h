@@ -26,10 +26,6 @@ struct RoleServices {
   }
 };
 
-inline NodeSummary summarize_storage(const CustodyAgent& agent) {
-  return summarize_storage(agent.context, agent.storage);
-}
-
 class NodeRole : public CustodyPolicy {
  public:
   virtual std::vector<NodeSummary> list_summaries() const = 0;  // This node first.

@@ -1,4 +1,4 @@
-#include "transfer/gateway/fleet_mirror.h"
+#include "status/fleet_mirror.h"
 
 namespace obt {
 namespace {
@@ -17,29 +17,37 @@ bool is_logged(const TransferStatus& status) {
 
 }  // namespace
 
-FleetMirror::FleetMirror(const RoleServices& services, StatusPublisher& statuses, SourceTracker& sources)
-    : agent_(services.agent), catalog_(services.catalog), statuses_(statuses) {
-  for (const NodeId gateway : agent_.context.cluster.list_nodes(Role::kArchive)) record_backlog(gateway);
+FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                         const StorageBudget& storage, ClaimTracker& claims, ClaimAuditor& auditor,
+                         Catalog& catalog, StatusPublisher& statuses, SourceTracker& sources)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      ledger_(ledger),
+      storage_(storage),
+      auditor_(auditor),
+      catalog_(catalog),
+      statuses_(statuses) {
+  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) record_backlog(gateway);
   statuses.update_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
   statuses.final_observers.add_observer(std::bind_front(&FleetMirror::schedule_status, this));
   // Reports the freed storage, also for a transfer that another gateway owns.
-  agent_.ledger.release_observers.add_observer(
+  ledger_.release_observers.add_observer(
       [this](const CustodyEntry&) { send_timer_.arm_after(kSendInterval); });
-  agent_.router.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, this));
-  agent_.peers.contact_observers.add_observer([this](NodeId peer, ContactState state) {
-    if (agent_.context.is_gateway(peer)) handle_gateway_contact(peer, state);
+  router_.add_handler<StatusList>(std::bind_front(&FleetMirror::handle_status_list, this));
+  peers_.contact_observers.add_observer([this](NodeId peer, ContactState state) {
+    if (context_.is_gateway(peer)) handle_gateway_contact(peer, state);
   });
   sources.report_observers.add_observer(std::bind_front(&FleetMirror::query_inherited_transfers, this));
-  agent_.claims.signal_observers.add_observer(std::bind_front(&FleetMirror::erase_unknown_transfers, this));
+  claims.signal_observers.add_observer(std::bind_front(&FleetMirror::erase_unknown_transfers, this));
 }
 
 void FleetMirror::schedule_status(const TransferStatus& status) {
-  if (agent_.get_time() - sample_time_ > kDeliveryTimeout) {
-    sample_time_ = agent_.get_time();
+  if (context_.get_time() - sample_time_ > kDeliveryTimeout) {
+    sample_time_ = context_.get_time();
     delivered_cursor_ = std::exchange(sampled_cursor_, catalog_.get_last_serial());
   }
-  if (agent_.peers.get_open_gateways().empty() ||
-      agent_.peers.select_gateway(status.orbital_node) != agent_.context.self)
+  if (peers_.get_open_gateways().empty() || peers_.select_gateway(status.orbital_node) != context_.self)
     return;
   unsent_ids_.insert(status.id);
   send_timer_.arm_after(kSendInterval);
@@ -49,23 +57,22 @@ void FleetMirror::send_status_lists(NodeId gateway, std::span<const TransferStat
   StatusList list;
   for (const TransferStatus& status : statuses) {
     if (!is_logged(status)) list.statuses.push_back(status);
-    if (list.statuses.size() == kStatusesPerMessage)
-      agent_.router.send_message(gateway, std::exchange(list, {}));
+    if (list.statuses.size() == kStatusesPerMessage) router_.send_message(gateway, std::exchange(list, {}));
   }
-  if (!list.statuses.empty()) agent_.router.send_message(gateway, list);
+  if (!list.statuses.empty()) router_.send_message(gateway, list);
 }
 
 void FleetMirror::record_backlog(NodeId gateway) {
   EventBacklog& backlog = backlogs_.try_emplace(gateway, EventBacklog{delivered_cursor_}).first->second;
   const std::optional<MonotonicTime> send_time = std::exchange(backlog.send_time, std::nullopt);
-  if (send_time && agent_.get_time() - *send_time > kDeliveryTimeout)
+  if (send_time && context_.get_time() - *send_time > kDeliveryTimeout)
     backlog.after_cursor = delivered_cursor_;
 }
 
 void FleetMirror::send_backlog(NodeId gateway) {
   EventBacklog& backlog = backlogs_[gateway];
   if (backlog.send_time) return;
-  backlog.send_time = agent_.get_time();
+  backlog.send_time = context_.get_time();
   for (std::uint64_t cursor = backlog.after_cursor;;) {
     std::vector<TransferStatus> statuses;
     for (StatusRecord& event : catalog_.list_recent_events(cursor, kEventsPerPage)) {
@@ -83,23 +90,23 @@ void FleetMirror::send_statuses() {
     if (std::optional<TransferStatus> status = catalog_.find_status(id))
       statuses.push_back(std::move(*status));
   }
-  for (const NodeId gateway : agent_.peers.get_open_gateways()) {
+  for (const NodeId gateway : peers_.get_open_gateways()) {
     send_backlog(gateway);
     send_status_lists(gateway, statuses);
-    agent_.router.send_message(gateway, NodeReport{summarize_storage(agent_)});
+    router_.send_message(gateway, NodeReport{summarize_storage(context_, storage_)});
   }
 }
 
 void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusList& list) {
   for (TransferStatus status : list.statuses) {
-    if (!agent_.context.is_orbital(status.orbital_node)) continue;
-    const CustodyEntry* entry = agent_.ledger.find_entry(status.id);
-    const bool is_from_owner = agent_.peers.select_gateway(status.orbital_node) == origin.node;
+    if (!context_.is_orbital(status.orbital_node)) continue;
+    const CustodyEntry* entry = ledger_.find_entry(status.id);
+    const bool is_from_owner = peers_.select_gateway(status.orbital_node) == origin.node;
     if (!is_final(status.state)) {
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
       if (is_from_owner) catalog_.set_status(std::move(status));
     } else if (entry == nullptr && status.final_time && !is_logged(status)) {
-      if (agent_.context.is_gateway(origin.node)) statuses_.publish_final_status(status, *status.final_time);
+      if (context_.is_gateway(origin.node)) statuses_.publish_final_status(status, *status.final_time);
       if (origin.node == status.orbital_node && status.state == TransferState::kRefused)
         record_refusal(std::move(status));
     }
@@ -123,8 +130,8 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
   });
   std::map<NodeId, std::vector<TransferId>> queries;
   for (const PayloadDescriptor& transfer : pending_transfers) {
-    const NodeId owner = agent_.peers.select_gateway(transfer.orbital_node);
-    if (owner != agent_.context.self) {
+    const NodeId owner = peers_.select_gateway(transfer.orbital_node);
+    if (owner != context_.self) {
       queries[owner].push_back(transfer.id);
     } else if (is_mirrored_only(transfer.id)) {
       inherited_ids_[transfer.orbital_node].insert(transfer.id);
@@ -132,7 +139,7 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
       unsent_ids_.insert(transfer.id);
     }
   }
-  for (const auto& [recipient, ids] : queries) agent_.auditor.send_query(recipient, ids);
+  for (const auto& [recipient, ids] : queries) auditor_.send_query(recipient, ids);
   send_timer_.arm_after(kSendInterval);
 }
 
@@ -142,7 +149,7 @@ void FleetMirror::query_inherited_transfers(NodeId orbital_node) {
   std::erase_if(inherited->second, [this](const TransferId& id) { return !is_mirrored_only(id); });
   std::vector ids(inherited->second.begin(), inherited->second.end());
   ids.resize(std::min(ids.size(), kAuditedIdsPerReport));
-  agent_.auditor.send_query(orbital_node, ids);
+  auditor_.send_query(orbital_node, ids);
 }
 
 // A queried node sends a final notice for each transfer that has ended. One that it does not know was lost.
@@ -150,14 +157,13 @@ void FleetMirror::erase_unknown_transfers(NodeId node, const CustodySignal& sign
   for (const Holding& holding : signal.holdings) {
     if (holding.is_released || holding.manifest_revision != 0 || !is_mirrored_only(holding.id)) continue;
     const NodeId orbital_node = catalog_.find_status(holding.id)->orbital_node;
-    if (node == orbital_node || node == agent_.peers.select_gateway(orbital_node))
+    if (node == orbital_node || node == peers_.select_gateway(orbital_node))
       catalog_.erase_status(holding.id);
   }
 }
 
 bool FleetMirror::is_mirrored_only(const TransferId& id) const {
-  return agent_.ledger.find_entry(id) == nullptr && !catalog_.has_final_status(id) &&
-         catalog_.find_status(id);
+  return ledger_.find_entry(id) == nullptr && !catalog_.has_final_status(id) && catalog_.find_status(id);
 }
 
 }  // namespace obt

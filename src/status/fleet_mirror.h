@@ -2,13 +2,15 @@
 #pragma once
 
 #include "status/source_tracker.h"
-#include "transfer/node_role.h"
+#include "status/status_publisher.h"
 
 namespace obt {
 
 class FleetMirror {
  public:
-  FleetMirror(const RoleServices& services, StatusPublisher& statuses, SourceTracker& sources);
+  FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+              const StorageBudget& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
+              StatusPublisher& statuses, SourceTracker& sources);
 
  private:
   // The catalog events that another gateway may have missed while it was out of contact.
@@ -29,7 +31,12 @@ class FleetMirror {
   void erase_unknown_transfers(NodeId node, const CustodySignal& signal);
   bool is_mirrored_only(const TransferId& id) const;
 
-  CustodyAgent& agent_;
+  NodeContext& context_;
+  PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  const StorageBudget& storage_;
+  ClaimAuditor& auditor_;
   Catalog& catalog_;
   StatusPublisher& statuses_;
   std::set<TransferId> unsent_ids_;
@@ -39,8 +46,8 @@ class FleetMirror {
   // Samples of the catalog's cursor. Events up to the first have reached the gateways that are in contact.
   std::uint64_t delivered_cursor_ = catalog_.get_last_serial();
   std::uint64_t sampled_cursor_ = delivered_cursor_;
-  MonotonicTime sample_time_ = agent_.get_time();
-  Timer send_timer_{agent_.context.loop, [this] { send_statuses(); }};
+  MonotonicTime sample_time_ = context_.get_time();
+  Timer send_timer_{context_.loop, [this] { send_statuses(); }};
 };
 
 }  // namespace obt
