@@ -6,7 +6,8 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kConsideredContactCount = 8;
-constexpr std::uint64_t kMinimumVolumeBytes = kMebibyte;
+constexpr Duration kMinimumPrefetchTime = 2s;  // For a pass that outlasts its window.
+constexpr std::uint64_t kUnplannedVolumeBytes = kMebibyte;
 constexpr Duration kHandoverTime = 3s;  // Until a station notices the end of a pass.
 constexpr Duration kUnplannedContactDelay = 24h;
 constexpr BitRate kUnplannedUplink{20'000'000};
@@ -33,8 +34,9 @@ PrefetchHorizon compute_prefetch_horizon(const ContactPlan& plan, NodeId orbital
   if (!is_in_contact && !contacts.empty() && (own == contacts.end() || contacts.front().end <= own->start))
     return {.review_delay = contacts.front().end - now + kHandoverTime};
   if (own == contacts.end())
-    return {kMinimumVolumeBytes, is_in_contact ? 0s : kUnplannedContactDelay, kUnplannedUplink};
-  std::uint64_t volume_bytes = std::max(compute_planned_bytes(contacts, now, own->end), kMinimumVolumeBytes);
+    return {kUnplannedVolumeBytes, is_in_contact ? 0s : kUnplannedContactDelay, kUnplannedUplink};
+  std::uint64_t volume_bytes = std::max(compute_planned_bytes(contacts, now, own->end),
+                                        compute_capacity_bytes(own->uplink, kMinimumPrefetchTime));
   const Duration time_to_contact = std::max(own->start - now, Duration{});
   // A contact outside its window shows that the plan has drifted, so it may also last longer.
   if (is_in_contact && time_to_contact > 0s) volume_bytes += volume_bytes / 2;

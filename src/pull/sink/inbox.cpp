@@ -204,9 +204,10 @@ void Inbox::update_pull(CustodyEntry& entry) {
   const Manifest& request = *entry.manifest;
   const std::optional<Reason> failure = find_failure(entry);
   const bool is_active = !failure && !entry.is_abandonment_requested;
-  queue_.update_pull(entry,
-                     {.needs_reply = lacks_ticket(entry) || (is_active && entry.find_content() == nullptr),
-                      .can_receive = is_active && request.content.has_value()});
+  queue_.update_pull(
+      entry, {.needs_reply = lacks_ticket(entry) || (is_active && entry.find_content() == nullptr),
+              .can_receive = is_active && request.content.has_value(),
+              .has_reply = entry.find_content() != nullptr || replies_.find_reply(entry.id) != nullptr});
   waiting_streams_.set_membership(request.stream, queue_.find_first_unordered(request.stream) != nullptr);
   unavailable_ids_.set_membership(entry.id, failure && failure->code != ReasonCode::kContentInvalid);
   bases_.update_pull(request);

@@ -135,11 +135,11 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   std::uint64_t window_bytes = compute_window_bytes(station);
   std::vector<DemandItem> reply_items;
   for (const CustodyEntry* entry : pulls) {
-    DemandItem item{.id = entry->id, .is_reply_demanded = queue_.needs_reply(entry->id)};
+    DemandItem item{.id = entry->id, .is_reply_demanded = queue_.get_needs(entry->id).needs_reply};
     const bool has_size = entry->manifest->content.has_value();
     // Only the first pull is granted before its size is known: its reservation can displace no other.
     const bool may_grant = has_size ? space_.is_reserved(entry->id)
-                                    : entry == pulls.front() && entry->find_content() == nullptr &&
+                                    : entry == pulls.front() && !queue_.get_needs(entry->id).has_reply &&
                                           held_digests && !reserver_.is_short_of_storage();
     if (may_grant && (window_bytes > 0 || previous_grants.contains(entry->id))) {
       const IntervalSet grantable = get_grantable_ranges(*entry, station);
@@ -199,7 +199,7 @@ void PullPlanner::send_prefetch_list(const std::vector<CustodyEntry*>& pulls) {
   next_prefetch_time_ = context_.get_time() + kRefreshInterval;
   PrefetchList list{.orbital_node = context_.self};
   for (const CustodyEntry* entry : std::span(pulls).first(std::min(pulls.size(), kMaximumPullsPerList))) {
-    list.items.push_back({entry->id, queue_.needs_reply(entry->id), get_missing_ranges(*entry)});
+    list.items.push_back({entry->id, queue_.get_needs(entry->id).needs_reply, get_missing_ranges(*entry)});
   }
   for (const NodeId station : peers_.get_open_peers()) {
     if (std::exchange(grants_[station].sent_prefetch_items, list.items) != list.items)

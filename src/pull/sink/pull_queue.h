@@ -14,6 +14,7 @@ namespace obt {
 struct PullNeeds {
   bool needs_reply = false;
   bool can_receive = false;  // Otherwise it also stops the later pulls of its stream.
+  bool has_reply = false;    // It may lack the ticket or the content.
 };
 
 class PullQueue {
@@ -32,7 +33,7 @@ class PullQueue {
   CustodyEntry* find_successor(const CustodyEntry& entry) const;
   CustodyEntry* find_last_ordered(const std::string& stream) const;
   CustodyEntry* find_first_unordered(const std::string& stream) const;
-  bool needs_reply(const TransferId& id) const { return pulls_.at(id)->second.needs.needs_reply; }
+  const PullNeeds& get_needs(const TransferId& id) const { return pulls_.at(id)->second.needs; }
 
   // Both are in send order.
   std::vector<CustodyEntry*> list_receivable(std::size_t limit);

@@ -11,9 +11,11 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
 
-// A reply replaces those with a lower ticket number, and the one with its number that lacks the content.
+// A reply replaces those with a lower ticket number. For one number, its content is first unknown, then
+// missing or known.
 std::uint64_t compute_reply_revision(const Manifest& reply) {
-  return 2 * reply.ticket->number + (reply.content ? 2 : 1);
+  if (reply.content) return 3 * reply.ticket->number + 3;
+  return 3 * reply.ticket->number + (reply.state == TransferState::kFailed ? 2 : 1);
 }
 
 bool is_shard_lost(const Error& error) {
@@ -41,27 +43,36 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
 void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : tickets) {
-    if (ticket.content) continue;
-    jobs.emplace_back([this, &ticket] {
-      try {
-        ticket.content = archive_.find_shard(ticket.request.name);
-        if (ticket.content && ticket.request.offered_base)
-          ticket.content = archive_.select_delta(*std::exchange(ticket.content, std::nullopt),
-                                                 *ticket.request.offered_base, encoder_thread_count_);
-        if (!ticket.content)
-          ticket.content = find_published_push(get_object_store(), catalog_, ticket.request.name);
-      } catch (const Error& error) {
-        if (!is_shard_lost(error)) throw;
-        spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(ticket.request.id), error.what());
-      }
-    });
+    if (!ticket.content && !ticket.request.offered_base)
+      jobs.emplace_back([this, &ticket] { ticket.content = find_content(ticket.request); });
   }
-  archive_.get_object_store()->run_jobs(jobs);
+  get_object_store().run_jobs(jobs);
+}
+
+std::optional<Content> ShardServer::find_content(const Manifest& request) const {
+  try {
+    std::optional<Content> content = archive_.find_shard(request.name);
+    if (!content) return find_published_push(get_object_store(), catalog_, request.name);
+    if (request.offered_base)
+      return archive_.select_delta(*content, *request.offered_base, encoder_thread_count_);
+    return content;
+  } catch (const Error& error) {
+    if (!is_shard_lost(error)) throw;
+    spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(request.id), error.what());
+    return std::nullopt;
+  }
+}
+
+void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
+                              const std::optional<Content>& content) {
+  sign_reply(entry, ticket, content, /*is_lookup_complete=*/!entry.manifest->offered_base);
+  if (entry.manifest->offered_base && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
+    start_lookup(entry);
 }
 
 // A pull keeps the content that it has, so that every gateway serves the same version of the object.
-void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
-                              const std::optional<Content>& content) {
+void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
+                             bool is_lookup_complete) {
   Manifest reply = *entry.manifest;
   reply.ticket = ticket;
   if (const Content* known_content = entry.find_content()) {
@@ -70,7 +81,7 @@ void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
     reply.content = content;
     reply.content->segment_bytes = select_segment_bytes(context_, entry.orbital_node, Direction::kPull);
   }
-  reply.state = reply.content ? TransferState::kActive : TransferState::kFailed;
+  reply.state = reply.content || !is_lookup_complete ? TransferState::kActive : TransferState::kFailed;
   reply.revision = compute_reply_revision(reply);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
@@ -165,22 +176,21 @@ void ShardServer::retry_pulls() {
 
 void ShardServer::start_lookup(const CustodyEntry& entry) {
   if (!busy_ids_.insert(entry.id).second) return;
-  const auto lookup = std::make_shared<IssuedTicket>(
-      IssuedTicket{.request = *entry.manifest, .content = entry.manifest->content});
+  const auto content = std::make_shared<std::optional<Content>>();
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, lookup] {
-        look_up_contents({lookup.get(), 1});
+      [this, content, request = *entry.manifest] {
+        *content = request.content ? request.content : find_content(request);
       },
-      [this, lookup, id = entry.id](const std::optional<Error>& error) {
+      [this, content, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
-        const Manifest* reply = replies_.find_reply(id);
         if (error || found_entry == nullptr) return;
-        if (reply == nullptr) return issue_reply(*found_entry, Ticket{}, lookup->content);
-        if (!lookup->content) return;
-        issue_reply(*found_entry, reply->ticket.value_or(Ticket{}), lookup->content);
-        finish_retries(*found_entry);
+        const Manifest* reply = replies_.find_reply(id);
+        const bool has_earlier_reply = reply != nullptr;
+        sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, *content,
+                   /*is_lookup_complete=*/true);
+        if (has_earlier_reply && found_entry->find_content() != nullptr) finish_retries(*found_entry);
       });
 }
 

@@ -16,7 +16,8 @@ class ShardServer {
   ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
               const Catalog& catalog, int encoder_thread_count);
 
-  // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe.
+  // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
+  // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
   void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
   // Replies with the content alone, so that data flows while the request waits for its ticket.
@@ -37,6 +38,9 @@ class ShardServer {
     Range range;
   };
 
+  std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
+  void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
+                  bool is_lookup_complete);
   std::shared_ptr<PublishedPushReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   void schedule_retry(const TransferId& id);
@@ -48,8 +52,8 @@ class ShardServer {
   Ledger& ledger_;
   ReplyTable& replies_;
   Archive& archive_;
-  const int encoder_thread_count_;
   const Catalog& catalog_;
+  const int encoder_thread_count_;
   EntryTable<std::shared_ptr<PublishedPushReader>> push_readers_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
