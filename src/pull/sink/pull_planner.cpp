@@ -9,6 +9,7 @@ constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kWindowTime = 600ms;
 constexpr int kWindowRoundTrips = 6;
 constexpr std::uint64_t kMinimumWindowBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+constexpr std::size_t kMaximumRepeatedRequests = 128;
 constexpr std::size_t kMaximumHeldDigests = 48;
 constexpr std::uint64_t kLinkBytesPerDemandByte =
     1000;  // Demands take 0.1% of the downlink, if the window allows.
@@ -174,7 +175,7 @@ void PullPlanner::send_demand(NodeId station, Demand demand) {
   StationGrant& grant = grants_[station];
   const bool is_refresh_due = !grant.send_time || context_.get_time() - *grant.send_time >= kRefreshInterval;
   if (demand == grant.sent_demand && (demand.items.empty() || !is_refresh_due)) return;
-  repeat_new_request(station, demand);
+  repeat_requests(station, demand);
   router_.send_message(station, demand);
   const std::optional<Duration> interval = compute_transmission_time(
       encode_tagged(demand).size() * kLinkBytesPerDemandByte, link_.get_status(station).send_rate);
@@ -185,13 +186,31 @@ void PullPlanner::send_demand(NodeId station, Demand demand) {
   grant.send_time = context_.get_time();
 }
 
-// The first pull waits for both its request and the demand. A copy of the request in the demand's packet
-// saves a repair round when the request's own bundle is lost.
-void PullPlanner::repeat_new_request(NodeId station, const Demand& demand) {
-  if (demand.items.empty() || !demand.items.front().is_reply_demanded) return;
-  const TransferId& id = demand.items.front().id;
-  if (std::ranges::count(grants_[station].sent_demand.items, id, &DemandItem::id) > 0) return;
-  router_.send_message(station, ManifestList{.manifests = {*ledger_.find_entry(id)->manifest}});
+// A pull waits for both its request and the demand. For a new first pull, a copy of the request in the
+// demand's packet saves a repair round. Other requests are repeated if the station has dropped them under
+// overload.
+void PullPlanner::repeat_requests(NodeId station, const Demand& demand) {
+  const MonotonicTime now = context_.get_time();
+  std::map<TransferId, MonotonicTime> times;
+  const std::map<TransferId, MonotonicTime>& previous_times = grants_[station].request_times;
+  ManifestList list;
+  for (const DemandItem& item : demand.items) {
+    if (!item.is_reply_demanded) continue;
+    const CustodyEntry& entry = *ledger_.find_entry(item.id);
+    const bool is_new = !previous_times.contains(item.id);
+    MonotonicTime& time = times[item.id] =
+        is_new ? std::max(entry.activity_time, now - peers_.get_state_age(station))
+               : previous_times.at(item.id);
+    const PeerProgress& progress = entry.get_progress(station);
+    const bool is_dropped = progress.sent_manifest_revision > 0 && progress.claim.manifest_revision == 0 &&
+                            now - time >= kRefreshInterval &&
+                            list.manifests.size() < kMaximumRepeatedRequests;
+    if (!is_dropped && !(is_new && &item == &demand.items.front())) continue;
+    list.manifests.push_back(*entry.manifest);
+    time = now;
+  }
+  grants_[station].request_times = std::move(times);
+  if (!list.manifests.empty()) router_.send_message(station, list);
 }
 
 void PullPlanner::send_prefetch_list(const std::vector<CustodyEntry*>& pulls) {

@@ -18,6 +18,7 @@ class PullPlanner {
     std::map<TransferId, IntervalSet> ranges;
     Demand sent_demand;
     std::optional<MonotonicTime> send_time;
+    std::map<TransferId, MonotonicTime> request_times;  // When each unanswered request was last sent.
     std::vector<DemandItem> sent_prefetch_items;
     bool is_without_gateway = false;  // When `ranges` was computed.
   };
@@ -34,7 +35,7 @@ class PullPlanner {
   IntervalSet get_grantable_ranges(const CustodyEntry& entry, NodeId station) const;
   IntervalSet unite_grants(const TransferId& id, NodeId excluded_station) const;
   void send_demand(NodeId station, Demand demand);
-  void repeat_new_request(NodeId station, const Demand& demand);
+  void repeat_requests(NodeId station, const Demand& demand);
   void send_prefetch_list(const std::vector<CustodyEntry*>& pulls);
 
   NodeContext& context_;
