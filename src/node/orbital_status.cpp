@@ -76,11 +76,7 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   } else if (const std::optional<Reason> storage_wait = pull_reserver_.explain_storage_wait(entry)) {
     status.reason = *storage_wait;
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
-    describe_complete_payload(status,
-                              awaits_ticket(*entry.manifest)
-                                  ? Reason{ReasonCode::kWaitingForReply,
-                                           "waiting for the archive to confirm its position in the stream"}
-                                  : Reason{ReasonCode::kVerifying, "verifying"});
+    describe_complete_payload(status, inbox_.explain_complete_pull(entry));
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {
     status.state = TransferState::kActive;
     status.reason = {status.content ? ReasonCode::kReceiving : ReasonCode::kWaitingForReply,

@@ -62,7 +62,15 @@ std::optional<Ticket> TicketBook::find_ticket(const TransferId& id) const {
   if (pull == pulls_.end() || pull->second.number == 0) return std::nullopt;
   const auto& tickets = pull->second.stream->second.tickets;
   const auto position = tickets.find({pull->second.number, id});
-  return Ticket{position->first, position == tickets.begin() ? 0 : std::prev(position)->first};
+  if (position == tickets.begin()) return Ticket{position->first};
+  return Ticket{position->first, std::prev(position)->first, std::prev(position)->second};
+}
+
+std::optional<TransferId> TicketBook::find_next_pull(const std::string& stream, std::uint64_t number) const {
+  if (!streams_.contains(stream)) return std::nullopt;
+  const auto& tickets = streams_.at(stream).tickets;
+  const auto next = tickets.lower_bound({number + 1, {}});
+  return next == tickets.end() ? std::nullopt : std::optional(next->second);
 }
 
 std::optional<TransferId> TicketBook::find_last_request(const std::string& stream) const {

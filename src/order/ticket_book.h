@@ -35,6 +35,8 @@ class TicketBook {
   bool contains(const TransferId& id) const { return pulls_.contains(id); }
   bool empty() const { return pulls_.empty(); }
   std::optional<Ticket> find_ticket(const TransferId& id) const;
+  // The pull with the stream's first ticket above `number`.
+  std::optional<TransferId> find_next_pull(const std::string& stream, std::uint64_t number) const;
   std::optional<TransferId> find_last_request(const std::string& stream) const;
   std::vector<TransferId> list_tickets(const std::string& stream) const;  // In order.
   std::set<TransferId> list_predecessors(const TransferId& id) const;

@@ -1,6 +1,7 @@
 // Releases the tickets of one stream to an inbox in ascending order, skipping none that is pending. No I/O.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -10,13 +11,16 @@ namespace obt {
 
 class TicketQueue {
  public:
+  using PullPredicate = std::function<bool(const TransferId&)>;
+
   explicit TicketQueue(std::uint64_t last_number = 0) : last_number_(last_number) {}
 
   void add_ticket(const TransferId& id, const Ticket& ticket);  // Keeps the newer of two for one pull.
   void remove_ticket(const TransferId& id);
   // Removes and returns the pull whose turn has come. A ticket that the queue has already passed stops it,
   // until the archive reports that pull's outcome or gives it a higher number.
-  std::optional<TransferId> take_next_pull();
+  // A restored store repeats numbers, so has_had_turn must also hold for the pull that the ticket follows.
+  std::optional<TransferId> take_next_pull(const PullPredicate& has_had_turn);
 
   bool contains(const TransferId& id) const { return tickets_.contains(id); }
   std::optional<TransferId> find_first_pull() const;

@@ -18,9 +18,11 @@ std::vector<TransferId> list_next_requests(const TicketBook& book, std::size_t l
   return book.list_next_requests(limit, [](const TransferId& id) { return id == kThird; });
 }
 
-std::vector<TransferId> take_pulls(TicketQueue& queue) {
+std::vector<TransferId> take_pulls(TicketQueue& queue, const TransferId& unknown_id = {}) {
   std::vector<TransferId> ids;
-  while (const std::optional<TransferId> id = queue.take_next_pull()) ids.push_back(*id);
+  while (const std::optional<TransferId> id =
+             queue.take_next_pull([&](const TransferId& other) { return other != unknown_id; }))
+    ids.push_back(*id);
   return ids;
 }
 
@@ -80,9 +82,9 @@ TEST(TicketBookTest, TicketNamesThePreviousOneOfItsStreamWithoutAnOutcome) {
   book.set_ticket(kSecond, "s", 2);
   book.set_ticket({1, 1}, "other", 3);
   book.set_ticket(kThird, "s", 4);
-  EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 2}));
+  EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 2, kSecond}));
   book.remove_pull(kSecond);
-  EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 1}));
+  EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 1, kFirst}));
   EXPECT_THAT(book.list_tickets("s"), ElementsAre(kFirst, kThird));
   book.remove_pull(kFirst);
   EXPECT_EQ(book.find_ticket(kThird), (Ticket{4, 0}));
@@ -127,6 +129,12 @@ TEST(TicketQueueTest, RemovedTicketDoesNotLetItsSuccessorOvertake) {
   queue.add_ticket(kThird, {6, 5});
   queue.remove_ticket(kSecond);
   EXPECT_THAT(take_pulls(queue), IsEmpty());
+}
+
+TEST(TicketQueueTest, RepeatedNumberDoesNotStandForAnUnknownPull) {
+  TicketQueue queue(9);
+  queue.add_ticket(kSecond, {10, 9, kFirst});
+  EXPECT_THAT(take_pulls(queue, /*unknown_id=*/kFirst), IsEmpty());
 }
 
 TEST(TicketQueueTest, PassedTicketStopsTheQueueUntilItIsRenumbered) {

@@ -151,3 +151,11 @@ def test_abandoning_predecessors_unblocks_a_pull(cluster, tmp_path, node):
     cluster.run_command(node, "abandon", transfers[-1]["id"], "--predecessors")
     for transfer, state in zip(transfers, ("abandoned", "abandoned", "visible"), strict=True):
         wait_for_state(cluster, "archive-1", transfer, state)
+
+
+def test_blocked_pull_names_its_obstacle_and_delays_no_other_stream(cluster, tmp_path):
+    put_shards(cluster, tmp_path, "a")
+    write_random_file(get_data_directory(cluster, "sat-01") / "inbox/shards/00000001/.DS_Store")
+    blocked = pull_shard(cluster, "a")
+    wait_until(lambda: "shards/00000001" in find_transfer(cluster, "sat-01", blocked)["reason"])
+    pull_shard(cluster, "a", "--timeout", 60, stream="other")

@@ -92,8 +92,9 @@ bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t la
   const ScenarioTransfer& later = run.scenario.transfers[later_index];
   // The log has a ground request before its reply, so only a concurrent submission can precede it.
   if (earlier.ordered_by != kNoNode)
-    return earlier.ordered_by != later.ordered_by &&
-           later.time <= run.observation.transfers[earlier_index].reply_time;
+    return run.observation.has_store_loss ||
+           (earlier.ordered_by != later.ordered_by &&
+            later.time <= run.observation.transfers[earlier_index].reply_time);
   const Duration later_time = run.observation.transfers[later_index].reply_time;
   const bool are_on_one_disk = !run.has_fault(earlier.node, FaultType::kDiskLoss, earlier.time, later_time);
   if (are_on_one_disk) return false;

@@ -75,7 +75,8 @@ std::size_t RunIndex::count_faults(NodeId node, FaultType type) const {
 
 bool RunIndex::has_lost_submission(std::size_t row_index) const {
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
-  return transfer.ordered_by == kNoNode && has_fault(transfer.node, FaultType::kDiskLoss, transfer.time);
+  if (transfer.ordered_by != kNoNode) return observation.has_store_loss;
+  return has_fault(transfer.node, FaultType::kDiskLoss, transfer.time);
 }
 
 bool RunIndex::is_decided(const ObservedTraceEvent& observed) const {

@@ -15,6 +15,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
              ProblemRegistry& problems)
     : loop_(environment.loop),
       boot_id_(boot_id),
+      storage_bytes_(environment.cluster.get_node(environment.self).storage_bytes.value_or(UINT64_MAX)),
       ledger_(ledger),
       replies_(replies),
       catalog_(catalog),
@@ -87,6 +88,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
   if (failure != failures_.end() && failure->second.code == ReasonCode::kDataLost) failures_.erase(failure);
   if (offer.failure && !ledger_.has_whole_payload(*entry)) failures_.emplace(entry->id, *offer.failure);
   if (entry->find_content() == nullptr) ledger_.announce_content(*entry, offer.request.content);
+  tickets_.remove_ticket(entry->manifest->stream, entry->id);  // A restored store may have a lower number.
   accept_reply(*entry, offer.request);
   if (offer.is_abandonment_requested && !entry->is_closed()) abandon_pull(*entry);
 }
@@ -142,7 +144,11 @@ void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
 }
 
 void Inbox::advance_stream(const std::string& stream) {
-  while (const std::optional<TransferId> id = tickets_.take_next_pull(stream))
+  const auto has_had_turn = [this](const TransferId& id) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    return has_outcome(id) || (entry != nullptr && !awaits_ticket(*entry->manifest));
+  };
+  while (const std::optional<TransferId> id = tickets_.take_next_pull(stream, has_had_turn))
     order_pull(*ledger_.find_entry(*id), tickets_.get_queue(stream).get_last_number());
 }
 
@@ -160,7 +166,7 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
   const bool has_new_content = !entry.manifest->content && entry.find_content() != nullptr;
   std::optional<Reason> reason;
   if (has_new_content) {
-    reason = space_.find_refusal_reason(*entry.find_content());
+    reason = find_size_refusal(*entry.find_content(), storage_bytes_);
     if (!reason) reason = find_deadline_refusal(*entry.manifest, entry.find_content()->payload_bytes);
   }
   registry_.revise_manifest(entry, [&](Manifest& request) {
@@ -235,14 +241,21 @@ std::optional<Reason> Inbox::find_failure(const CustodyEntry& entry) const {
   return replies_.find_missing_object_reason(entry);
 }
 
+Reason Inbox::explain_complete_pull(const CustodyEntry& entry) const {
+  if (awaits_ticket(*entry.manifest))
+    return {ReasonCode::kWaitingForReply, "waiting for the archive to confirm its position in the stream"};
+  if (const std::optional<std::string> error = publisher_->find_error(entry.id))
+    return {ReasonCode::kStoreUnavailable, "cannot write to the inbox: " + *error};
+  return {ReasonCode::kVerifying, "verifying"};
+}
+
 StalledPullList Inbox::select_stalled_pulls() {
   StalledPullList list;
   for (const std::string& stream : waiting_streams_.select_next(kMaximumStalledPullsPerQuery / 3)) {
     const TicketQueue& tickets = tickets_.get_queue(stream);
     if (const std::optional<TransferId> id = tickets.find_first_pull())
       list.pulls.push_back({*id, PullObstacle::kEarlierTicket, std::nullopt, tickets.get_last_number()});
-    if (const CustodyEntry& entry = *queue_.find_first_unordered(stream);
-        lacks_ticket(entry) && !entry.is_tentative)
+    if (const CustodyEntry& entry = *queue_.find_first_unordered(stream); !entry.is_tentative)
       list.pulls.push_back({entry.id, PullObstacle::kTicket, entry.manifest->ticket->previous_request});
   }
   for (const TransferId& id : unavailable_ids_.select_next(kMaximumStalledPullsPerQuery - list.pulls.size()))
@@ -252,7 +265,7 @@ StalledPullList Inbox::select_stalled_pulls() {
 }
 
 bool Inbox::is_next_request(const CustodyEntry& entry) const {
-  return queue_.find_first_unordered(entry.manifest->stream) == &entry && lacks_ticket(entry);
+  return queue_.find_first_unordered(entry.manifest->stream) == &entry;
 }
 
 bool Inbox::lacks_ticket(const CustodyEntry& entry) const {

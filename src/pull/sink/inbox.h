@@ -28,9 +28,10 @@ class Inbox final : private PublisherClient {
   bool copy_if_held(const CustodyEntry& entry);
 
   std::optional<Reason> find_failure(const CustodyEntry& entry) const;
+  Reason explain_complete_pull(const CustodyEntry& entry) const;
   // The pulls that only the archive can continue. If there are too many, they take turns.
   StalledPullList select_stalled_pulls();
-  // Whether the pull lacks a ticket, and every earlier request of its stream has had its turn.
+  // Whether the pull awaits a ticket, and every earlier request of its stream has had its turn.
   bool is_next_request(const CustodyEntry& entry) const;
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   PullQueue& get_queue() { return queue_; }
@@ -63,6 +64,7 @@ class Inbox final : private PublisherClient {
 
   EventLoop& loop_;
   BootId boot_id_;
+  std::uint64_t storage_bytes_;  // As configured. The free space of the disk may grow, and refuses nothing.
   Ledger& ledger_;
   const ReplyTable& replies_;
   const Catalog& catalog_;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::size_t kMaximumConsideredPulls = 1024;
 constexpr std::size_t kMaximumReclaimAttempts = 8;  // Each visits every reservation.
-constexpr Duration kStatusDelayPerEntry = 200us;    // Updating a stream's statuses visits all its pulls.
+constexpr Duration kPublicationTime = 10s;
+constexpr Duration kStatusDelayPerEntry = 200us;  // Updating a stream's statuses visits all its pulls.
 
 std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
   const Content& content = *entry.manifest->content;
@@ -18,7 +19,8 @@ std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
 
 PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& statuses,
                            const TransferSchedule& schedule, Inbox& inbox, InboxSpace& space)
-    : ledger_(ledger),
+    : loop_(loop),
+      ledger_(ledger),
       statuses_(statuses),
       schedule_(schedule),
       inbox_(inbox),
@@ -47,7 +49,8 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
       // A reservation for the compressed size alone must not keep other pulls waiting.
       if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
       unreserved_ids[request.stream] = entry->id;
-    } else if (!inbox_.copy_if_held(*entry) && selected_digests.insert(request.content->sha256).second) {
+    } else if (!inbox_.copy_if_held(*entry) &&
+               (is_blocked(*entry) || selected_digests.insert(request.content->sha256).second)) {
       lookahead_bytes = subtract_saturating(
           lookahead_bytes, request.content->payload_bytes - schedule_.count_crossed_bytes(*entry));
       selected.push_back(entry);
@@ -75,6 +78,11 @@ bool PullReserver::needs_storage_now(const CustodyEntry* entry) const {
   const Manifest& request = *entry->manifest;
   return (request.deadline && schedule_.get_booking(entry->id).deadline_status == DeadlineStatus::kOnTrack) ||
          space_.find_file(request.content->sha256);
+}
+
+// Whether the pull has had all its data for a while, so that equal pulls should not wait to copy its file.
+bool PullReserver::is_blocked(const CustodyEntry& entry) const {
+  return loop_.get_time() - entry.activity_time > kPublicationTime && ledger_.has_whole_payload(entry);
 }
 
 bool PullReserver::is_unreserved(const CustodyEntry& entry) const {

@@ -19,12 +19,14 @@ class PullReserver {
 
  private:
   bool needs_storage_now(const CustodyEntry* entry) const;
+  bool is_blocked(const CustodyEntry& entry) const;
   bool is_unreserved(const CustodyEntry& entry) const;
   bool reclaim_storage(const CustodyEntry& entry);
   void cancel_reservation(CustodyEntry& entry);
   void set_unreserved_ids(std::map<std::string, TransferId> ids);
   void update_blocked_statuses();
 
+  EventLoop& loop_;
   Ledger& ledger_;
   StatusPublisher& statuses_;
   const TransferSchedule& schedule_;

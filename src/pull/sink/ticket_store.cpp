@@ -26,8 +26,9 @@ std::optional<TransferId> TicketStore::append_request(const std::string& stream,
   return previous_request;
 }
 
-std::optional<TransferId> TicketStore::take_next_pull(const std::string& stream) {
-  const std::optional<TransferId> id = streams_[stream].queue.take_next_pull();
+std::optional<TransferId> TicketStore::take_next_pull(const std::string& stream,
+                                                      const TicketQueue::PullPredicate& has_had_turn) {
+  const std::optional<TransferId> id = streams_[stream].queue.take_next_pull(has_had_turn);
   if (id) save_stream(stream);
   return id;
 }

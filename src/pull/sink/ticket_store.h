@@ -20,7 +20,8 @@ class TicketStore {
   void remove_ticket(const std::string& stream, const TransferId& id) {
     streams_[stream].queue.remove_ticket(id);
   }
-  std::optional<TransferId> take_next_pull(const std::string& stream);
+  std::optional<TransferId> take_next_pull(const std::string& stream,
+                                           const TicketQueue::PullPredicate& has_had_turn);
   const TicketQueue& get_queue(const std::string& stream) const;
 
  private:

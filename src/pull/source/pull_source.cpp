@@ -6,6 +6,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kPollInterval = 5s;
+constexpr std::uint64_t kPollsPerFullPoll = 12;  // A full poll also covers idle nodes.
 
 }  // namespace
 
@@ -100,6 +101,8 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   node.awaits_report = false;
   if (!find_history_wait(orbital_node) && follower.is_idle())
     node.loss_detector.check_inbox(boot_id, follower.get_position().next_index);
+  if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
+    follower.schedule_read();
   resume_requests(orbital_node);
 }
 
@@ -162,17 +165,15 @@ bool PullSource::has_read_logs() const {
       nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
 }
 
-// A gateway that this one does not hear sends no notices. If every ground node is heard, none hides a
-// request.
+// Notices of other gateways can be lost. If every ground node is heard, none hides a request.
 void PullSource::poll_logs() {
-  const std::vector<NodeId> ground_nodes = peers_.list_other_ground_nodes();
-  const auto is_silent = [this](NodeId peer) { return !peers_.is_open(peer); };
-  const bool has_silent_node = std::ranges::any_of(ground_nodes, is_silent);
-  const bool has_silent_gateway = std::ranges::any_of(
-      ground_nodes, [&](NodeId peer) { return context_.is_gateway(peer) && is_silent(peer); });
+  const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
+                                                   [this](NodeId peer) { return !peers_.is_open(peer); });
+  const bool is_full_poll = ++poll_count_ % kPollsPerFullPoll == 0;
   for (auto& [orbital_node, node] : nodes_) {
     node.awaits_report = node.awaits_report && has_silent_node;
-    if (has_silent_gateway || !node.issuer.get_book().empty()) node.issuer.get_follower().schedule_read();
+    if (is_full_poll || sources_.is_in_contact(orbital_node) || !node.issuer.get_book().empty())
+      node.issuer.get_follower().schedule_read();
   }
   poll_timer_.arm_after(kPollInterval);
 }
@@ -270,6 +271,9 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
         answer.last_requests[pull.id] = issuer.get_book().find_last_request(entry->manifest->stream);
     } else if (ticket && ticket->number <= pull.last_ticket_number) {
       issuer.renumber_stream(pull.id, pull.last_ticket_number);
+    } else if (pull.obstacle == PullObstacle::kEarlierTicket) {
+      if (const auto id = issuer.get_book().find_next_pull(entry->manifest->stream, pull.last_ticket_number))
+        offers_.send_update(*ledger_.find_entry(*id));
     } else if (can_remove_obstacle(*entry, pull)) {
       offers_.send_update(*entry);
     }
@@ -277,19 +281,10 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
   if (!answer.last_requests.empty()) router_.send_message(origin.node, answer);
 }
 
+// A node that lacks a ticket demands the reply from its station.
 bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
-  const std::optional<Ticket> ticket = find_ticket(entry);
-  switch (pull.obstacle) {
-    case PullObstacle::kTicket:
-      return false;  // The node demands the reply from its station.
-    case PullObstacle::kEarlierTicket:
-      return ticket && ticket->previous_number <= pull.last_ticket_number;
-    case PullObstacle::kContent:
-      return entry.find_content() != nullptr;
-    case PullObstacle::kReadableShard:
-      return !shards_.find_read_failure(entry.id);
-  }
-  return false;
+  if (pull.obstacle == PullObstacle::kContent) return entry.find_content() != nullptr;
+  return pull.obstacle == PullObstacle::kReadableShard && !shards_.find_read_failure(entry.id);
 }
 
 PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {

@@ -74,6 +74,7 @@ class PullSource final : private TicketListener {
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
+  std::uint64_t poll_count_ = 0;
   Timer poll_timer_{context_.loop, [this] { poll_logs(); }};
 };
 

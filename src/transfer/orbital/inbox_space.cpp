@@ -7,6 +7,9 @@ constexpr Duration kRecountInterval = 2s;
 constexpr Duration kRecountPausePerFile = 20us;  // Keeps the checks to about a tenth of a core.
 constexpr std::size_t kFilesPerCheck = 1024;
 
+// Pushes keep a quarter of the storage at least, and up to half if they have needed that much.
+std::uint64_t compute_pull_limit(std::uint64_t capacity_bytes) { return capacity_bytes - capacity_bytes / 4; }
+
 }  // namespace
 
 InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
@@ -19,16 +22,11 @@ InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger,
   ledger_.subscribe(kHoldingEvents, std::bind_front(&InboxSpace::update_usage, this));
 }
 
-std::optional<Reason> InboxSpace::find_refusal_reason(const Content& content) const {
-  if (content.size_bytes <= get_maximum_file_bytes()) return std::nullopt;
+std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes) {
+  if (content.size_bytes <= compute_pull_limit(storage_bytes)) return std::nullopt;
   return Reason{ReasonCode::kStorageExhausted,
                 fmt::format("not enough storage: size_bytes={} exceeds the {} bytes that pulls may use",
-                            content.size_bytes, get_maximum_file_bytes())};
-}
-
-// Pushes keep a quarter of the storage at least, and up to half if they have needed that much.
-std::uint64_t InboxSpace::get_maximum_file_bytes() const {
-  return storage_.get_capacity_bytes() - storage_.get_capacity_bytes() / 4;
+                            content.size_bytes, compute_pull_limit(storage_bytes))};
 }
 
 std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) const {
@@ -36,7 +34,7 @@ std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) co
   const std::uint64_t pull_bytes = file_bytes_ + reservations_.get_total() - cancelled_bytes;
   // A single file may always use the maximum, or it would wait forever.
   const std::uint64_t push_bytes = pull_bytes == 0 ? 0 : std::min(peak_push_bytes_, capacity_bytes / 2);
-  const std::uint64_t limit_bytes = std::min(get_maximum_file_bytes(), capacity_bytes - push_bytes);
+  const std::uint64_t limit_bytes = std::min(compute_pull_limit(capacity_bytes), capacity_bytes - push_bytes);
   return std::min(subtract_saturating(limit_bytes, pull_bytes),
                   storage_.get_obtainable_bytes() + cancelled_bytes);
 }

@@ -6,6 +6,9 @@
 
 namespace obt {
 
+// The reason to refuse a pull that can never fit into storage_bytes.
+std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes);
+
 class InboxSpace {
  public:
   InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
@@ -15,7 +18,6 @@ class InboxSpace {
   bool reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes);
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
-  std::optional<Reason> find_refusal_reason(const Content& content) const;  // If it can never fit.
   // What a pull could reserve after reservations of cancelled_bytes were cancelled.
   std::uint64_t get_unreserved_bytes(std::uint64_t cancelled_bytes = 0) const;
   std::uint64_t get_reserved_bytes(const TransferId& id) const { return reservations_.get_bytes(id); }
@@ -36,7 +38,6 @@ class InboxSpace {
     auto operator<=>(const InboxFile&) const = default;
   };
 
-  std::uint64_t get_maximum_file_bytes() const;
   void update_usage(const CustodyEntry& entry);
   void check_files_after(const InboxFile& last_checked_file);
   void forget_file(const InboxFile& file);
