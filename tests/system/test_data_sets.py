@@ -70,6 +70,14 @@ def test_published_checkpoint_is_pulled_to_another_node(fleet, tmp_path):
     fleet.run_command("sat-02", "verify")
     assert fleet.run_json("archive-1", "shards")["shards"] == []
 
+    with fleet.pause_node("gs-01"):
+        fleet.run_command(
+            "archive-1", "pull", "objects/sat-01/checkpoints/1", "--stream", "s", "--to", "sat-01"
+        )
+        assert (
+            "still reads"
+            in fleet.run_command("archive-1", "rm", "sat-01/checkpoints/1", expected_status=1).stderr
+        )
     fleet.run_command("archive-1", "rm", "sat-01/checkpoints/2")
     assert restore("latest")["name"] == "objects/sat-01/checkpoints/00000001/step-1"
     assert restore("2", expected_status=5)["reason_code"] == "object_missing"
