@@ -169,7 +169,9 @@ bool PullSource::has_read_logs() const {
 void PullSource::poll_logs() {
   const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
                                                    [this](NodeId peer) { return !peers_.is_open(peer); });
-  const bool is_full_poll = ++poll_count_ % kPollsPerFullPoll == 0;
+  // The first read may have found a store that was not yet mounted.
+  const bool is_full_poll = poll_count_ < kPollsPerFullPoll || poll_count_ % kPollsPerFullPoll == 0;
+  ++poll_count_;
   for (auto& [orbital_node, node] : nodes_) {
     node.awaits_report = node.awaits_report && has_silent_node;
     if (is_full_poll || sources_.is_in_contact(orbital_node) || !node.issuer.get_book().empty())
