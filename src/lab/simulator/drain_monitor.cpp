@@ -76,7 +76,11 @@ std::optional<std::string> DrainMonitor::find_stored_data() const {
     if (!node.is_running()) continue;
     const NodeConfig& config = node.get_config();
     const std::uint64_t used_bytes = node.get_engine().get_snapshot().nodes.front().used_bytes;
-    if (used_bytes > 0 || !list_stored_extents(node.get_disk(), config.data_directory).empty()) {
+    std::uint64_t inbox_bytes = 0;  // A disk loss can bring back files that the user has deleted.
+    node.get_disk().visit_files(config.data_directory / "inbox", [&](const Path&, const SparseBytes& bytes) {
+      inbox_bytes += bytes.get_size();
+    });
+    if (used_bytes > inbox_bytes || !list_stored_extents(node.get_disk(), config.data_directory).empty()) {
       return fmt::format("{} still reports used_bytes={}", config.name, used_bytes);
     }
     std::optional<std::string> description;
