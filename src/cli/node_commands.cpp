@@ -85,6 +85,10 @@ void register_serve(Command command) {
       .add_option("--clock-offset-file", &options->clock_offset_path,
                   "For the lab: holds seconds to add to the wall clock")
       .set_value_name("FILE");
+  command
+      .add_option("--sync-delay", &options->sync_delay_seconds,
+                  "For the lab: lengthens each sync of the disk")
+      .set_value_name("SECONDS");
   command.set_footer(
       "Logs JSON lines to standard error. SIGTERM stops the node. SIGHUP reloads the keys, the API token, "
       "and\n"

@@ -21,6 +21,7 @@ struct NodeOptions {
   Path cluster_path;
   Path trace_path;         // Empty: no trace.
   Path clock_offset_path;  // Empty: the system's wall clock.
+  double sync_delay_seconds = 0;
 };
 
 // Construct it before any other thread starts, because it blocks the signals that it handles.
@@ -81,7 +82,7 @@ class NodeRuntime {
   NodeOptions options_;
   NodeConfig self_;
   SignalDescriptor signals_;
-  PosixFileSystem file_system_;
+  PosixFileSystem file_system_{from_seconds(options_.sync_delay_seconds)};
   FileDescriptor directory_lock_;
   mutable std::mutex configuration_mutex_;  // Guards the next two members, which only the loop changes.
   ClusterConfig cluster_;

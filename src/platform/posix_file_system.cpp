@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <thread>
 
 #include "core/error.h"
 
@@ -51,8 +52,9 @@ int get_open_flags(OpenMode mode) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(Path path, int flags, mode_t permissions = 0)
+  PosixFile(Path path, Duration sync_delay, int flags, mode_t permissions = 0)
       : path_(std::move(path)),
+        sync_delay_(sync_delay),
         descriptor_(TEMP_FAILURE_RETRY(open(path_.c_str(), flags | O_CLOEXEC, permissions))) {
     if (descriptor_ < 0) throw_errno("open", path_);
   }
@@ -70,6 +72,7 @@ class PosixFile final : public File {
   }
 
   void sync_metadata() {
+    std::this_thread::sleep_for(sync_delay_);
     if (fsync(descriptor_) != 0) throw_errno("sync", path_);
   }
 
@@ -114,6 +117,7 @@ class PosixFile final : public File {
   }
 
   void sync_data() override {
+    std::this_thread::sleep_for(sync_delay_);
     if (fdatasync(descriptor_) != 0) throw_errno("sync", path_);
   }
 
@@ -137,13 +141,14 @@ class PosixFile final : public File {
 
  private:
   Path path_;
+  Duration sync_delay_;
   int descriptor_;
 };
 
 }  // namespace
 
 std::unique_ptr<File> PosixFileSystem::open_file(const Path& path, OpenMode mode, CacheMode cache_mode) {
-  auto file = std::make_unique<PosixFile>(path, get_open_flags(mode),
+  auto file = std::make_unique<PosixFile>(path, sync_delay_, get_open_flags(mode),
                                           mode == OpenMode::kCreateExecutable ? 0777 : 0666);
   if (cache_mode == CacheMode::kDirect) file->enable_direct_io();
   return file;
@@ -184,7 +189,7 @@ bool PosixFileSystem::create_directory(const Path& path) {
 }
 
 void PosixFileSystem::sync_directory(const Path& path) {
-  PosixFile(path, O_RDONLY | O_DIRECTORY).sync_metadata();
+  PosixFile(path, sync_delay_, O_RDONLY | O_DIRECTORY).sync_metadata();
 }
 
 // One syncfs() also waits for unrelated writes, but saves a disk flush for each file.

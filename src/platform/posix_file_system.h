@@ -2,11 +2,16 @@
 #pragma once
 
 #include "core/file_system.h"
+#include "core/units.h"
 
 namespace obt {
 
 class PosixFileSystem final : public FileSystem {
  public:
+  PosixFileSystem() = default;
+  // The lab adds sync_delay to each sync, to emulate a slow disk.
+  explicit PosixFileSystem(Duration sync_delay) : sync_delay_(sync_delay) {}
+
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode, CacheMode cache_mode) override;
   std::optional<FileStatus> get_status(const Path& path) override;
   std::vector<std::string> list_directory(const Path& path) override;
@@ -17,6 +22,9 @@ class PosixFileSystem final : public FileSystem {
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
   void remove_path(const Path& path) override;
   std::uint64_t get_available_bytes(const Path& path) override;
+
+ private:
+  Duration sync_delay_{};
 };
 
 }  // namespace obt

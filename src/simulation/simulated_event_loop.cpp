@@ -5,6 +5,7 @@ namespace {
 
 constexpr MonotonicTime kMonotonicEpoch{1000s};
 constexpr Duration kMinimumWorkDelay = 1us;
+constexpr int kSyncsPerJob = 2;
 
 thread_local const SimulatedEventLoop* running_loop = nullptr;
 
@@ -23,9 +24,10 @@ void SimulatedEventLoop::schedule_callback(MonotonicTime time, std::function<voi
   enqueue_callback(std::max(time, kMonotonicEpoch) - kMonotonicEpoch, std::move(callback));
 }
 
-void SimulatedEventLoop::submit_work(WorkLane /*lane*/, std::function<void()> work, Completion completion) {
+void SimulatedEventLoop::submit_work(WorkLane lane, std::function<void()> work, Completion completion) {
   const auto draw_delay = [&] { return kMinimumWorkDelay + random_.draw_duration(0s, maximum_work_delay_); };
-  const Duration work_time = scheduler_.get_elapsed_time() + draw_delay();
+  const Duration work_time = scheduler_.get_elapsed_time() + draw_delay() +
+                             (lane == WorkLane::kSync ? kSyncsPerJob * sync_delay_ : 0s);
   const Duration completion_delay = draw_delay();
   enqueue_callback(work_time, [this, completion_delay, work = std::move(work),
                                completion = std::move(completion)]() mutable {

@@ -26,6 +26,7 @@ class SimulatedEventLoop final : public EventLoop {
   // Runs an external event, such as a packet's arrival, at once or when a pause ends.
   void run_callback(std::function<void()> callback);
   void set_maximum_work_delay(Duration delay) { maximum_work_delay_ = delay; }
+  void set_sync_delay(Duration delay) { sync_delay_ = delay; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void pause() { is_paused_ = true; }  // Like SIGSTOP: callbacks and jobs that become due wait for resume().
   void resume();
@@ -42,6 +43,7 @@ class SimulatedEventLoop final : public EventLoop {
   SeededRandom random_;
   std::string name_;
   Duration maximum_work_delay_ = 1ms;
+  Duration sync_delay_{};
   Duration wall_clock_offset_{};
   bool is_paused_ = false;
   bool is_stopped_ = false;

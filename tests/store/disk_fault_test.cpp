@@ -206,6 +206,21 @@ TEST(DiskFaultTest, FailedSyncFailsTheWritesThatItCovered) {
   EXPECT_TRUE(StoreProcess(disk).can_read(payload, payload.get_range()));
 }
 
+TEST(DiskFaultTest, SlowSyncsDelayAcknowledgmentsButDoNotLimitTheRate) {
+  constexpr Duration kFragmentInterval = 7ms;  // 1.2 Gbit/s.
+  SimulatedFileSystem disk;
+  StoreProcess process(disk);
+  process.loop.set_sync_delay(200ms);
+  const Fragment payload = generate_payload(1, 160 * kMebibyte);
+  for (std::uint64_t offset = 0; offset < payload.data.size(); offset += kMebibyte) {
+    process.store->write_fragment(slice_fragment(payload, {offset, offset + kMebibyte}), [](WriteOutcome) {});
+    process.scheduler.run_for(kFragmentInterval);
+    ASSERT_LT(process.store->get_pending_bytes(), 16 * kMebibyte);
+  }
+  process.scheduler.run_for(1600ms);  // Two payload syncs and two commits.
+  EXPECT_TRUE(process.store->has_whole_payload(payload.descriptor));
+}
+
 TEST(DiskFaultTest, FullDiskRefusesWritesUntilARemovalFreesSpace) {
   SimulatedFileSystem disk;
   StoreProcess process(disk);

@@ -46,7 +46,8 @@ LabCluster::LabCluster(const Scenario& scenario, const RunDirectory& directory,
   write_output_file(directory.get_path() / "cluster.toml", format_cluster_config(config_));
   generate_missing_keys(config_);
   put_shards(scenario, config_, interrupts);
-  for (const NodeConfig& node : config_.nodes) processes_.emplace_back(directory, node.name);
+  for (const NodeConfig& node : config_.nodes)
+    processes_.emplace_back(directory, node.name, scenario.get_node(node.id).sync_delay);
 
   // The plan has absolute times, so time 0 is chosen before the nodes start. If they are late, they start
   // again.

@@ -33,7 +33,8 @@ void NodeProcess::start_process() {
   process_.emplace(
       ProcessOptions{.arguments = {get_program_path(), "serve", "--node", name_, "--cluster",
                                    directory_.get_path() / "cluster.toml", "--trace", get_trace_path(),
-                                   "--clock-offset-file", get_clock_offset_path()},
+                                   "--clock-offset-file", get_clock_offset_path(), "--sync-delay",
+                                   std::to_string(to_seconds(sync_delay_))},
                      .input_descriptor = directory_.get_lifetime_descriptor(),
                      .output_descriptor = log.get()});
   is_paused_ = false;

@@ -9,8 +9,8 @@ namespace obt {
 
 class NodeProcess {
  public:
-  NodeProcess(const RunDirectory& directory, std::string name)
-      : directory_(directory), name_(std::move(name)) {}
+  NodeProcess(const RunDirectory& directory, std::string name, Duration sync_delay)
+      : directory_(directory), name_(std::move(name)), sync_delay_(sync_delay) {}
 
   void start_process();
   // These do nothing while no process runs.
@@ -33,6 +33,7 @@ class NodeProcess {
 
   const RunDirectory& directory_;
   std::string name_;
+  Duration sync_delay_;
   mutable std::mutex mutex_;
   std::optional<ChildProcess> process_;
   bool is_paused_ = false;

@@ -28,6 +28,7 @@ void SimulatedNode::start_process() {
   loop_ = std::make_unique<SimulatedEventLoop>(context_.scheduler, random_.draw_bits(), config_.name);
   loop_->set_wall_clock_offset(clock_offset_);
   loop_->set_maximum_work_delay(maximum_work_delay_);
+  loop_->set_sync_delay(context_.scenario.get_node(config_.id).sync_delay);
   link_threads_.emplace(LinkDevices{context_.cluster, *loop_, *this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)

@@ -29,20 +29,20 @@ std::optional<Path> FileStorage::get_file_path() const {
   return is_complete_ ? std::optional(files_.get_path(PayloadFile::kData)) : std::nullopt;
 }
 
-void FileStorage::store_fragments(std::vector<Fragment> fragments) {
+FileStorage::OpenFiles FileStorage::write_fragments(std::vector<Fragment> fragments) {
   std::ranges::sort(fragments, {}, &Fragment::offset);
-  const WriteSession session = begin_writes();
+  OpenFiles files = begin_writes();
   for (const auto run : split_into_runs(fragments)) write_run(run);
-  sync_writes(session);
+  return files;
 }
 
-FileStorage::WriteSession FileStorage::begin_writes() {
+FileStorage::OpenFiles FileStorage::begin_writes() {
   const std::scoped_lock lock(creation_mutex_);
   if (is_removed_)
     throw Error(ErrorCode::kNotFound, "payload {} was removed", to_string(get_descriptor().id));
   if (!are_files_prepared_) prepare_files();
   return {files_.open_file(PayloadFile::kData, OpenMode::kCreateIfMissing),
-          files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing), sync_failure_count_};
+          files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing)};
 }
 
 // The files of a stored payload may have been deleted.
@@ -79,20 +79,6 @@ void FileStorage::write_run(std::span<const Fragment> run) {
 bool FileStorage::has_fragment_data(const Fragment& fragment) {
   const RawSegments raw = read_segments(fragment.get_range());
   return raw.unreadable.ranges.empty() && std::ranges::equal(raw.data.get_view(), fragment.data.get_view());
-}
-
-void FileStorage::sync_writes(const WriteSession& session) {
-  const std::scoped_lock lock(sync_mutex_);
-  if (sync_failure_count_ != session.sync_failure_count) {
-    throw Error(ErrorCode::kIo, "a concurrent sync of payload {} failed", to_string(get_descriptor().id));
-  }
-  try {
-    session.data_file->sync_data();
-    session.states_file->sync_data();
-  } catch (const Error&) {
-    ++sync_failure_count_;
-    throw;
-  }
 }
 
 void FileStorage::punch_holes(const IntervalSet& ranges) {

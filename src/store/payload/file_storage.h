@@ -10,6 +10,9 @@ namespace obt {
 
 class FileStorage final : public PayloadStorage {
  public:
+  // The files stay open from before a write until its sync, so that the kernel reports write-back errors.
+  using OpenFiles = std::vector<std::shared_ptr<File>>;
+
   // A new payload's files are created by its first write.
   FileStorage(const PayloadDescriptor& descriptor, bool has_parity, PayloadFiles files, bool is_new)
       : PayloadStorage(descriptor, has_parity), files_(std::move(files)), is_new_(is_new) {}
@@ -19,9 +22,9 @@ class FileStorage final : public PayloadStorage {
   void set_complete(bool is_complete) { is_complete_ = is_complete; }  // Does not block.
   std::optional<Path> get_file_path() const override;
 
-  // Writes and syncs one or more verified fragments. They must overlap neither each other nor those of
-  // concurrent calls.
-  void store_fragments(std::vector<Fragment> fragments);
+  // Writes verified fragments, which are durable once the returned files are synced. They must overlap
+  // neither each other nor those of concurrent calls.
+  OpenFiles write_fragments(std::vector<Fragment> fragments);
   // Frees the disk space of `ranges`, unless the file is hard-linked or may be about to be.
   void punch_holes(const IntervalSet& ranges);
   void remove_files();  // Later writes fail.
@@ -34,27 +37,17 @@ class FileStorage final : public PayloadStorage {
   void read_parity(std::uint64_t stripe_index, MutableByteView symbols) override;
   void overwrite_segment(std::uint64_t offset, ByteView segment) override;
 
-  // The files stay open from before a write until its sync, so that the kernel reports write-back errors.
-  struct WriteSession {
-    std::shared_ptr<File> data_file;
-    std::shared_ptr<File> states_file;
-    std::uint64_t sync_failure_count = 0;
-  };
-
   std::uint64_t get_backup_index(std::uint64_t offset) const;
   void prepare_files();
-  WriteSession begin_writes();
+  OpenFiles begin_writes();
   void write_run(std::span<const Fragment> run);
   bool has_fragment_data(const Fragment& fragment);
-  void sync_writes(const WriteSession& session);
 
   const PayloadFiles files_;
   const bool is_new_;
   std::atomic<bool> is_complete_ = false;
   mutable std::atomic<bool> is_exported_ = false;  // get_file_path() may have returned the path.
-  std::atomic<std::uint64_t> sync_failure_count_ = 0;
-  std::mutex write_mutex_;  // Concurrent writers to one file would spin on its lock in the kernel.
-  std::mutex sync_mutex_;
+  std::mutex write_mutex_;     // Concurrent writers to one file would spin on its lock in the kernel.
   std::mutex creation_mutex_;  // Guards the next two members.
   bool are_files_prepared_ = false;
   bool is_removed_ = false;

@@ -11,8 +11,18 @@ constexpr Duration kBatchInterval = 25ms;
 constexpr Duration kBulkBatchInterval = 50ms;
 constexpr std::uint64_t kBulkBatchBytes = 2 * kMebibyte;
 constexpr std::uint64_t kFullBatchBytes = 12 * kMebibyte;
-constexpr std::size_t kMaximumBatchFiles = 8;  // Their syncs run one after another.
+constexpr std::size_t kMaximumBatchFiles = 8;  // Each new one costs a directory sync.
 constexpr std::size_t kMaximumRunningBatches = 4;
+constexpr std::size_t kMaximumRunningSyncs =
+    24;  // Fewer than the lane's threads, so that commits do not wait.
+constexpr std::uint64_t kUnsyncedAllowanceBytes =
+    512 * kMebibyte;  // More counts as pending, which slows the senders.
+
+void sync_each_file_once(const FileStorage::OpenFiles& files) {
+  for (auto file = files.begin(); file != files.end(); ++file) {
+    if (std::find(files.begin(), file, *file) == file) (*file)->sync_data();
+  }
+}
 
 }  // namespace
 
@@ -42,11 +52,12 @@ void FragmentWriter::write_fragment(Fragment fragment, std::function<void(WriteO
   IntervalSet reserved_ranges = IntervalSet(range) - payload->stored_ranges - queue.reserved_ranges;
   queue.reserved_ranges |= reserved_ranges;
   reserved_bytes_ += reserved_ranges.count_bytes();
-  pending_bytes_ += range.size();
+  unwritten_bytes_ += range.size();
   queued_bytes_ += range.size();
   ++queue.unfinished_count;
   if (queue.writes.empty()) waiting_queues_.push_back(&queue);
-  queue.writes.push_back({sequence, std::move(fragment), std::move(callback), std::move(reserved_ranges)});
+  queue.writes.push_back(
+      {sequence, range, std::move(fragment), std::move(callback), std::move(reserved_ranges)});
   // A file's last bytes do not wait. Small files do, because they share one commit.
   if (payload->get_file_storage() && (payload->stored_ranges | queue.reserved_ranges)
                                          .contains_range({0, payload->get_descriptor().size_bytes})) {
@@ -72,6 +83,10 @@ std::uint64_t FragmentWriter::flush_writes() {
   return next_sequence_;
 }
 
+std::uint64_t FragmentWriter::get_pending_bytes() const {
+  return unwritten_bytes_ + std::max(unsynced_bytes_, kUnsyncedAllowanceBytes) - kUnsyncedAllowanceBytes;
+}
+
 bool FragmentWriter::has_finished(std::uint64_t flush_sequence) const {
   return unfinished_sequences_.empty() || *unfinished_sequences_.begin() >= flush_sequence;
 }
@@ -81,14 +96,14 @@ void FragmentWriter::start_batches() {
   const Duration interval = queued_bytes_ >= kBulkBatchBytes ? kBulkBatchInterval : kBatchInterval;
   bool has_collected = false;
   while (queued_bytes_ >= (is_due ? 1 : kFullBatchBytes)) {
-    if (running_batch_count_ == kMaximumRunningBatches) return;  // finish_batch() continues.
+    if (running_batch_count_ == kMaximumRunningBatches) return;  // handle_written_batch() continues.
     has_collected = true;
     const auto batch = std::make_shared<Batch>(collect_batch());
     if (batch->empty()) break;
     ++running_batch_count_;
     loop_.submit_work(
         WorkLane::kWrite, [this, batch] { process_batch(*batch); },
-        [this, batch](const std::optional<Error>&) { finish_batch(*batch); });
+        [this, batch](const std::optional<Error>&) { handle_written_batch(std::move(*batch)); });
   }
   if (has_collected) next_batch_time_ = loop_.get_time() + interval;
   if (queued_bytes_ > 0) timer_.arm_at(next_batch_time_);
@@ -115,7 +130,7 @@ FragmentWriter::Batch FragmentWriter::collect_batch() {
 // Stored bytes are never overwritten, so a write stays queued while a worker writes or frees its range.
 FragmentWriter::PayloadBatch FragmentWriter::collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes) {
   Payload& payload = *queue.payload;
-  PayloadBatch part{queue.payload};
+  PayloadBatch part{queue.payload, queue.sync_failure_count};
   if (payload.punch_job_count > 0) return part;
   for (std::size_t remaining = queue.writes.size(); remaining > 0 && batch_bytes < kFullBatchBytes;
        --remaining) {
@@ -149,9 +164,6 @@ void FragmentWriter::process_batch(Batch& batch) const {
       store_writes(part);
     } catch (const Error& error) {
       part.error = error;
-      for (QueuedWrite& write : part.writes) {
-        if (write.outcome == WriteOutcome::kDurable) write.outcome = WriteOutcome::kFailed;
-      }
     }
   }
 }
@@ -163,28 +175,87 @@ void FragmentWriter::store_writes(PayloadBatch& part) const {
     for (const Range range : write.new_ranges) slices.push_back(slice_fragment(write.fragment, range));
   }
   if (slices.empty()) return;
-  if (FileStorage* storage = part.payload->get_file_storage())
-    return storage->store_fragments(std::move(slices));
+  if (FileStorage* storage = part.payload->get_file_storage()) {
+    part.unsynced_files = storage->write_fragments(std::move(slices));
+    return;
+  }
   require_payload_space(file_system_, data_directory_, part.payload->get_descriptor().size_bytes);
   for (const Fragment& slice : slices) part.blobs.merge(create_segment_blobs(slice));
 }
 
-void FragmentWriter::finish_batch(Batch& batch) {
+void FragmentWriter::handle_written_batch(Batch batch) {
   --running_batch_count_;
-  for (const PayloadBatch& part : batch) update_index(part);
+  Batch finished_parts;
+  for (PayloadBatch& part : batch) {
+    for (QueuedWrite& write : part.writes) {
+      write.fragment = {};
+      unwritten_bytes_ -= write.range.size();
+      unsynced_bytes_ += write.range.size();
+    }
+    PayloadQueue& queue = queues_.at(part.payload.get());
+    (part.unsynced_files.empty() ? finished_parts : queue.unsynced_parts).push_back(std::move(part));
+    schedule_sync(queue);
+  }
+  if (!finished_parts.empty()) finish_parts(std::move(finished_parts));
+  start_syncs();
+  start_batches();
+}
+
+void FragmentWriter::schedule_sync(PayloadQueue& queue) {
+  if (!queue.unsynced_parts.empty() && !std::exchange(queue.is_sync_scheduled, true))
+    unsynced_queues_.push_back(&queue);
+}
+
+void FragmentWriter::start_syncs() {
+  for (; !unsynced_queues_.empty() && running_sync_count_ < kMaximumRunningSyncs;
+       unsynced_queues_.pop_front()) {
+    PayloadQueue& queue = *unsynced_queues_.front();
+    const auto parts = std::make_shared<Batch>(std::exchange(queue.unsynced_parts, {}));
+    FileStorage::OpenFiles files;
+    for (PayloadBatch& part : *parts) std::ranges::move(part.unsynced_files, std::back_inserter(files));
+    ++running_sync_count_;
+    loop_.submit_work(
+        WorkLane::kSync, [files = std::move(files)] { sync_each_file_once(files); },
+        [this, &queue, parts](const std::optional<Error>& error) {
+          handle_sync_result(queue, std::move(*parts), error);
+        });
+  }
+}
+
+// A failed sync may have discarded any write that had started by its end.
+void FragmentWriter::handle_sync_result(PayloadQueue& queue, Batch parts, const std::optional<Error>& error) {
+  --running_sync_count_;
+  if (error) ++queue.sync_failure_count;
+  for (PayloadBatch& part : parts) {
+    if (part.sync_failure_count == queue.sync_failure_count) continue;
+    part.error = error.value_or(Error(ErrorCode::kIo, "an earlier sync of payload {} failed",
+                                      to_string(queue.payload->get_descriptor().id)));
+  }
+  queue.is_sync_scheduled = false;
+  schedule_sync(queue);
+  finish_parts(std::move(parts));
+  start_syncs();
+}
+
+void FragmentWriter::finish_parts(Batch parts) {
+  for (PayloadBatch& part : parts) {
+    for (QueuedWrite& write : part.writes) {
+      if (part.error && write.outcome == WriteOutcome::kDurable) write.outcome = WriteOutcome::kFailed;
+    }
+    update_index(part);
+  }
   std::vector<FragmentWrite> stored_writes;
-  for (PayloadBatch& part : std::exchange(batch, {})) {
+  for (PayloadBatch& part : parts) {
     for (QueuedWrite& write : part.writes) {
       unfinished_sequences_.erase(write.sequence);
       if (write.outcome == WriteOutcome::kDurable) {
-        stored_writes.push_back({part.payload, write.fragment.get_range(), std::move(write.callback)});
+        stored_writes.push_back({part.payload, write.range, std::move(write.callback)});
       } else {
         write.callback(write.outcome);
       }
     }
   }
   handler_(std::move(stored_writes));
-  start_batches();
 }
 
 void FragmentWriter::update_index(const PayloadBatch& part) {
@@ -196,7 +267,7 @@ void FragmentWriter::update_index(const PayloadBatch& part) {
     payload.writing_ranges -= write.new_ranges;
     queue.reserved_ranges -= write.reserved_ranges;
     reserved_bytes_ -= write.reserved_ranges.count_bytes();
-    pending_bytes_ -= write.fragment.data.size();
+    unsynced_bytes_ -= write.range.size();
   }
   if (!payload.is_removed) problems_.record_outcome("payload write", part.error);
   if (!payload.is_removed && !stored_ranges.empty()) {

@@ -1,4 +1,6 @@
-// Groups received fragments into batches that a worker verifies, writes and syncs.
+// Groups received fragments into batches that a worker verifies and writes. One sync then covers all batches
+// of a payload that were written meanwhile, so a slow sync delays acknowledgments but does not limit the
+// rate.
 #pragma once
 
 #include <deque>
@@ -28,29 +30,35 @@ class FragmentWriter {
   std::uint64_t flush_writes();
   bool has_finished(std::uint64_t flush_sequence) const;
 
-  std::uint64_t get_pending_bytes() const { return pending_bytes_; }
+  std::uint64_t get_pending_bytes() const;
   std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }  // Pending bytes, less duplicates.
 
  private:
   struct QueuedWrite {
     std::uint64_t sequence = 0;
-    Fragment fragment;
+    Range range;
+    Fragment fragment;  // Until it is written.
     std::function<void(WriteOutcome)> callback;
     IntervalSet reserved_ranges;  // What was neither stored nor pending when it was queued.
     IntervalSet new_ranges;       // What was not stored when its batch started.
     WriteOutcome outcome = WriteOutcome::kFailed;
+  };
+  struct PayloadBatch {
+    SharedPayload payload;
+    std::uint64_t sync_failure_count = 0;  // Of its queue, when it started.
+    std::vector<QueuedWrite> writes;
+    Blobs blobs;
+    FileStorage::OpenFiles unsynced_files;
+    std::optional<Error> error;
   };
   struct PayloadQueue {
     SharedPayload payload;
     std::deque<QueuedWrite> writes;
     IntervalSet reserved_ranges;
     std::size_t unfinished_count = 0;
-  };
-  struct PayloadBatch {
-    SharedPayload payload;
-    std::vector<QueuedWrite> writes;
-    Blobs blobs;
-    std::optional<Error> error;
+    std::vector<PayloadBatch> unsynced_parts;
+    bool is_sync_scheduled = false;
+    std::uint64_t sync_failure_count = 0;
   };
   using Batch = std::vector<PayloadBatch>;
 
@@ -60,7 +68,11 @@ class FragmentWriter {
   PayloadBatch collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes);
   void process_batch(Batch& batch) const;
   void store_writes(PayloadBatch& part) const;
-  void finish_batch(Batch& batch);
+  void handle_written_batch(Batch batch);
+  void schedule_sync(PayloadQueue& queue);
+  void start_syncs();
+  void handle_sync_result(PayloadQueue& queue, Batch parts, const std::optional<Error>& error);
+  void finish_parts(Batch parts);
   void update_index(const PayloadBatch& part);
 
   const Path data_directory_;
@@ -73,12 +85,15 @@ class FragmentWriter {
 
   std::unordered_map<const Payload*, PayloadQueue> queues_;
   std::deque<PayloadQueue*> waiting_queues_;  // Those with writes, in round-robin order.
+  std::deque<PayloadQueue*> unsynced_queues_;
   std::set<std::uint64_t> unfinished_sequences_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t queued_bytes_ = 0;
-  std::uint64_t pending_bytes_ = 0;
+  std::uint64_t unwritten_bytes_ = 0;
+  std::uint64_t unsynced_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   std::size_t running_batch_count_ = 0;
+  std::size_t running_sync_count_ = 0;
   MonotonicTime next_batch_time_;  // Until then, only a full batch starts.
 };
 
