@@ -30,7 +30,7 @@ void prepare_process() {
 
 Scenario load_scenario(const LabOptions& options) {
   Scenario scenario = read_scenario(options.scenario_directory);
-  if (!options.protocol.empty()) scenario.protocol = parse_link_protocol(options.protocol);
+  if (!options.protocol.empty()) scenario.protocol = parse_space_protocol(options.protocol);
   scenario.seed = options.seed.value_or(scenario.seed);
   return scenario;
 }

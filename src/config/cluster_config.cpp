@@ -11,7 +11,7 @@ namespace obt {
 namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames = {"orbital", "station", "archive"};
-constexpr std::array<std::string_view, 3> kProtocolNames = {"ltp", "compact", "plain-ltp"};
+constexpr std::array<std::string_view, 4> kProtocolNames = {"ltp", "compact", "plain-ltp", "tcp"};
 constexpr std::array<std::string_view, 2> kTransmitPolicyNames = {"always", "planned"};
 constexpr std::size_t kMinimumMtu = 576;
 constexpr std::size_t kMaximumNodeNameBytes = 128;
@@ -64,7 +64,15 @@ LinkProtocol ClusterConfig::get_link_protocol(NodeId first, NodeId second) const
   for (const LinkConfig* link : {find_link(first, second), find_link(second, first)}) {
     if (link && link->protocol) return *link->protocol;
   }
-  return protocol;
+  if (get_node(first).role == Role::kOrbital || get_node(second).role == Role::kOrbital) return protocol;
+  // Another address is a modem or an emulator, which may carry only UDP. The API may have the TCP port.
+  const auto is_reached_directly = [&](NodeId from, const NodeConfig& to) {
+    const auto get_port = [](const std::string& address) { return address.substr(address.rfind(':') + 1); };
+    return get_peer_address(from, to.id) == to.listen && get_port(to.listen) != get_port(to.api);
+  };
+  const bool is_direct =
+      is_reached_directly(first, get_node(second)) && is_reached_directly(second, get_node(first));
+  return ground_protocol.value_or(is_direct ? LinkProtocol::kTcp : protocol);
 }
 
 std::string_view to_string(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
@@ -79,6 +87,18 @@ LinkProtocol parse_link_protocol(std::string_view text) {
 std::string_view to_string(TransmitPolicy policy) {
   return kTransmitPolicyNames.at(static_cast<std::size_t>(policy));
 }
+LinkProtocol parse_space_protocol(std::string_view text) {
+  if (const LinkProtocol protocol = parse_link_protocol(text); protocol != LinkProtocol::kTcp)
+    return protocol;
+  throw Error(ErrorCode::kInvalidArgument, "tcp is for ground links only; see ground_protocol");
+}
+
+LinkProtocol parse_ground_protocol(std::string_view text) {
+  if (const LinkProtocol protocol = parse_link_protocol(text); protocol != LinkProtocol::kPlainLtp)
+    return protocol;
+  throw Error(ErrorCode::kInvalidArgument, "plain-ltp is unauthenticated, so it is valid only in [[links]]");
+}
+
 TransmitPolicy parse_transmit_policy(std::string_view text) {
   return parse_enum<TransmitPolicy, kTransmitPolicyNames>(text);
 }

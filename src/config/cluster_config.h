@@ -10,7 +10,7 @@
 namespace obt {
 
 enum class Role { kOrbital, kStation, kArchive };
-enum class LinkProtocol { kLtp, kCompact, kPlainLtp, kMaximum = kPlainLtp };
+enum class LinkProtocol { kLtp, kCompact, kPlainLtp, kTcp, kMaximum = kTcp };
 enum class TransmitPolicy { kAlways, kPlanned };  // When a node may transmit on its space links.
 
 struct NodeConfig {
@@ -50,6 +50,8 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;  // Sorted by id.
   std::vector<LinkConfig> links;
   std::optional<std::size_t> space_mtu;  // Of every space link. nullopt: it is discovered.
+  // nullopt: tcp between ground nodes that reach each other directly, and otherwise `protocol`.
+  std::optional<LinkProtocol> ground_protocol;
 
   const NodeConfig* find_node(NodeId id) const;             // Null if absent. Binary search.
   const NodeConfig& get_node(NodeId id) const;              // Throws kNotFound.
@@ -72,6 +74,8 @@ std::string_view to_string(TransmitPolicy policy);
 // These throw kInvalidArgument.
 Role parse_role(std::string_view text);
 LinkProtocol parse_link_protocol(std::string_view text);
+LinkProtocol parse_space_protocol(std::string_view text);
+LinkProtocol parse_ground_protocol(std::string_view text);
 TransmitPolicy parse_transmit_policy(std::string_view text);
 std::size_t parse_mtu(std::string_view text);
 HostPort parse_host_port(std::string_view text);

@@ -29,15 +29,16 @@ class ClusterReader {
   explicit ClusterReader(const Path& path) : directory_(std::filesystem::absolute(path).parent_path()) {}
 
   ClusterConfig read_cluster(const toml::table& table) && {
-    const TomlSection section(
-        table, {"plan", "key_directory", "protocol", "space_mtu", "archive", "nodes", "links"});
+    const TomlSection section(table, {"plan", "key_directory", "protocol", "ground_protocol", "space_mtu",
+                                      "archive", "nodes", "links"});
     config_.plan = read_path(section, "plan", "plan.csv");
     config_.key_directory = read_path(section, "key_directory", "keys");
-    config_.protocol = section.parse_optional("protocol", parse_link_protocol).value_or(config_.protocol);
+    config_.protocol = section.parse_optional("protocol", parse_space_protocol).value_or(config_.protocol);
     if (config_.protocol == LinkProtocol::kPlainLtp) {
       throw section.create_error("protocol",
                                  "plain-ltp is unauthenticated, so it is valid only in [[links]]");
     }
+    config_.ground_protocol = section.parse_optional("ground_protocol", parse_ground_protocol);
     config_.space_mtu = section.parse_optional("space_mtu", parse_mtu);
     read_archive(section.get_table("archive"));
     for (const toml::table* node : section.list_tables("nodes")) read_node(*node);
@@ -122,6 +123,10 @@ class ClusterReader {
       throw section.create_error("relay_engine_id",
                                  "requires protocol = \"plain-ltp\" and the relay's `address`");
     }
+    if (link.protocol == LinkProtocol::kTcp && (config_.get_node(link.from).role == Role::kOrbital ||
+                                                config_.get_node(link.to).role == Role::kOrbital)) {
+      throw section.create_error("protocol", "tcp is for ground links only");
+    }
     if (link.from == link.to) throw section.create_error("to", "must differ from `from`");
     if (!link_protocols_.emplace(std::pair(link.from, link.to), link.protocol).second) {
       throw section.create_error("to", "duplicate link with the same `from` and `to`");
@@ -172,6 +177,8 @@ std::string format_cluster_config(const ClusterConfig& config) {
                      format_string_key("key_directory", config.key_directory.string());
   if (config.protocol != ClusterConfig().protocol)
     text += format_string_key("protocol", to_string(config.protocol));
+  if (config.ground_protocol)
+    text += format_string_key("ground_protocol", to_string(*config.ground_protocol));
   if (config.space_mtu) text += fmt::format("space_mtu = {}\n", *config.space_mtu);
   text += "\n[archive]\n" + format_string_key("store", config.archive.store) +
           format_string_key("endpoint", config.archive.endpoint);

@@ -10,6 +10,10 @@ constexpr Duration kCreditRequestInterval = 100ms;
 constexpr std::uint64_t kWorkPerStatusRequest = OutboundFlow::kWorkWindow / 4;
 constexpr std::uint64_t kBlindRecordBytes = 4 * kMebibyte;
 
+bool is_ltp(LinkProtocol protocol) {
+  return protocol == LinkProtocol::kLtp || protocol == LinkProtocol::kPlainLtp;
+}
+
 }  // namespace
 
 OutboundFlow::OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter& router, Ledger& ledger,
@@ -20,7 +24,7 @@ OutboundFlow::OutboundFlow(NodeContext& context, LinkLayer& link, MessageRouter&
       ledger_(ledger),
       sent_observers_(sent_observers),
       peer_(peer),
-      is_compact_link_(context.cluster.get_link_protocol(context.self, peer) == LinkProtocol::kCompact),
+      is_ltp_link_(is_ltp(context.cluster.get_link_protocol(context.self, peer))),
       queue_(context, link, ledger, peer) {
   queue_.ready_observers.add_observer([this] { link_.notify_bundle_ready(peer_); });
 }
@@ -132,8 +136,8 @@ std::optional<OutboundBundle> OutboundFlow::take_bundle() {
 }
 
 OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
-  EncodedBundle bundle = encode_fragment_bundle(allocate_address(), fragment,
-                                                is_compact_link_ ? CrcType::kNone : CrcType::kCrc32c);
+  EncodedBundle bundle =
+      encode_fragment_bundle(allocate_address(), fragment, is_ltp_link_ ? CrcType::kCrc32c : CrcType::kNone);
   CustodyEntry& entry = *ledger_.find_entry(fragment.descriptor.id);
   const Range range = fragment.get_range();
   const bool is_blind = state_ == ContactState::kBlind;

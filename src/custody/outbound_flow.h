@@ -58,7 +58,7 @@ class OutboundFlow {
   Ledger& ledger_;
   const SentObservers& sent_observers_;
   NodeId peer_;
-  bool is_compact_link_;
+  bool is_ltp_link_;
   ContactState state_ = ContactState::kClosed;
   SendQueue queue_;
   std::optional<Document> document_;

@@ -15,6 +15,7 @@ struct ScenarioNode {
   std::optional<std::uint64_t> storage_bytes;
   std::optional<BitRate> backhaul;  // The total rate to and from other ground nodes, each way.
   Duration backhaul_delay{};        // One way.
+  Duration sync_delay{};            // Added to each sync of its disk.
 };
 
 // A row of contacts.csv, or of a plan, which ends at `uplink`.
@@ -86,7 +87,8 @@ struct Scenario {
   Duration drain{};
   std::size_t mtu = kDefaultMtu;  // Of space links.
   bool uses_ipv6 = false;
-  std::optional<LinkProtocol> protocol;     // nullopt: the product's default.
+  std::optional<LinkProtocol> protocol;  // nullopt: the product's default.
+  LinkProtocol ground_protocol = LinkProtocol::kTcp;
   std::optional<ArchiveConfig> archive;     // nullopt: a directory in the run's output directory.
   std::vector<ScenarioNode> nodes;          // nodes[index] has the NodeId index + 1.
   std::vector<ScenarioContact> plan;        // What the nodes are told.

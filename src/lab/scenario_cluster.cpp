@@ -25,6 +25,7 @@ ClusterConfig create_cluster_config(const Scenario& scenario, const Path& direct
   config.plan = directory / "plan.csv";
   config.key_directory = directory / "keys";
   config.archive = scenario.archive.value_or(ArchiveConfig{.store = directory / "archive"});
+  config.ground_protocol = scenario.ground_protocol;
   if (scenario.protocol == LinkProtocol::kPlainLtp) {
     config.links = list_plain_links(scenario);
   } else {

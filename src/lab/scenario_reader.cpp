@@ -68,14 +68,16 @@ class ScenarioReader {
   void read_settings() {
     const toml::table table = parse_toml_file(directory_ / "scenario.toml");
     const TomlSection section(table, {"name", "description", "seed", "duration_s", "drain_s", "mtu",
-                                      "ip_version", "protocol", "archive", "nodes"});
+                                      "ip_version", "protocol", "ground_protocol", "archive", "nodes"});
     scenario_.name = section.parse_required("name", copy_text);
     scenario_.seed = section.parse_optional("seed", parse_integer<std::int64_t>).value_or(0);
     scenario_.duration = section.parse_required("duration_s", parse_duration);
     scenario_.drain = section.parse_optional("drain_s", parse_duration).value_or(0s);
     scenario_.mtu = section.parse_optional("mtu", parse_mtu).value_or(kDefaultMtu);
     scenario_.uses_ipv6 = section.parse_optional("ip_version", parse_ip_version) == 6;
-    scenario_.protocol = section.parse_optional("protocol", parse_link_protocol);
+    scenario_.protocol = section.parse_optional("protocol", parse_space_protocol);
+    scenario_.ground_protocol =
+        section.parse_optional("ground_protocol", parse_ground_protocol).value_or(scenario_.ground_protocol);
     if (table.contains("archive")) {
       const TomlSection archive(section.get_table("archive"), {"store", "endpoint"});
       scenario_.archive = {archive.parse_required("store", copy_text),
@@ -90,7 +92,8 @@ class ScenarioReader {
   }
 
   void add_node(const toml::table& table) {
-    const TomlSection section(table, {"name", "role", "storage_bytes", "backhaul_mbps", "backhaul_delay_ms"});
+    const TomlSection section(
+        table, {"name", "role", "storage_bytes", "backhaul_mbps", "backhaul_delay_ms", "sync_delay_ms"});
     const auto register_name = [this](const std::string& name) {
       validate_node_name(name);
       if (node_ids_.try_emplace(to_lower_case(name), scenario_.nodes.size() + 1).second) return name;
@@ -102,7 +105,8 @@ class ScenarioReader {
          .role = section.parse_required("role", parse_role),
          .storage_bytes = section.parse_optional("storage_bytes", parse_byte_size),
          .backhaul = section.parse_optional("backhaul_mbps", parse_mbps),
-         .backhaul_delay = section.parse_optional("backhaul_delay_ms", parse_milliseconds).value_or(0s)});
+         .backhaul_delay = section.parse_optional("backhaul_delay_ms", parse_milliseconds).value_or(0s),
+         .sync_delay = section.parse_optional("sync_delay_ms", parse_milliseconds).value_or(0s)});
   }
 
   NodeId read_node(const CsvRow& row, std::string_view column, std::optional<Role> role = {}) const {

@@ -18,6 +18,8 @@ std::string format_settings(const Scenario& scenario) {
                                  to_seconds(scenario.duration), to_seconds(scenario.drain), scenario.mtu);
   if (scenario.uses_ipv6) text += "ip_version = 6\n";
   if (scenario.protocol) text += fmt::format("protocol = \"{}\"\n", to_string(*scenario.protocol));
+  if (scenario.ground_protocol != Scenario().ground_protocol)
+    text += fmt::format("ground_protocol = \"{}\"\n", to_string(scenario.ground_protocol));
   if (scenario.archive) {
     text +=
         fmt::format("\n[archive]\nstore = {}\nendpoint = {}\n", format_toml_string(scenario.archive->store),
@@ -30,6 +32,7 @@ std::string format_settings(const Scenario& scenario) {
     if (node.backhaul) text += fmt::format("backhaul_mbps = {}\n", node.backhaul->to_mbps());
     if (node.backhaul_delay > 0s)
       text += fmt::format("backhaul_delay_ms = {}\n", to_seconds(node.backhaul_delay * 1000));
+    if (node.sync_delay > 0s) text += fmt::format("sync_delay_ms = {}\n", to_seconds(node.sync_delay * 1000));
   }
   return text;
 }

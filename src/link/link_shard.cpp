@@ -7,6 +7,7 @@
 #include "link/ltp/segment.h"
 #include "link/session/contact_search.h"
 #include "link/session/peer_link.h"
+#include "link/tcp/tcp_shard.h"
 
 namespace obt {
 namespace {
@@ -196,8 +197,10 @@ class EncryptedShard final : public LinkShard {
 }  // namespace
 
 std::unique_ptr<LinkShard> create_link_shard(const ShardEnvironment& environment, ShardClient& client) {
-  return add_plain_links(environment, client,
-                         [](auto&... arguments) { return std::make_unique<EncryptedShard>(arguments...); });
+  auto shard = add_plain_links(
+      environment, client, [](auto&... arguments) { return std::make_unique<EncryptedShard>(arguments...); });
+  return environment.streams != nullptr ? add_tcp_links(environment, client, std::move(shard))
+                                        : std::move(shard);
 }
 
 }  // namespace obt

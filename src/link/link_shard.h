@@ -23,6 +23,7 @@ class ShardClient : public LinkClient {
  public:
   virtual void handle_status_change(NodeId peer) = 0;
   virtual bool may_transmit(NodeId peer) const = 0;
+  virtual bool is_overloaded() const { return false; }  // It holds too much received data.
 };
 
 // A callback may call any method. Only handle_datagrams() and timers invoke callbacks.

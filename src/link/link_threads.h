@@ -5,6 +5,7 @@
 #include "config/cluster_config.h"
 #include "core/datagram_socket.h"
 #include "core/event_loop.h"
+#include "core/stream_socket.h"
 
 namespace obt {
 
@@ -13,6 +14,7 @@ struct LinkDevices {
   const ClusterConfig& cluster;
   EventLoop& loop;
   DatagramSocket& socket;
+  StreamNetwork* streams = nullptr;  // Required for links of protocol "tcp".
 };
 
 // `batch` holds datagrams of datagram_size bytes; the last may be shorter.

@@ -30,6 +30,19 @@ void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& upd
   }
 }
 
+void check_transports_retained(const ClusterConfig& current, const ClusterConfig& updated, NodeId self) {
+  for (const NodeConfig& node : current.nodes) {
+    const auto uses_tcp = [&](const ClusterConfig& cluster) {
+      return cluster.get_link_protocol(self, node.id) == LinkProtocol::kTcp;
+    };
+    if (node.id != self &&
+        (uses_tcp(current) != uses_tcp(updated) || current.ground_protocol != updated.ground_protocol)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "changing ground_protocol, or whether the link to {} uses tcp, needs a restart", node.name);
+    }
+  }
+}
+
 }  // namespace
 
 NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options)
@@ -122,7 +135,10 @@ void NodeRuntime::reload_configuration() {
       WorkLane::kArchive,
       [this, cluster, api_token] {
         *cluster = load_cluster_config(options_.cluster_path);
-        read_cluster([&](const ClusterConfig& current) { check_nodes_retained(current, *cluster); });
+        read_cluster([&](const ClusterConfig& current) {
+          check_nodes_retained(current, *cluster);
+          check_transports_retained(current, *cluster, self_.id);
+        });
         *api_token = load_api_token(*cluster, self_);
         keys_.replace_keys(load_key_set(*cluster, self_));
       },

@@ -1,12 +1,16 @@
 #include "node/system_link_threads.h"
 
 #include <linux/filter.h>
+#include <spdlog/spdlog.h>
 
 #include "core/parallel_jobs.h"
 #include "link/session/packet_format.h"
 
 namespace obt {
 namespace {
+
+constexpr Duration kListenRetryInterval = 500ms;
+constexpr std::uint64_t kListenFailuresPerLogLine = 120;
 
 // select_link_thread() as a classic BPF program. Its result indexes the sockets in the order of their bind().
 void attach_thread_selector(int socket, std::uint32_t thread_count) {
@@ -27,12 +31,39 @@ SystemLinkThreads::SystemLinkThreads(const ClusterConfig& cluster, NodeId self, 
   const SocketAddress address = resolve_address(cluster.get_node(self).listen, HostLookup::kBlocking);
   const std::size_t thread_count = choose_link_thread_count(cluster, self, count_usable_cores());
   // The first bind() is exclusive, so it fails if another process has the port.
-  const int descriptor =
-      threads_.emplace_back(cluster, self, address, PortUse::kExclusive).socket.get_descriptor();
+  const int descriptor = threads_.emplace_back(cluster, self, address, PortUse::kExclusive, is_listening_)
+                             .socket.get_descriptor();
+  const auto uses_tcp = [&](const NodeConfig& peer) {
+    return peer.id != self && cluster.get_link_protocol(self, peer.id) == LinkProtocol::kTcp;
+  };
+  if (std::ranges::any_of(cluster.nodes, uses_tcp)) start_listening(address, /*failure_count=*/0);
   if (thread_count == 1) return;
   set_socket_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
-  while (threads_.size() < thread_count) threads_.emplace_back(cluster, self, address, PortUse::kShared);
+  while (threads_.size() < thread_count)
+    threads_.emplace_back(cluster, self, address, PortUse::kShared, is_listening_);
   attach_thread_selector(descriptor, thread_count);
+}
+
+// Another program's outgoing connection may have the port for a while. This node can still connect to its
+// peers.
+void SystemLinkThreads::start_listening(const SocketAddress& address, std::uint64_t failure_count) {
+  LinkThread& first = threads_.front();
+  try {
+    listener_.emplace(address, first.loop, first.streams.get_poller(),
+                      [this](NodeId peer, const auto& socket) {
+                        LinkThread& link = threads_[select_link_thread(peer, threads_.size())];
+                        link.loop.post_callback(
+                            [&link, peer, socket] { link.streams.accept_socket(peer, std::move(*socket)); });
+                      });
+    is_listening_ = true;
+  } catch (const Error& error) {
+    if (failure_count % kListenFailuresPerLogLine == 0)
+      spdlog::error("event=tcp_listen_failed port={} cause=\"{}\"", ntohs(address.storage.sin6_port),
+                    error.what());
+    first.loop.schedule_callback(
+        first.loop.get_time() + kListenRetryInterval,
+        [this, address, failure_count] { start_listening(address, failure_count + 1); });
+  }
 }
 
 void SystemLinkThreads::start_threads() {
@@ -56,6 +87,7 @@ void SystemLinkThreads::set_cluster(const ClusterConfig& cluster) {
     link.loop.post_callback([&link, copy = cluster]() mutable {
       link.cluster = std::move(copy);
       link.socket.handle_cluster_change();
+      link.streams.handle_cluster_change();
     });
   }
 }
@@ -67,7 +99,7 @@ void SystemLinkThreads::set_wall_clock_offset(Duration offset) {
 
 LinkDevices SystemLinkThreads::get_devices(std::size_t thread_index) {
   LinkThread& link = threads_[thread_index];
-  return {link.cluster, link.loop, link.socket};
+  return {link.cluster, link.loop, link.socket, &link.streams};
 }
 
 void SystemLinkThreads::set_datagram_handler(std::size_t thread_index, DatagramHandler handler) {

@@ -6,6 +6,8 @@
 
 #include "link/link_threads.h"
 #include "platform/system_event_loop.h"
+#include "platform/tcp_listener.h"
+#include "platform/tcp_network.h"
 #include "platform/udp_socket.h"
 
 namespace obt {
@@ -31,18 +33,26 @@ class SystemLinkThreads final : public LinkThreads {
 
  private:
   struct LinkThread {
-    LinkThread(ClusterConfig initial_cluster, NodeId self, const SocketAddress& address, PortUse port_use)
-        : cluster(std::move(initial_cluster)), socket(address, cluster, self, loop, port_use) {}
+    LinkThread(ClusterConfig initial_cluster, NodeId self, const SocketAddress& address, PortUse port_use,
+               const std::atomic<bool>& is_listening)
+        : cluster(std::move(initial_cluster)),
+          socket(address, cluster, self, loop, port_use),
+          streams(cluster, self, address.get_family(), loop, is_listening) {}
 
     ClusterConfig cluster;
     SystemEventLoop loop{HeapTrimming::kNever};
     UdpSocket socket;
+    TcpNetwork streams;
     std::thread thread;
   };
 
+  void start_listening(const SocketAddress& address, std::uint64_t failure_count);
+
   SystemEventLoop& engine_loop_;
   std::function<void()> before_post_;
+  std::atomic<bool> is_listening_ = false;
   std::deque<LinkThread> threads_;
+  std::optional<TcpListener> listener_;  // On the first thread.
 };
 
 }  // namespace obt

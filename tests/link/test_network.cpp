@@ -128,6 +128,7 @@ void RecordingClient::handle_beacon_payload(NodeId peer, ByteView payload) {
 
 TestNetwork::TestNetwork(LinkProtocol protocol, std::uint64_t seed) : random_(seed) {
   cluster.protocol = protocol;
+  cluster.ground_protocol = protocol;
   cluster.nodes = {{"sat", kOrbital, Role::kOrbital},
                    {"gs-1", kStation, Role::kStation},
                    {"gs-2", kSecondStation, Role::kStation},

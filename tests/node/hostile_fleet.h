@@ -24,6 +24,7 @@ class HostileFleet : private LinkClient {
   // kStation is in contact with both satellites.
   explicit HostileFleet(NodeId hostile_node) : hostile_node_(hostile_node) {
     cluster_.archive.store = "/store";
+    cluster_.ground_protocol = LinkProtocol::kCompact;
     for (NodeId id = kSatellite; id <= kOtherGateway; ++id) {
       const std::string name = fmt::format("node-{}", id);
       cluster_.nodes.push_back(

@@ -87,9 +87,17 @@ def wait_until(condition, timeout_s=60):
 
 
 def find_free_port(socket_type=socket.SOCK_DGRAM):
-    with socket.socket(socket.AF_INET, socket_type) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """The port is free for TCP too, because a ground node listens with both protocols."""
+    while True:
+        with (
+            socket.socket() as tcp_probe,
+            socket.socket(type=socket_type) as probe,
+            contextlib.suppress(OSError),
+        ):
+            tcp_probe.bind(("127.0.0.1", 0))
+            if socket_type != socket.SOCK_STREAM:
+                probe.bind(tcp_probe.getsockname())
+            return tcp_probe.getsockname()[1]
 
 
 def is_process_running(process_id):

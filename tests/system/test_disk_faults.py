@@ -105,15 +105,17 @@ def test_unreadable_source_fails_with_the_cause_and_resumes_if_the_disk_recovers
     source = write_random_file(tmp_path / "file", 3_000_000)
     transfer = push_path(fleet, source)
     [path] = get_data_directory(fleet, "sat-01").glob("payload/*.data")
+    stored_bytes = path.read_bytes()
+    fleet.kill_node("sat-01")  # It may have read ahead.
     for block_index in range(100):
         damage_block(path, block_index, "unreadable")
-    fleet.start_node("gs-01")
+    start_nodes(fleet, "sat-01", "gs-01")
     status = fleet.run_json("sat-01", "wait", transfer["id"], "--timeout", 60, expected_status=5)
     assert status["state"] == "failed"
     assert f"{path.name}: Input/output error" in status["reason"]
 
     with path.open("r+b") as file:
-        file.write(source.read_bytes())
+        file.write(stored_bytes)
     wait_until(lambda: fleet.run_json("sat-01", "status", transfer["id"])["state"] == "visible")
     wait_until_published(fleet, transfer)
 

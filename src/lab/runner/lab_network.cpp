@@ -1,7 +1,6 @@
 #include "lab/runner/lab_network.h"
 
 #include <cmath>
-#include <deque>
 
 #include "core/parallel_jobs.h"
 #include "lab/emulator/udp_port.h"
@@ -64,16 +63,19 @@ std::optional<EmulatorConfig> create_ground_config(const Scenario& scenario, con
 }  // namespace
 
 LabNetwork::LabNetwork(const Scenario& scenario, ClusterConfig& cluster) {
-  // IPv6 has one loopback address, so these ports are reserved only until the emulators have bound theirs.
-  std::deque<UdpPort> ipv6_ports;
   for (NodeConfig& node : cluster.nodes) {
-    node.listen = scenario.uses_ipv6
-                      ? to_string(ipv6_ports.emplace_back(create_loopback_address(AF_INET6)).get_address())
-                      : reserve_address(SOCK_DGRAM);
-    node.api = reserve_address(SOCK_STREAM);
+    node.listen = reserve_address(scenario.uses_ipv6 ? AF_INET6 : AF_INET);
+    node.api = reserve_address(AF_INET);
   }
   space_emulator_.emplace(create_space_config(scenario, cluster));
-  if (auto config = create_ground_config(scenario, cluster)) ground_emulator_.emplace(std::move(*config));
+  if (auto config = create_ground_config(scenario, cluster);
+      config && scenario.ground_protocol == LinkProtocol::kTcp) {
+    stream_emulator_.emplace(scenario, cluster, config->thread_count);
+  } else if (config) {
+    ground_emulator_.emplace(std::move(*config));
+  }
+  // IPv6 has one loopback address, so its ports are reserved only until the emulators have bound theirs.
+  reservations_.erase(AF_INET6);
   for (NodeConfig& node : cluster.nodes) {
     node.space_address = space_emulator_->get_proxy_address(node.id);
     if (ground_emulator_ && node.role != Role::kOrbital)
@@ -83,15 +85,23 @@ LabNetwork::LabNetwork(const Scenario& scenario, ClusterConfig& cluster) {
 
 // The lab keeps a port bound on 127.0.0.1, and the node binds the same port on 127.0.0.2. So the kernel
 // assigns that port to no other program, also while the node is down.
-std::string LabNetwork::reserve_address(int socket_type) {
-  const int descriptor =
-      reservations_.emplace_back(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0), "create a socket").get();
-  return fmt::format("127.0.0.2:{}", get_port(bind_socket(descriptor, create_loopback_address())));
+std::string LabNetwork::reserve_address(int family) {
+  const auto create_socket = [&](int type) {
+    return reservations_[family]
+        .emplace_back(socket(family, type | SOCK_CLOEXEC, 0), "create a socket")
+        .get();
+  };
+  SocketAddress address;
+  do {
+    address = bind_socket(create_socket(SOCK_STREAM), create_loopback_address(family));
+  } while (bind(create_socket(SOCK_DGRAM), address.get(), address.size) != 0);
+  return fmt::format("{}:{}", family == AF_INET6 ? "[::1]" : "127.0.0.2", get_port(address));
 }
 
 void LabNetwork::set_origin(MonotonicTime origin) {
   space_emulator_->set_origin(origin);
   if (ground_emulator_) ground_emulator_->set_origin(origin);
+  if (stream_emulator_) stream_emulator_->set_origin(origin);
 }
 
 EmulatorStatistics LabNetwork::stop_forwarding() {

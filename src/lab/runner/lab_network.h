@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/emulator/emulator.h"
+#include "lab/emulator/stream_emulator.h"
 #include "platform/file_descriptor.h"
 
 namespace obt {
@@ -15,11 +16,12 @@ class LabNetwork {
   EmulatorStatistics stop_forwarding();
 
  private:
-  std::string reserve_address(int socket_type);
+  std::string reserve_address(int family);
 
-  std::vector<FileDescriptor> reservations_;
+  std::map<int, std::vector<FileDescriptor>> reservations_;  // By address family.
   std::optional<Emulator> space_emulator_;
   std::optional<Emulator> ground_emulator_;
+  std::optional<StreamEmulator> stream_emulator_;  // Replaces ground_emulator_ for TCP.
 };
 
 }  // namespace obt

@@ -9,6 +9,7 @@ namespace {
 constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
 constexpr double kStoreFaultProbability = 0.2;
+constexpr double kDatagramGroundProbability = 0.4;
 constexpr double kForkCaseProbability = 0.1;
 constexpr Duration kDrainTimeout = 1800s;
 constexpr Duration kDrainPassLength = 4s;
@@ -42,6 +43,7 @@ class CaseGenerator {
     if (random_.draw_bool(kForkCaseProbability)) add_stream_forks();
     add_lost_blocks();
     if (random_.draw_bool(kStoreFaultProbability)) add_store_fault(result_, draw_time(), random_);
+    if (random_.draw_bool(kDatagramGroundProbability)) scenario_.ground_protocol = *scenario_.protocol;
     return std::move(result_);
   }
 

@@ -48,12 +48,21 @@ std::map<NodePair, ChannelCounters> SimulatedNetwork::get_space_counters() const
   return counters;
 }
 
+bool SimulatedNetwork::draw_ground_loss(NodePair pair) {
+  const Duration now = context_.get_time();
+  return partitions_.is_partitioned(pair.first, now) || partitions_.is_partitioned(pair.second, now) ||
+         now < block_end_times_[pair] || context_.random.draw_bool(context_.settings.ground_loss_fraction);
+}
+
+std::optional<Duration> SimulatedNetwork::filter_stream_chunk(NodePair pair, std::size_t size_bytes) {
+  if (draw_ground_loss(pair)) return std::nullopt;
+  const PacketFilter& filter = context_.settings.packet_filter;
+  return filter ? filter(pair, context_.get_time(), size_bytes) : Duration();
+}
+
 void SimulatedNetwork::send_ground_datagram(NodePair pair, ByteView datagram) {
   const Duration now = context_.get_time();
-  if (partitions_.is_partitioned(pair.first, now) || partitions_.is_partitioned(pair.second, now) ||
-      now < block_end_times_[pair] || context_.random.draw_bool(context_.settings.ground_loss_fraction)) {
-    return;
-  }
+  if (draw_ground_loss(pair)) return;
   const std::optional<Duration> egress_time =
       cross_backhaul(egress_channels_, pair.first, now, datagram.size());
   if (!egress_time) return;

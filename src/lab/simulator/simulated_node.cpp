@@ -29,7 +29,7 @@ void SimulatedNode::start_process() {
   loop_->set_wall_clock_offset(clock_offset_);
   loop_->set_maximum_work_delay(maximum_work_delay_);
   loop_->set_sync_delay(context_.scenario.get_node(config_.id).sync_delay);
-  link_threads_.emplace(LinkDevices{context_.cluster, *loop_, *this}, config_.id, *loop_);
+  link_threads_.emplace(LinkDevices{context_.cluster, *loop_, *this, this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)
       archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
@@ -56,6 +56,7 @@ void SimulatedNode::stop_process() {
   const std::array disks{disk_.get(), &store_disk_};
   for (SimulatedFileSystem* disk : disks) disk->fail_from_operation(0);
   loop_->stop();
+  network_.get_streams().remove_process(config_.id);
   engine_.reset();
   archive_.reset();
   link_threads_.reset();

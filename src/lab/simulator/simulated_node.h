@@ -19,7 +19,7 @@ class NodeObserver {
   virtual void handle_created_path(SimulatedNode& node, const Path& path) = 0;
 };
 
-class SimulatedNode final : private DatagramSocket, private TraceSink {
+class SimulatedNode final : private DatagramSocket, private StreamNetwork, private TraceSink {
  public:
   SimulatedNode(SimulationContext& context, NodeId id, SimulatedNetwork& network,
                 std::shared_ptr<SimulatedFileSystem> disk, SimulatedFileSystem& store_disk,
@@ -50,6 +50,12 @@ class SimulatedNode final : private DatagramSocket, private TraceSink {
  private:
   void send_datagrams(NodeId peer, ByteView batch, std::size_t datagram_size) override;
   std::size_t get_header_bytes(NodeId) override { return context_.scenario.get_header_bytes(); }
+  std::unique_ptr<StreamSocket> connect_to_peer(NodeId peer) override {
+    return network_.get_streams().connect_nodes({config_.id, peer});
+  }
+  void set_accept_handler(AcceptHandler handler) override {
+    network_.get_streams().add_process(config_.id, *loop_, std::move(handler));
+  }
   void record_event(const TraceEvent& event) override { observer_.handle_trace_event(*this, event); }
 
   SimulationContext& context_;

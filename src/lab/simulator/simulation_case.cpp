@@ -43,11 +43,12 @@ std::string_view to_string(DeviceFaultType type) {
 std::string format_case(const SimulationCase& simulation_case) {
   const Scenario& scenario = simulation_case.scenario;
   std::string text = fmt::format(
-      "seed={} duration={:.3f} protocol={} mtu={} reorder={:.2f} duplicate={:.2f} ground_loss={:.2f} "
+      "seed={} duration={:.3f} protocol={} ground_protocol={} mtu={} reorder={:.2f} duplicate={:.2f} "
+      "ground_loss={:.2f} "
       "work_delay={:.4f} store_on_gateway_disk={}\n",
       scenario.seed, to_seconds(scenario.duration),
-      scenario.protocol ? to_string(*scenario.protocol) : "default", scenario.mtu,
-      simulation_case.reorder_fraction, simulation_case.duplicate_fraction,
+      scenario.protocol ? to_string(*scenario.protocol) : "default", to_string(scenario.ground_protocol),
+      scenario.mtu, simulation_case.reorder_fraction, simulation_case.duplicate_fraction,
       simulation_case.ground_loss_fraction, to_seconds(simulation_case.maximum_work_delay),
       simulation_case.is_store_on_gateway_disk);
   for (const ScenarioNode& node : scenario.nodes) {

@@ -15,7 +15,8 @@ ShardRunner::ShardRunner(const LinkEnvironment& environment, std::size_t thread_
       gate_(environment.link_threads.get_devices(thread_index), environment.self, engine.is_inhibited),
       loop_(environment.link_threads.get_devices(thread_index).loop),
       events_(loop_, std::bind_front(&LinkThreads::post_to_engine, &environment.link_threads)),
-      shard_(create_link_shard({{environment.link_threads.get_devices(thread_index).cluster, loop_, gate_},
+      shard_(create_link_shard({{environment.link_threads.get_devices(thread_index).cluster, loop_, gate_,
+                                 environment.link_threads.get_devices(thread_index).streams},
                                 environment.self,
                                 environment.boot_id,
                                 environment.keys,
@@ -39,6 +40,8 @@ bool ShardRunner::is_engine_overloaded(ByteView datagram) const {
   const std::optional<ShortHeader> header = parse_short_header(datagram);
   return (header && header->kind != PacketKind::kFrames) || undelivered_bytes >= 2 * kMaximumUndeliveredBytes;
 }
+
+bool ShardRunner::is_overloaded() const { return engine_.undelivered_bytes >= kMaximumUndeliveredBytes; }
 
 void ShardRunner::set_windows(const SharedWindows& windows) {
   gate_.set_windows(windows);

@@ -48,6 +48,7 @@ class ShardRunner final : private ShardClient {
   void handle_control_message(NodeId peer, ByteView message) override;
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
   bool has_transfers() const override;
+  bool is_overloaded() const override;
   void handle_status_change(NodeId peer) override;
   bool may_transmit(NodeId peer) const override { return gate_.may_transmit(peer); }
 
