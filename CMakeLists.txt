@@ -16,6 +16,16 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
 # Clang 19 reports a deprecation inside the std::stable_sort of libstdc++ 12.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set(other_processor aarch64)
+elseif(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  set(other_processor x86_64)
+  # The same results as on x86-64, so that a simulator seed gives the same run on both.
+  add_compile_options(-fsigned-char -ffp-contract=off -Wno-psabi)
+else()
+  message(FATAL_ERROR "obt runs on x86_64 and aarch64, not on ${CMAKE_SYSTEM_PROCESSOR}")
+endif()
+
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
@@ -28,6 +38,7 @@ add_custom_target(unit_tests)
 function(add_layer name)
   cmake_parse_arguments(LAYER "" "" "LAYERS;PACKAGES;LIBRARIES" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "_${other_processor}\\.cpp$")
   if(sources)
     add_library(obt_${name} STATIC ${sources})
     set(scope PUBLIC)

@@ -18,9 +18,12 @@ CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout
 PYTEST := /usr/bin/python3 -m pytest -ra --dist loadfile --numprocesses $(shell expr \( $(JOBS) + 7 \) / 8)
 CONFIGURE_CLANG := cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_BUILD_TYPE=None
 SANITIZER_FLAGS := -O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
+# Named after the package list, so that it is created again when that changes.
+ARM64_SYSROOT := $(CURDIR)/.cache/arm64-$(firstword $(shell cksum packaging/packages/build.txt))
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark test test-asan test-tsan fuzz lint format install deb clean
+.PHONY: configure-arm64 arm64 deb-arm64 test-arm64
 
 all: configure
 	cmake --build build --parallel $(JOBS) --target obt
@@ -87,6 +90,23 @@ install: all
 deb: all
 	@scripts/install-packages deb
 	cd build && cpack
+
+configure-arm64:
+	@scripts/install-packages build arm64
+	test -f "$(ARM64_SYSROOT)/shlibs" || scripts/create-arm64-sysroot "$(ARM64_SYSROOT)"
+	cmake -S . -B build-arm64 -G Ninja --log-level=WARNING --toolchain packaging/arm64.cmake -DCMAKE_SYSROOT="$(ARM64_SYSROOT)"
+
+arm64: configure-arm64
+	cmake --build build-arm64 --parallel $(JOBS) --target obt
+
+deb-arm64: arm64
+	cd build-arm64 && cpack -D CPACK_DEBIAN_PACKAGE_DEPENDS="$$(../scripts/list-dependencies obt "$(ARM64_SYSROOT)/shlibs")"
+
+test-arm64: all configure-arm64
+	@scripts/install-packages test
+	cmake --build build-arm64 --parallel $(JOBS) --target obt unit_tests
+	$(CTEST) --test-dir build-arm64
+	ARM64_SYSROOT="$(ARM64_SYSROOT)" PYTHONPATH=tests/system $(PYTEST) tests/processors
 
 clean:
 	rm -rf build build-*

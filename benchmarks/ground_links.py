@@ -67,7 +67,7 @@ CASES = {
 
 
 def run_delay_line(delay_s: float) -> None:
-    """Creates the TUN devices `outer` and `wan`, and forwards packets between them. Some kernels lack netem."""
+    """Creates the TUN devices `outer` and `wan`, and delays packets between them. Some kernels lack netem."""
     devices = [os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK) for _ in range(2)]
     for device, name in zip(devices, (b"outer", b"wan"), strict=True):
         fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name, TUN_FLAGS))

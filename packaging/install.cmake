@@ -15,7 +15,11 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Resumable bulk file transfer between orbi
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Moves large files across short, lossy passes with custody transfer.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+if(CMAKE_CROSSCOMPILING)
+  set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)  # `make deb-arm64` supplies the dependencies.
+else()
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+endif()
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_LIST_DIR}/debian/prerm)
 include(CPack)

@@ -19,6 +19,7 @@ struct KeygenOptions {
 struct ServeOptions {
   Path trace_path;
   Path clock_offset_path;
+  double sync_delay_seconds = 0;
   std::string log_level = "info";
 };
 
@@ -50,7 +51,8 @@ ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& op
   const NodeId id = global_options.get_node(cluster).id;
   configure_logging(cluster.get_node(id).name, options.log_level);
   NodeRuntime node(std::move(cluster), id,
-                   {global_options.cluster_path, options.trace_path, options.clock_offset_path});
+                   {global_options.cluster_path, options.trace_path, options.clock_offset_path,
+                    options.sync_delay_seconds});
   const NodeConfig& self = node.get_self();
   HttpServer server(node.get_loop(), self.api,
                     [&](const HttpRequest& request) { return route_request(node, request); });

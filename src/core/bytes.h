@@ -47,9 +47,10 @@ inline std::string_view as_text(ByteView bytes) {
 // Starts loading `bytes` into the cache. Packet-sized copies are too short for the CPU's own prefetcher.
 inline void prefetch_bytes(ByteView bytes) {
   constexpr std::size_t kCacheLineBytes = 64;
-  // As an asm statement, because g++ may delete a loop of __builtin_prefetch() as having no effect.
+  // Without the asm statement, g++ may delete the loop as having no effect.
   for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
-    asm volatile("prefetcht0 (%0)" : : "r"(bytes.data() + offset));
+    __builtin_prefetch(bytes.data() + offset);
+    asm volatile("");
   }
 }
 

@@ -1,1 +1,1 @@
-add_layer(link LAYERS bundle plan LIBRARIES IPSec_MB)
+add_layer(link LAYERS bundle plan LIBRARIES $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:IPSec_MB>)

@@ -1,6 +1,7 @@
 // Passes the engine's calls to the link thread of each peer.
 #include "link/link_layer.h"
 
+#include "link/session/aes_gcm.h"
 #include "link/session/datagram_batch.h"
 #include "link/threads/shard_runner.h"
 
@@ -137,6 +138,7 @@ class ThreadedLinkLayer final : public LinkLayer {
 }  // namespace
 
 std::unique_ptr<LinkLayer> create_link_layer(const LinkEnvironment& environment, LinkClient& client) {
+  Aes256Gcm::check_processor();
   return std::make_unique<ThreadedLinkLayer>(environment, client);
 }
 

@@ -1,16 +1,19 @@
 #include "manifest/sha256_lanes.h"
 
-#include <immintrin.h>
-
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
 #include "manifest/hash_chain.h"
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 #define OBT_AVX512 __attribute__((target("avx512f,avx512bw")))
 #define OBT_AVX512_INLINE OBT_AVX512 __attribute__((always_inline)) inline
 
 namespace obt {
+#ifdef __x86_64__
 namespace {
 
 constexpr std::size_t kLaneCount = 16;
@@ -112,13 +115,16 @@ OBT_AVX512 void advance_lanes(std::span<ChainStep> steps, std::size_t size_bytes
 }
 
 }  // namespace
+#endif
 
 void advance_chain_states(std::span<ChainStep> steps, std::size_t size_bytes) {
+#ifdef __x86_64__
   while (steps.size() >= kMinimumLaneCount && __builtin_cpu_supports("avx512bw")) {
     const std::size_t count = std::min(steps.size(), kLaneCount);
     advance_lanes(steps.first(count), size_bytes);
     steps = steps.subspan(count);
   }
+#endif
   for (ChainStep& step : steps) {
     Sha256Hasher hasher(step.state, 0);
     hasher.append_bytes({step.data, size_bytes});

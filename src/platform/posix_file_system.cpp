@@ -196,8 +196,8 @@ void PosixFileSystem::sync_directory(const Path& path) {
 void PosixFileSystem::sync_paths(std::span<const Path> files, std::span<const Path> directories) {
   constexpr std::size_t kMaximumSingleSyncCount = 64;
   if (files.size() <= kMaximumSingleSyncCount) return FileSystem::sync_paths(files, directories);
-  PosixFile(files.front(), O_RDONLY).sync_file_system();
-  for (const Path& path : files) PosixFile(path, O_RDONLY).check_writeback();
+  PosixFile(files.front(), sync_delay_, O_RDONLY).sync_file_system();
+  for (const Path& path : files) PosixFile(path, sync_delay_, O_RDONLY).check_writeback();
 }
 
 void PosixFileSystem::rename_path(const Path& from, const Path& to, RenameMode mode) {

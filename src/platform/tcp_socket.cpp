@@ -82,8 +82,8 @@ std::optional<NodeId> decode_preface(const ConnectionPreface& preface) {
   return boost::endian::load_big_u32(&preface[kPrefaceMagic.size()]);
 }
 
-std::unique_ptr<StreamSocket> connect_tcp_socket(SocketPoller& poller, const SocketAddress& address,
-                                                 NodeId self) {
+std::unique_ptr<TcpSocket> connect_tcp_socket(SocketPoller& poller, const SocketAddress& address,
+                                              NodeId self) {
   FileDescriptor descriptor(socket(address.get_family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                             "create a socket");
   // Its ephemeral port must not keep another node on this machine from listening there.
@@ -97,7 +97,7 @@ std::unique_ptr<StreamSocket> connect_tcp_socket(SocketPoller& poller, const Soc
   return std::make_unique<TcpSocket>(poller, std::move(descriptor), std::move(preface));
 }
 
-std::unique_ptr<StreamSocket> adopt_tcp_socket(SocketPoller& poller, FileDescriptor socket) {
+std::unique_ptr<TcpSocket> adopt_tcp_socket(SocketPoller& poller, FileDescriptor socket) {
   return std::make_unique<TcpSocket>(poller, std::move(socket), Bytes());
 }
 

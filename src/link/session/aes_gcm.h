@@ -2,18 +2,20 @@
 #pragma once
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <optional>
 
 #include "core/bytes.h"
 
-struct gcm_key_data;  // NOLINT(readability-identifier-naming): intel-ipsec-mb's name.
-
 namespace obt {
 
+// An object and its copies belong to one thread at a time.
 class Aes256Gcm {
  public:
   static constexpr std::size_t kTagBytes = 12;
   using Key = std::array<std::uint8_t, 32>;
+
+  static void check_processor();  // Throws if it lacks a required instruction. So does the constructor.
 
   explicit Aes256Gcm(const Key& key);
 
@@ -25,7 +27,15 @@ class Aes256Gcm {
                                           MutableByteView output) const;
 
  private:
-  std::shared_ptr<gcm_key_data> expanded_key_;
+  struct ExpandedKey;
+
+  static std::array<std::uint8_t, 12> encode_nonce(std::uint64_t nonce) {
+    std::array<std::uint8_t, 12> bytes{};
+    boost::endian::store_little_u64(bytes.data(), nonce);
+    return bytes;
+  }
+
+  std::shared_ptr<ExpandedKey> expanded_key_;
 };
 
 }  // namespace obt
