@@ -110,6 +110,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
   }
 
   void remove_payload(const TransferId& id) override {
+    if (has_lost_commits_ && !has_started_commit_) quarantine_payload(id);
     index_.remove_payload(id);
     schedule_commit(kRecordCommitInterval);
   }
@@ -180,6 +181,15 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
         });
   }
 
+  // At start-up, users remove the payloads whose own records were lost. A submitted one may be the only copy.
+  void quarantine_payload(const TransferId& id) {
+    const SharedPayload payload = index_.find_payload(id);
+    const FileStorage* storage = payload ? payload->get_file_storage() : nullptr;
+    if (storage == nullptr || !storage->has_parity()) return;
+    Quarantine(file_system_, options_.directory)
+        .link_files({storage->get_files().get_path(PayloadFile::kData)});
+  }
+
   void load_entry(JournalEntry& entry) {
     if (entry.table == kPayloadIndexTable)
       return index_.load_record(decode_stored_value<PayloadRecord>(*entry.value));
@@ -210,6 +220,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
 
   void start_commit() {
     last_commit_time_ = loop_.get_time();
+    has_started_commit_ = true;
     next_commit_interval_.reset();
     running_commit_ = RunningCommit{std::exchange(uncommitted_writes_, {})};
     while (!commit_requests_.empty() && writer_.has_finished(commit_requests_.front().flush_sequence)) {
@@ -248,6 +259,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
   std::uint64_t position_ = 0;
   bool has_counted_changes_ = false;
   bool has_lost_commits_ = false;
+  bool has_started_commit_ = false;
 
   Timer commit_timer_;
   MonotonicTime last_commit_time_;

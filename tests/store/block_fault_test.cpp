@@ -145,6 +145,20 @@ TEST(UnreadablePayloadTest, KeepsItsCauseAndReturnsWhenTheDiskRecovers) {
   EXPECT_EQ(process.store->get_integrity().get_loss_cause(id), "");
 }
 
+TEST(LostRecordsTest, AreRecomputedOnlyFromDataThatMatchesItsParity) {
+  for (const bool is_data_intact : {true, false}) {
+    SimulatedFileSystem disk;
+    const Fragment payload = generate_payload(1, 260 * kSegment + 7);
+    StoreProcess(disk).ingest_payload(payload);
+    disk.remove_path(Path(kDataPath).replace_extension("states"));
+    if (!is_data_intact) disk.flip_bit(kDataPath, 0);
+    StoreProcess process(disk);
+    EXPECT_EQ(process.read_fragment(payload.descriptor.id, {255 * kSegment, 256 * kSegment}).has_value(),
+              is_data_intact);
+    EXPECT_EQ(static_cast<bool>(process.can_read(payload, payload.get_range())), is_data_intact);
+  }
+}
+
 TEST(ScrubberTest, WaitsUntilTheStoreIsIdle) {
   SimulatedFileSystem disk;
   StoreProcess process(disk);
@@ -187,6 +201,24 @@ TEST(QuarantineTest, KeepsAndReportsAPayloadWhoseCommitIsLost) {
     process.scheduler.run_for(20s);
     EXPECT_THAT(problems.list_problems(1), IsEmpty());
   }
+}
+
+TEST(QuarantineTest, KeepsAnIndexedPayloadWhoseUserLostItsRecord) {
+  SimulatedFileSystem disk;
+  const Fragment payload = generate_payload(1, kFilePayloadBytes);
+  {
+    StoreProcess process(disk);
+    process.ingest_payload(payload);
+    process.store->release_ranges(payload.descriptor.id, Range{0, kSegment});
+    process.wait_for_commit();
+  }
+  for (const std::uint64_t offset : {0UL, kDiskBlockBytes})
+    disk.damage_block(kLogPath, offset, BlockFault::kZeroed);
+  StoreProcess process(disk);
+  process.store->remove_payload(payload.descriptor.id);
+  process.scheduler.run_for(1s);
+  EXPECT_EQ(compute_sha256(read_whole_file(disk, "/data/quarantine/2" / kDataPath.filename())),
+            payload.end_state);
 }
 
 TEST(QuarantineTest, UnreadableDeviceIsAnErrorAndNotAnEmptyStore) {

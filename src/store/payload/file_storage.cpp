@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manifest/hash_chain.h"
+
 namespace obt {
 namespace {
 
@@ -18,6 +20,18 @@ std::vector<std::span<const Fragment>> split_into_runs(std::span<const Fragment>
     fragments = fragments.subspan(count);
   }
   return runs;
+}
+
+// Sets inner_states and end_state from begin_state.
+void compute_states(Fragment& fragment) {
+  const std::uint32_t segment_bytes = fragment.descriptor.segment_bytes;
+  Sha256Hasher hasher(fragment.begin_state, fragment.offset);
+  for (std::size_t index = 0; index < count_segments(fragment.data.size(), segment_bytes); ++index) {
+    if (index > 0) fragment.inner_states.push_back(hasher.get_state());
+    hasher.append_bytes(get_segment(fragment.data, index, segment_bytes));
+  }
+  fragment.end_state =
+      fragment.get_range().end == fragment.descriptor.size_bytes ? hasher.get_digest() : hasher.get_state();
 }
 
 }  // namespace
@@ -112,20 +126,62 @@ std::uint64_t FileStorage::get_backup_index(std::uint64_t offset) const {
 PayloadStorage::RawSegments FileStorage::recover_segments(Range range) {
   RawSegments raw = read_segments(range);
   if (!has_parity()) return raw;
-  const std::uint64_t first_index = range.begin / get_descriptor().segment_bytes;
-  std::vector<SegmentRecord> records = files_.read_records(get_backup_index(range.begin), raw.records.size());
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    if (!correct_segment_record(records[index], first_index + index)) records[index] = raw.records[index];
-  }
-  if (records == raw.records) return raw;
-  raw.records = std::move(records);
-  spdlog::warn("event=records_repaired id={} offset={}", to_string(get_descriptor().id), range.begin);
   try {
-    files_.write_records(first_index, raw.records);
+    if (restore_records(range, raw.records)) return raw;
+    recompute_records(range);
+    return read_segments(range);
   } catch (const Error& error) {
     spdlog::warn("the repaired records were not written back: {}", error.what());
+    return raw;
   }
-  return raw;
+}
+
+// Takes them from their backups. Returns whether all are then intact.
+bool FileStorage::restore_records(Range range, std::vector<SegmentRecord>& records) {
+  const std::uint64_t first_index = range.begin / get_descriptor().segment_bytes;
+  std::vector<SegmentRecord> restored = files_.read_records(get_backup_index(range.begin), records.size());
+  bool are_intact = true;
+  for (std::size_t index = 0; index < restored.size(); ++index) {
+    if (correct_segment_record(restored[index], first_index + index)) continue;
+    restored[index] = records[index];
+    are_intact &= correct_segment_record(restored[index], first_index + index);
+  }
+  if (std::exchange(records, restored) != restored) {
+    spdlog::warn("event=records_repaired id={} offset={}", to_string(get_descriptor().id), range.begin);
+    files_.write_records(first_index, records);
+  }
+  return are_intact;
+}
+
+std::optional<ChainState> FileStorage::find_state(std::uint64_t offset) const {
+  if (offset == 0) return kInitialChainState;
+  const std::uint64_t index = offset / get_descriptor().segment_bytes - 1;
+  SegmentRecord record = files_.read_records(index, 1).front();
+  return correct_segment_record(record, index) ? std::optional(record.end_state) : std::nullopt;
+}
+
+// Hashes the data from the last known state on, for as long as the parity proves that it is intact.
+void FileStorage::recompute_records(Range range) {
+  const PayloadDescriptor& descriptor = get_descriptor();
+  std::uint64_t offset = get_stripe(range.begin).begin;
+  std::optional<ChainState> state;
+  while (!(state = find_state(offset))) offset = get_stripe(offset - 1).begin;
+  for (; offset < range.end; offset = get_stripe(offset).end) {
+    Fragment stripe{descriptor, offset, read_segments(get_stripe(offset)).data, *state};
+    const StripeParity stored_parity(descriptor.size_bytes, descriptor.segment_bytes);
+    read_parity(get_stripe_index(offset), stored_parity.get_bytes());
+    if (as_text(stored_parity.get_bytes()) !=
+        as_text(compute_stripe_parity(descriptor.size_bytes, stripe).get_bytes()))
+      return;
+    compute_states(stripe);
+    state = stripe.end_state;
+
+    std::vector<SegmentRecord> records = create_segment_records(stripe);
+    const OpenFiles open_files = begin_writes();
+    spdlog::warn("event=records_recomputed id={} offset={}", to_string(descriptor.id), offset);
+    for (const std::uint64_t index : {offset / descriptor.segment_bytes, get_backup_index(offset)})
+      files_.write_records(index, records);
+  }
 }
 
 void FileStorage::repair_redundancy(const Fragment& stripe) {

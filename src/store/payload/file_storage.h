@@ -38,6 +38,9 @@ class FileStorage final : public PayloadStorage {
   void overwrite_segment(std::uint64_t offset, ByteView segment) override;
 
   std::uint64_t get_backup_index(std::uint64_t offset) const;
+  bool restore_records(Range range, std::vector<SegmentRecord>& records);
+  std::optional<ChainState> find_state(std::uint64_t offset) const;
+  void recompute_records(Range range);
   void prepare_files();
   OpenFiles begin_writes();
   void write_run(std::span<const Fragment> run);

@@ -90,8 +90,12 @@ void PayloadFiles::write_records(std::uint64_t first_segment_index, std::span<Se
 std::vector<SegmentRecord> PayloadFiles::read_records(std::uint64_t first_segment_index,
                                                       std::size_t count) const {
   std::vector<SegmentRecord> records(count);
-  read_readable_blocks(*open_file(PayloadFile::kStates), first_segment_index * sizeof(SegmentRecord),
-                       get_record_bytes(records));
+  try {
+    read_readable_blocks(*open_file(PayloadFile::kStates), first_segment_index * sizeof(SegmentRecord),
+                         get_record_bytes(records));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+  }
   return records;
 }
 
