@@ -20,6 +20,8 @@ CONFIGURE_CLANG := cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_B
 SANITIZER_FLAGS := -O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 # Named after the package list, so that it is created again when that changes.
 ARM64_SYSROOT := $(CURDIR)/.cache/arm64-$(firstword $(shell cksum packaging/packages/build.txt))
+# Too slow under qemu, or in need of socket options that it lacks.
+UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark test test-asan test-tsan fuzz lint format install deb clean
@@ -105,7 +107,7 @@ deb-arm64: arm64
 test-arm64: all configure-arm64
 	@scripts/install-packages test
 	cmake --build build-arm64 --parallel $(JOBS) --target obt unit_tests
-	$(CTEST) --test-dir build-arm64
+	$(CTEST) --test-dir build-arm64 --exclude-regex '$(UNEMULATED_TESTS)'
 	ARM64_SYSROOT="$(ARM64_SYSROOT)" PYTHONPATH=tests/system $(PYTEST) tests/processors
 
 clean:

@@ -86,7 +86,8 @@ void run_benchmark(std::size_t mtu, int first_port) {
   const ClusterConfig cluster{
       .protocol = LinkProtocol::kCompact,
       .nodes = {{"sender", kSender, Role::kStation, fmt::format("127.0.0.1:{}", first_port)},
-                {"receiver", kReceiver, Role::kArchive, fmt::format("127.0.0.1:{}", first_port + 1)}}};
+                {"receiver", kReceiver, Role::kArchive, fmt::format("127.0.0.1:{}", first_port + 1)}},
+      .ground_protocol = LinkProtocol::kCompact};
   Endpoint sender(cluster, kSender, mtu);
   Endpoint receiver(cluster, kReceiver, mtu);
   double receiver_seconds = 0;
