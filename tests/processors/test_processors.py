@@ -18,7 +18,18 @@ def fleet(tmp_path):
 
 
 def start_arm64_node(fleet, node):
-    emulator = ["qemu-aarch64", "-cpu", "cortex-a72", "-L", os.environ["ARM64_SYSROOT"]]
+    # With two cores a node has one link thread. qemu-user lacks the socket filter that more of them need.
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+    emulator = [
+        "taskset",
+        "--cpu-list",
+        cores,
+        "qemu-aarch64",
+        "-cpu",
+        "cortex-a72",
+        "-L",
+        os.environ["ARM64_SYSROOT"],
+    ]
     process = subprocess.Popen(
         [*emulator, REPOSITORY / "build-arm64/obt", "serve", "--cluster", fleet.cluster_file, "--node", node]
     )

@@ -134,6 +134,16 @@ TEST_P(CustodyStoreTest, RemovalFailsPendingWritesAndDeletesFiles) {
   EXPECT_THAT(disk.list_directory(directory.get_path() / "payload"), IsEmpty());
 }
 
+TEST_P(CustodyStoreTest, StoresAPayloadAgainWhoseFileIsDeletedWhileOpen) {
+  const Fragment payload = generate_payload(1, kFilePayloadBytes);
+  process->write_fragment(slice_fragment(payload, {0, kSegment}));
+  disk.remove_path(directory.get_path() / "payload/000000000001.data");
+  EXPECT_EQ(process->write_fragment(payload), WriteOutcome::kDurable);
+  EXPECT_FALSE(process->read_fragment(payload.descriptor.id, payload.get_range()));
+  EXPECT_EQ(process->write_fragment(payload), WriteOutcome::kDurable);
+  EXPECT_TRUE(process->can_read(payload, payload.get_range()));
+}
+
 TEST_P(CustodyStoreTest, NeverChangesAHardLinkedFile) {
   const Fragment payload = generate_payload(1, kFilePayloadBytes);
   const TransferId id = payload.descriptor.id;

@@ -54,12 +54,12 @@ FileStorage::OpenFiles FileStorage::begin_writes() {
   const std::scoped_lock lock(creation_mutex_);
   if (is_removed_)
     throw Error(ErrorCode::kNotFound, "payload {} was removed", to_string(get_descriptor().id));
-  if (!are_files_prepared_) prepare_files();
+  if (files_.close_if_deleted() || !are_files_prepared_) prepare_files();
   return {files_.open_file(PayloadFile::kData, OpenMode::kCreateIfMissing),
           files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing)};
 }
 
-// The files of a stored payload may have been deleted.
+// The files of a stored payload may have been deleted. Their ranges then fail their checksums when read.
 void FileStorage::prepare_files() {
   if (is_new_) files_.create_pending_file();
   files_.create_files({PayloadFile::kData, PayloadFile::kStates});

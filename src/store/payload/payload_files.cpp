@@ -52,6 +52,12 @@ bool PayloadFiles::may_hold_acknowledged_data() const {
          });
 }
 
+bool PayloadFiles::close_if_deleted() const {
+  if (file_cache_->get_file_system().get_status(get_path(PayloadFile::kData))) return false;
+  file_cache_->remove_file(get_path(PayloadFile::kData));
+  return true;
+}
+
 bool PayloadFiles::is_hard_linked() const {
   const auto status = file_cache_->get_file_system().get_status(get_path(PayloadFile::kData));
   return status && status->link_count > 1;

@@ -24,6 +24,7 @@ class PayloadFiles {
   void create_pending_file() const;
   // Creates those that are missing, and syncs the directory.
   void create_files(std::initializer_list<PayloadFile> kinds) const;
+  bool close_if_deleted() const;  // Returns whether the data file is missing.
   bool is_hard_linked() const;
   bool may_hold_acknowledged_data() const;             // False if the files are pending or empty.
   void require_space(std::uint64_t size_bytes) const;  // Throws kStorageExhausted.
