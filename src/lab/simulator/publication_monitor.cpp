@@ -105,11 +105,25 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   file->sha256 = hash_file(*present.disk, path).value();
   spdlog::info("visible {}", file->path);
   // A publication that a power loss interrupted is repeated under the same path.
-  if (!recorded_files_.emplace(file->path, file->sha256).second) return;
+  if (!recorded_files_.emplace(file->path, file->sha256).second)
+    return track_repeated_pull(*file, *present.disk);
   present_files_.push_back(present);
   if (const auto row_index = parse_transfer_name(file->name); row_index && is_push)
     unaudited_pushes_[*row_index] = {path, file->sha256};
   context_.observation.files.push_back(std::move(*file));
+}
+
+// After a disk loss, a pull that the user has deleted can arrive again. It is verified and deleted again.
+void PublicationMonitor::track_repeated_pull(const ObservedFile& file, SimulatedFileSystem& disk) {
+  const std::vector<ObservedFile>& files = context_.observation.files;
+  const auto is_same = [&](const ObservedFile& other) {
+    return other.path == file.path && other.sha256 == file.sha256;
+  };
+  const std::size_t index = std::ranges::find_if(files, is_same) - files.begin();
+  if (file.direction == Direction::kPull &&
+      std::ranges::count(present_files_, index, &PresentFile::file_index) == 0) {
+    present_files_.push_back({index, &disk});
+  }
 }
 
 void PublicationMonitor::record_recovered_file(const SimulatedNode& node, const Path& path) {

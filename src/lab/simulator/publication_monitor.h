@@ -31,6 +31,7 @@ class PublicationMonitor {
     Sha256Digest sha256{};
   };
 
+  void track_repeated_pull(const ObservedFile& file, SimulatedFileSystem& disk);
   void record_recovered_file(const SimulatedNode& node, const Path& path);
   void delete_files_if(const std::function<bool(const ObservedFile&)>& is_selected);
   void record_file(const SimulatedNode& node, const Path& root, const Path& path);
