@@ -31,6 +31,16 @@ The chains still supply the policy of when to wait for a silent station.
 - The gateway first asked for lost pulls with a custody query. A restored disk knows a finished pull as pending, and the
   catalog keeps only recent outcomes in memory, so the answer was wrong in both directions. `InboxCheck` reads the database.
 
+- Numbers alone were not enough either. A restored store repeats them, and in one random case the second of two new tickets
+  named a number that the inbox had passed long before. A ticket names both the number and the pull.
+- Gateways first read a log only on a notice, or while it had pending pulls. In 2 of 38,400 seeds the notice was lost, and a
+  gateway listed a finished pull as queued for good. Idle logs are now polled every minute.
+
+## Cost
+
+The pull code grew from 2,100 to about 4,500 lines, so the aim of a smaller replacement was missed. The audit and the recovery
+are gone, but the log, its repair, the offers, the loss check and the indexes that bound the work are new.
+
 ## What remains possible
 
 A pull appears once on each of two disks if the first disk is lost before its outcome reaches the log, or if the restored disk

@@ -68,3 +68,33 @@ ended, none of them was its own, so it fetched the most. Two generated fleets wi
 | And no station comes first | 510 | 0.920 | 738 | 0.944 |
 
 The last two save more ground traffic, but leave less to send during an archive outage, which these runs did not have.
+
+## Sharing a backhaul
+
+A gateway sent a station's demands by their index in each node's list, then by id. So the prefetch for an absent node with
+older ids took the backhaul from a node in contact. A station now ranks each item by the logarithm of the time until its node
+needs it, and nodes of one class take turns. Prefetching for distant passes also pauses while a node is starved, because ranks
+order only what one gateway sends; that part was not measured alone.
+
+| Uplink efficiency | By id | By lead time |
+|---|---|---|
+| `prefetch_for_absent_node` | 0.427 | 0.951 |
+| The same with a pass of 120 s and a backhaul of 100 Mbit/s | 0.399 | 0.959 |
+| `shared_backhaul_pulls`; the second node's first byte | 0.739; 3.87 s | 0.954; 0.33 s |
+
+## Prefetching for the next pass only
+
+Bytes that stations fetch for each byte delivered, and uplink efficiency. The fleets are
+`obt lab generate --push-load 0.05` with `--orbital-count 8 --station-count 6 --archive-count 2 --duration 600s --time-scale 20
+--bandwidth-scale 0.1`, and with `--seed 2 --orbital-count 12 --duration 300s`, whose passes last a few seconds.
+
+| Rule | First fleet | Second fleet |
+|---|---|---|
+| 1.5 times all passes up to its own | 2.79; 0.950 | 5.94; 0.883 |
+| Its own pass, once that is next; at least 1 MiB | 1.25; 0.950 | 6.13; 0.883 |
+| The same, but at least 2 s of uplink (chosen) | 1.19; 0.951 | 3.75; 0.881 |
+
+The tight volume alone took `stale_plan`, in which a station is cut off during an unplanned contact, from 0.827 to 0.683. A
+contact that opens before its window therefore keeps the old margin, which gives 0.814. Applying that margin whenever the
+contact was outside a window doubled the fetched bytes, because every contact outlasts its window by the link's timeout.
+During an archive outage, only a node's next pass now has prefetched data.

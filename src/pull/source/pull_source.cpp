@@ -274,6 +274,7 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
     } else if (ticket && ticket->number <= pull.last_ticket_number) {
       issuer.renumber_stream(pull.id, pull.last_ticket_number);
     } else if (pull.obstacle == PullObstacle::kEarlierTicket) {
+      offers_.send_update(*entry);  // Its ticket on the node may be from before a renumbering.
       if (const auto id = issuer.get_book().find_next_pull(entry->manifest->stream, pull.last_ticket_number))
         offers_.send_update(*ledger_.find_entry(*id));
     } else if (can_remove_obstacle(*entry, pull)) {
