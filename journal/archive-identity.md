@@ -44,3 +44,13 @@ Users may delete objects themselves, so each listing asks the store. Storing tha
 that is absent for a moment would then hide files for good. Only `obt rm` and `obt prune` record a deletion.
 
 An empty `SEQUENCE` directory is now replaced. The price: a file that is deleted between its exposure and its commit, across a crash, appears again.
+
+## What the simulator found
+
+With store faults in a fifth of the seeds, 16 of the first 5,000 failed. The main causes:
+
+- The notice of a missing file was sent once, and could be lost. The node now lists its missing files in every reply.
+- A station kept answering "released" for a push whose publication the restore had undone, so the node waited for ever. It now
+  forgets those ids when a gateway restarts or the store has a new generation.
+- A restated outcome whose chain was unknown was placed after the head. When old records expire the head is newer, and the running chain's
+  pushes went to `recovered/`. It is now placed at the head, once the running chain is linked.

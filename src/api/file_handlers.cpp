@@ -90,7 +90,7 @@ HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::ve
 HttpResponse list_files(const ApiCall& call) {
   CatalogQuery query = parse_file_query(call);
   const std::string store_error = call.get_snapshot().store_error;
-  CatalogPage page;
+  FilePage page;
   if (get_parameter(call.query, "sequence") == "latest") {
     page.statuses = call.get_published_files().list_latest_files(query);
   } else {
@@ -98,9 +98,10 @@ HttpResponse list_files(const ApiCall& call) {
     if (query.sequence == 0 && call.query.contains("sequence"))
       throw Error(ErrorCode::kInvalidArgument, "sequence=0 is invalid: sequence numbers start at 1");
     page = store_error.empty() ? call.get_published_files().list_files(query)
-                               : call.node.get_catalog().list_statuses(query);
+                               : FilePage{call.node.get_catalog().list_statuses(query)};
   }
   JsonWriter document = ApiCall::describe_paging(page);
+  document.add_field("absent_count", page.absent_count);
   if (!store_error.empty())
     document.add_field("warning", "the listing was not checked against the store: " + store_error);
   return make_file_listing(call, std::move(document), std::move(page.statuses));

@@ -57,24 +57,29 @@ void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
   }
 }
 
-CatalogPage PublishedFiles::list_files(CatalogQuery query) const {
+FilePage PublishedFiles::list_files(CatalogQuery query) const {
   const bool is_deleted = query.is_deleted.value_or(false);
   query.is_deleted = is_deleted ? std::nullopt : std::optional(false);
   const std::size_t limit = query.limit;
   query.limit = std::min(limit, kMaximumPageSize) + 1;
-  CatalogPage result;
+  FilePage result;
+  std::size_t skipped_count = 0;
   for (bool has_more = true; has_more && !result.is_truncated;) {
     CatalogPage page = catalog_.list_statuses(query);
     has_more = page.is_truncated;
     if (has_more) query.before = page.statuses.front().id;
     query.limit = std::min(2 * query.limit, kMaximumPageSize);
     mark_absent_files(page.statuses);
-    for (auto file = page.statuses.rbegin(); file != page.statuses.rend() && !result.is_truncated; ++file) {
+    for (auto file = page.statuses.rbegin(); file != page.statuses.rend(); ++file) {
+      if (file->is_deleted && !is_deleted) ++skipped_count;
       if (file->is_deleted != is_deleted) continue;
       result.is_truncated = result.statuses.size() == limit;
-      if (!result.is_truncated) result.statuses.push_back(std::move(*file));
+      if (result.is_truncated) break;
+      result.statuses.push_back(std::move(*file));
+      result.absent_count = skipped_count;
     }
   }
+  if (!result.is_truncated) result.absent_count = skipped_count;
   std::ranges::reverse(result.statuses);
   return result;
 }
@@ -126,7 +131,9 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
     visit_stream(stream, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
       for (TransferStatus& file : files) {
-        const bool is_old = !rule.published_before || file.final_time < rule.published_before;
+        // The publishing node's clock may have been behind.
+        const WallTime time = std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
+        const bool is_old = !rule.published_before || time < rule.published_before;
         if (newer_count++ >= rule.kept_count && is_old && !is_pulled(file, pulled_files))
           expired_files.push_back(std::move(file));
       }

@@ -12,6 +12,10 @@ struct RetentionRule {
   std::optional<WallTime> published_before;
 };
 
+struct FilePage : CatalogPage {
+  std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
+};
+
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:
@@ -22,7 +26,7 @@ class PublishedFiles {
 
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // The matches that exist, or with query.is_deleted the others.
-  CatalogPage list_files(CatalogQuery query) const;
+  FilePage list_files(CatalogQuery query) const;
   std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;  // One for each stream.
   // The files of each stream that are absent, and newer than all that exist.
   std::vector<TransferId> list_absent_newest_files(const CatalogQuery& query) const;

@@ -143,19 +143,28 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
     if (session.use_json) return results.push_back(result);
     fmt::print("{}", format_table({{is_intact ? "OK" : "FAILED", format_selector(file), result["reason"]}}));
   };
+  std::size_t absent_count = 0;
   for (FileOptions page_options = options;;) {
     const Json page = select_files(session, page_options, kVerifiedPageSize);
     verify_files(session, page["files"], options.job_count, handle_result);
+    absent_count += page.value("absent_count", std::size_t{0});
     if (page["truncated"] != true) break;
     page_options.filters["before"] = page["next_before"];
+  }
+  if (absent_count > 0) {
+    fmt::print(stderr,
+               "obt: {} published files are gone without `obt rm`; `obt ls --state deleted` lists them\n",
+               absent_count);
   }
   if (verified_count + failed_count == 0 && !options.selector.empty()) {
     throw Error(ErrorCode::kNotFound, "'{}' selects no visible file on node {}", options.selector,
                 session.node.name);
   }
-  session.print_result(
-      {{"verified_count", verified_count}, {"failed_count", failed_count}, {"files", results}},
-      fmt::format("{} verified, {} failed\n", verified_count, failed_count));
+  session.print_result({{"verified_count", verified_count},
+                        {"failed_count", failed_count},
+                        {"absent_count", absent_count},
+                        {"files", results}},
+                       fmt::format("{} verified, {} failed\n", verified_count, failed_count));
   return failed_count == 0 ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 

@@ -75,6 +75,8 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
     status.reason = *failure;
   } else if (const std::optional<Reason> storage_wait = pull_reserver_.explain_storage_wait(entry)) {
     status.reason = *storage_wait;
+  } else if (const std::optional<std::string> error = inbox_.find_store_error(entry.id)) {
+    status.reason = {ReasonCode::kStoreUnavailable, *error};
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
     describe_complete_payload(status, inbox_.explain_complete_pull(entry));
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {

@@ -31,6 +31,7 @@ def test_file_that_is_deleted_in_the_store_is_not_listed_or_served(cluster):
     assert cluster.list_files("sat-01/s/latest") == {1: "a"}
     assert cluster.list_files("--state", "deleted") == {2: "b"}
     assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+    assert cluster.run_json("archive-1", "verify")["absent_count"] == 1
     assert download_content(cluster, deleted)[0] == 404
 
 

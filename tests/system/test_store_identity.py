@@ -91,3 +91,22 @@ def test_foreign_file_is_kept_and_named_in_the_reason(cluster):
     remove_path(stream_directory / "00000002/b")
     assert cluster.wait_for_file(transfer)["sequence"] == 2
     assert cluster.run_command("archive-1", "get", "sat-01/s/2", "-").stdout == "b"
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+@pytest.mark.parametrize("is_link", [False, True])
+def test_occupied_stream_path_blocks_only_its_stream(cluster, is_link, tmp_path):
+    paths = cluster.store / "objects/sat-01/s", cluster.get_data_directory("sat-01") / "inbox/s"
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        path.symlink_to(tmp_path / "unmounted") if is_link else path.touch()
+    push = cluster.submit_file("a")
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
+    pull = cluster.run_json("sat-01", "pull", "shard", "--stream", "s")
+    wait_for_store_reason(cluster, push, "occupies the path")
+    wait_until(lambda: "occupies the path" in cluster.get_status(pull, "sat-01")["reason"])
+    cluster.publish_file("b", stream="other")
+    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "other"))
+    for path, transfer in zip(paths, (push, pull), strict=True):
+        path.unlink()
+        assert cluster.wait_for_file(transfer)["sequence"] == 1

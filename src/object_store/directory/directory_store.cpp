@@ -56,8 +56,7 @@ class DirectoryStore final : public ObjectStore {
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
     const Path directory = path.parent_path();
-    if (is_staging_intact(object, origin)) {
-      ensure_directory(directory.parent_path());
+    if (is_staging_intact(object, origin) && try_ensure_directory(directory.parent_path())) {
       // rename() replaces a directory only while it is empty.
       const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
       try {
@@ -148,6 +147,23 @@ class DirectoryStore final : public ObjectStore {
     durable_directories_.erase(path);
     create_directories_durably(file_system_, path);
     durable_directories_.insert(path);
+  }
+
+  // Returns false if a file or a dangling symbolic link occupies `path` or an ancestor.
+  bool try_ensure_directory(const Path& path) {
+    const bool exists = file_system_.get_status(path).has_value();
+    if (exists || try_ensure_directory(path.parent_path())) ensure_directory(path);
+    const bool is_directory = file_system_.get_status(path).value_or(FileStatus()).is_directory;
+    const std::scoped_lock lock(mutex_);
+    obstructed_directories_.erase(path);
+    if (!is_directory) obstructed_directories_.insert(path);
+    if (!is_directory) durable_directories_.erase(path);
+    return is_directory;
+  }
+
+  bool was_obstructed(const Path& path) {
+    const std::scoped_lock lock(mutex_);
+    return obstructed_directories_.contains(path);
   }
 
   bool write_record(const std::string& key, ByteView bytes, RenameMode mode) {
@@ -258,6 +274,11 @@ class DirectoryStore final : public ObjectStore {
   void check_key_is_usable(const ObjectDescriptor& descriptor) {
     const Path path = get_path(descriptor.key);
     const Path directory = path.parent_path();
+    if (const Path parent = directory.parent_path();
+        was_obstructed(parent) && !try_ensure_directory(parent)) {
+      throw Error(ErrorCode::kAlreadyExists,
+                  "a file or a dangling symbolic link occupies the path of directory {}", parent.string());
+    }
     if (!file_system_.get_status(directory) || is_empty_directory(directory) || has_content(path, descriptor))
       return;
     throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
@@ -268,6 +289,7 @@ class DirectoryStore final : public ObjectStore {
   FileSystem& file_system_;
   std::mutex mutex_;
   std::set<Path> durable_directories_;
+  std::set<Path> obstructed_directories_;
 };
 
 class DirectoryStore::Writer final : public ObjectWriter {

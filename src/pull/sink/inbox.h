@@ -20,6 +20,9 @@ class Inbox final : private PublisherClient {
         TransferSchedule& schedule, TransferRegistry& registry, InboxSpace& space, ProblemRegistry& problems);
 
   void submit_pull(const Submission& submission, const StatusCallback& callback);
+  std::optional<std::string> find_store_error(const TransferId& id) const {
+    return publisher_->find_error(id);
+  }
   void abandon_pull(CustodyEntry& entry);
   void accept_offer(const PullOffer& offer);  // Of a pull that is not final here. Adopts an unknown one.
   // The log has an outcome of this open pull, which a disk that the node has lost reported.
@@ -47,6 +50,7 @@ class Inbox final : private PublisherClient {
   void handle_store_error(NodeId, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override {
     report_store_error(problems_, id ? to_string(*id) : "the inbox", error);
+    id ? statuses_.schedule_update(*id) : statuses_.schedule_updates();
   }
 
   void restore_pulls();
