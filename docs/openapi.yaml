@@ -162,8 +162,7 @@ paths:
     parameters: *id_parameter
     get:
       summary: The stored bytes of a visible file or of a complete failed push, or a directory's tar archive. Compare them with `sha256`.
-      parameters:
-        - {name: Range, in: header, schema: {type: string, example: bytes=1000-}, description: One range of a visible file.}
+      description: "For a visible file, a `Range` header may select one range, such as `bytes=1000-`."
       responses:
         "200": {description: The bytes, content: {application/octet-stream: {}}}
         "206": {description: The range, content: {application/octet-stream: {}}}

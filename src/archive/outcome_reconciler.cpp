@@ -10,7 +10,7 @@ constexpr Duration kMissingFileQueryInterval = 3s;
 constexpr Duration kReplyTimeout = 2s;
 constexpr std::uint64_t kMaximumSequence = std::uint64_t{1} << 48;
 
-std::string format_progress_record(NodeId node) { return fmt::format("outcome_cursor/{}", node); }
+std::string format_progress_record(const std::string& node_name) { return "outcome_cursor/" + node_name; }
 
 // Throws kInvalidArgument.
 void validate_outcome(const TransferStatus& status) {
@@ -37,7 +37,8 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
       files_(catalog, std::move(store)),
       publisher_(publisher) {
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
-    nodes_[node].progress = read_node_record<Progress>(context_.store, format_progress_record(node));
+    nodes_[node].progress =
+        read_node_record<Progress>(context_.store, format_progress_record(context_.get_name(node)));
   router_.add_handler<OutcomeList>(std::bind_front(&OutcomeReconciler::handle_list, this));
   monitor_.generation_observers.add_observer([this] {
     for (auto& [node, state] : nodes_) state.next_query_time = {};
@@ -95,9 +96,12 @@ void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
 OutcomeReconciler::Comparison OutcomeReconciler::compare_with_catalog(const std::string& node_name,
                                                                       const OutcomeList& list) const {
   Comparison comparison{.notice = compare_missing_files(node_name, list)};
+  std::map<TransferId, std::string> former_names;  // Of a node that was renamed.
   for (const TransferId& id : list.ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
-    if (!status || !is_final(status->state)) comparison.unknown_ids.insert(id);
+    if (status && status->state == TransferState::kVisible && status->node_name != node_name)
+      former_names[id] = status->node_name;
+    if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
     if (status && status->is_missing) comparison.notice.missing_ids.push_back(id);
   }
   std::vector<TransferStatus> lost_statuses = list.statuses;
@@ -109,8 +113,12 @@ OutcomeReconciler::Comparison OutcomeReconciler::compare_with_catalog(const std:
             (pending->orbital_node != status.orbital_node || pending->direction != status.direction));
   });
   if (!lost_statuses.empty()) comparison.restatements = create_restatements(files_, std::move(lost_statuses));
-  for (const PublicationOutcome& outcome : comparison.restatements) {
-    if (outcome.is_missing) comparison.notice.missing_ids.push_back(outcome.manifest.id);
+  for (PublicationOutcome& outcome : comparison.restatements) {
+    if (former_names.contains(outcome.manifest.id)) {
+      outcome.node_name = former_names.at(outcome.manifest.id);
+    } else if (outcome.is_missing) {
+      comparison.notice.missing_ids.push_back(outcome.manifest.id);
+    }
   }
   return comparison;
 }
@@ -135,10 +143,10 @@ void OutcomeReconciler::handle_comparison(NodeId node, const OutcomeList& list,
                                           const Comparison& comparison) {
   if (comparison.unknown_ids.empty()) return advance_cursor(node, list, comparison.notice);
   if (list.statuses.empty()) return send_query(node, /*are_statuses_requested=*/true);
-  const auto has_file = [](const PublicationOutcome& outcome) {
-    return outcome.state != TransferState::kAbandoned;
+  const auto is_lost_file = [&](const PublicationOutcome& outcome) {
+    return outcome.node_name == context_.get_name(node) && outcome.state != TransferState::kAbandoned;
   };
-  if (!monitor_.is_rollback_reported() && std::ranges::any_of(comparison.restatements, has_file))
+  if (!monitor_.is_rollback_reported() && std::ranges::any_of(comparison.restatements, is_lost_file))
     monitor_.report_rollback(
         fmt::format("{} knows of publications that its log lacks", context_.get_name(node)));
   nodes_[node].is_comparing = true;
@@ -152,7 +160,7 @@ void OutcomeReconciler::advance_cursor(NodeId node, const OutcomeList& list, con
   if (notice != FileNotice()) router_.send_message(node, notice);
   NodeState& state = nodes_[node];
   if (std::exchange(state.progress.cursor, list.cursor) != list.cursor)
-    put_node_record(context_.store, format_progress_record(node), state.progress);
+    put_node_record(context_.store, format_progress_record(context_.get_name(node)), state.progress);
   if (!list.is_at_end) return send_query(node, /*are_statuses_requested=*/false);
   const bool has_missing_files = !list.missing_ids.empty() || !notice.missing_ids.empty();
   state.next_query_time =

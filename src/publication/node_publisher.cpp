@@ -104,8 +104,11 @@ void NodePublisher::refresh_outcomes(std::function<void()> callback) {
 
 void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outcomes,
                                      std::function<void()> callback) {
-  for (const PublicationOutcome& outcome : outcomes)
-    restatements_[outcome.manifest.id] = to_decision(outcome);
+  for (const PublicationOutcome& outcome : outcomes) {
+    Decision& decision = restatements_[outcome.manifest.id] = to_decision(outcome);
+    // A renamed node continues its streams, but its earlier files keep the former name.
+    if (!outcome.node_name.empty() && outcome.node_name != node_.name) decision.kind = DecisionKind::kReserve;
+  }
   restatement_callbacks_.push_back(std::move(callback));
   request_update();
 }

@@ -279,6 +279,8 @@ std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision
   if (decision.kind == DecisionKind::kSkip) {
     cursor_.skip_to(node_.chains, StreamEntry::from_manifest(manifest));
   } else if (decision.kind == DecisionKind::kReserve) {
+    if (manifest.position && decision.sequence > cursor_.last_sequence)
+      cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
     cursor_.reserve_sequences(decision.sequence);
   } else if (decision.kind == DecisionKind::kAbandon && decision.sequence == 0) {
     node_.writer.put_abandonment(manifest);

@@ -55,6 +55,29 @@ def test_replacement_node_continues_the_streams_of_its_name(cluster):
     assert cluster.run_json("archive-1", "verify")["verified_count"] == 2
 
 
+@on_directory_store
+def test_renamed_node_continues_its_streams_and_its_files_keep_the_former_name(cluster):
+    cluster.publish_file("a")
+    cluster.run_command("sat-01", "events")  # Waits until the outcome is durable.
+    cluster.kill_nodes("sat-01")
+    for parent in (cluster.directory / "keys", cluster.directory / "data"):
+        (parent / "sat-01").rename(parent / "sat-09")
+    cluster.configure_nodes({"sat-09": 1, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes(*cluster.nodes)
+    transfer = cluster.run_json("sat-09", "push", cluster.directory / "a", "--stream", "s")
+    cluster.run_command("sat-09", "wait", transfer["id"], "--timeout", 60)
+    assert (cluster.list_files("sat-01"), cluster.list_files("sat-09")) == ({1: "a"}, {2: "a"})
+
+
+@on_directory_store
+def test_put_repairs_a_damaged_shard_record(cluster, tmp_path):
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    [record] = cluster.store.glob("shards/locations/*")
+    record.write_bytes(bytes(100))
+    cluster.run_command("archive-1", "put", tmp_path / "shard", "shard")
+    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
+
+
 def test_files_of_a_removed_node_keep_its_name(cluster):
     cluster.publish_file("a")
     cluster.configure_nodes({"sat-02": 2, "gs-01": 11, "archive-1": 21})

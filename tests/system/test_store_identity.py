@@ -106,7 +106,8 @@ def test_occupied_stream_path_blocks_only_its_stream(cluster, is_link, tmp_path)
     wait_for_store_reason(cluster, push, "occupies the path")
     wait_until(lambda: "occupies the path" in cluster.get_status(pull, "sat-01")["reason"])
     cluster.publish_file("b", stream="other")
-    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "other"))
+    cluster.run_command("archive-1", "put", tmp_path / "b", "other")
+    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "other", "--stream", "other"))
     for path, transfer in zip(paths, (push, pull), strict=True):
         path.unlink()
         assert cluster.wait_for_file(transfer)["sequence"] == 1
