@@ -29,6 +29,24 @@ std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, P
                             environment.loop);
 }
 
+// No node can verify or route the transfers of an id that the cluster file lacks.
+void report_stranded_transfers(const NodeContext& context, Ledger& ledger) {
+  constexpr ProblemKind kTransfersStranded{"transfers_stranded", Severity::kCritical};
+  std::map<NodeId, std::size_t> counts;
+  for (const auto& [id, entry] : ledger.get_entries()) {
+    if (!context.is_orbital(entry.orbital_node)) ++counts[entry.orbital_node];
+  }
+  for (const auto& [node, count] : counts) {
+    context.problems.report_problem(
+        kTransfersStranded,
+        {.subject = std::to_string(node),
+         .message = fmt::format("{} unfinished transfers belong to node id {}, which the cluster file lacks",
+                                count, node),
+         .remedy = "Run the ground nodes with the previous cluster file and keys until these transfers are "
+                   "final."});
+  }
+}
+
 class NodeEngine final : public Engine {
  public:
   explicit NodeEngine(const EngineEnvironment& environment)
@@ -41,6 +59,7 @@ class NodeEngine final : public Engine {
                 environment.initial_plan}),
         role_(create_role(environment)) {
     agent_.context.policy = role_.get();
+    report_stranded_transfers(agent_.context, agent_.ledger);
     if (environment.archive != nullptr)
       plan_issuer_.emplace(agent_.context, agent_.peers, plans_, environment.archive->get_object_store());
     const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };

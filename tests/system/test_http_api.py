@@ -32,7 +32,7 @@ def test_documented_operations_exist_and_need_the_nodes_own_token(cluster):
         for method in item.keys() - {"parameters"}
     }
     assert set(operations) == set(
-        re.findall(r'\{"(GET|POST)", "(.*?)"', (REPOSITORY / "src/api/router.cpp").read_text())
+        re.findall(r'\{"(GET|POST)",\s+"(.*?)"', (REPOSITORY / "src/api/router.cpp").read_text())
     )
     for headers in ({}, get_token_header(cluster, "gs-01")):
         for (method, path), operation in operations.items():

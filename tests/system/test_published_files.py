@@ -78,6 +78,24 @@ def test_put_repairs_a_damaged_shard_record(cluster, tmp_path):
     cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
 
 
+@on_directory_store
+def test_pending_push_of_a_replaced_id_is_reported_and_kept(cluster):
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    transfer = cluster.submit_file("b")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    (cluster.directory / "keys").rename(cluster.directory / "previous-keys")
+    cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes("gs-01", "archive-1")
+    wait_until(lambda: "transfers_stranded" in cluster.list_problem_kinds())
+
+    remove_path(cluster.directory / "keys")
+    (cluster.directory / "previous-keys").rename(cluster.directory / "keys")
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes("gs-01", "archive-1")
+    wait_until(lambda: cluster.list_files() == {1: "a", 2: "b"})
+
+
 def test_files_of_a_removed_node_keep_its_name(cluster):
     cluster.publish_file("a")
     cluster.configure_nodes({"sat-02": 2, "gs-01": 11, "archive-1": 21})
