@@ -29,3 +29,8 @@ index, and a query merges one index range for each matching category. A sequence
 | A random prefix for each disk | A rolled-back disk keeps its prefix. |
 | A position in each node's log | Refusals are in no log, and the cursor grows with the fleet. |
 | **The event count and a 20-bit checksum of the set of ids** | Still an ascending integer below 2^53. It works wherever the same events precede it, and is otherwise refused, except once in a million. |
+
+## Cost
+
+A row takes 510 bytes with its indexes. Inserts fell from about 25,000 a second at 1 million rows to 20,000 at 10 million, on a busy
+machine, so a gateway needs at least 8 minutes to rebuild a catalog of that size. Queries were not measured with a cold page cache.
