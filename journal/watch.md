@@ -18,7 +18,8 @@ a job gained ranks.
 
 **Deletion is read from times, not remembered.** A list of files taken at first sight misses a directory that was already half
 deleted. A directory that was modified after every file in it last changed has lost an entry. Writers also remove lock files, so
-only a removal after a later checkpoint's completion, or over 2 s after the last write, counts.
+only a removal after a later checkpoint's completion, or over 2 s after the last write, counts. An editor's swap
+file still caused a skip, so a checkpoint with the same file names as an untouched one counts as whole.
 
 **Single files are checked by structure.** A settle time alone would push a crashed writer's file. ZIP has an end record, and
 safetensors states its size. Only other formats use the settle time.

@@ -39,10 +39,10 @@ class TrainingDirectory:
             write_random_file(self.path / prefix / name, 0).write_bytes(content)
         time.sleep(TIMESTAMP_RESOLUTION_S)
 
-    def watch_once(self, *arguments):
+    def watch_once(self, *arguments, **options):
         """Returns the names that were pushed."""
         result = self.cluster.run_command(
-            "sat-01", "watch", self.path, "--stream", "s", "--once", "--json", *arguments
+            "sat-01", "watch", self.path, "--stream", "s", "--once", "--json", *arguments, **options
         )
         self.messages = result.stderr
         return [json.loads(line)["name"] for line in result.stdout.splitlines()]
@@ -73,8 +73,15 @@ def test_half_deleted_checkpoint_is_skipped_but_a_removed_lock_is_not(training):
     training.write_files("step-2", {"lock": b"", "shards/0.pt": b"0", "DONE": b""})
     (training.path / "step-2/lock").unlink()
     (training.path / "step-1/shards/0.pt").unlink()
-    assert training.watch_once("--marker", "DONE") == ["step-2"]
+    assert training.watch_once("--marker", "DONE", expected_status=5) == ["step-2"]
     assert "skipped step-1: files were deleted" in training.messages
+
+
+def test_removed_foreign_file_leaves_a_checkpoint_whole(training):
+    for name in ("step-1", "step-2"):
+        training.write_files(name, {"0.pt": b"0", "DONE": b""})
+    write_random_file(training.path / "step-1/.config.swp").unlink()
+    assert training.watch_once("--marker", "DONE") == ["step-1", "step-2"]
 
 
 def test_checkpoint_that_is_rotated_away_during_a_retry_is_recorded(training):
@@ -86,7 +93,7 @@ def test_checkpoint_that_is_rotated_away_during_a_retry_is_recorded(training):
     )
     shutil.rmtree(training.path / "step-1")
     training.cluster.restart_node("sat-01")
-    assert training.watch_once("--marker", "DONE") == ["step-2"]
+    assert training.watch_once("--marker", "DONE", expected_status=5) == ["step-2"]
     assert "skipped step-1: it was removed" in training.messages
     assert "skipped step-1" in (training.path / ".obt-watch-s").read_text()
 

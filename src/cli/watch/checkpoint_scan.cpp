@@ -63,11 +63,20 @@ bool is_completed_earlier(const Checkpoint& left, const Checkpoint& right) {
   return order == 0 ? strverscmp(left.name.c_str(), right.name.c_str()) < 0 : order < 0;
 }
 
+// The removed entry was then no part of the checkpoint, like an editor's swap file.
+bool has_files_of_intact_checkpoint(const CheckpointTree& tree, const std::vector<Checkpoint>& checkpoints) {
+  return std::ranges::any_of(checkpoints, [&](const Checkpoint& other) {
+    if (!std::filesystem::is_directory(other.path)) return false;
+    const CheckpointTree other_tree = read_checkpoint_tree(other.path);
+    return !other_tree.removal_time && other_tree.files == tree.files;
+  });
+}
+
 // Rotation follows a later save, or comes long after the checkpoint's own.
 bool is_partly_deleted(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) {
   if (!std::filesystem::is_directory(checkpoint.path)) return false;
   const CheckpointTree tree = read_checkpoint_tree(checkpoint.path);
-  if (!tree.removal_time) return false;
+  if (!tree.removal_time || has_files_of_intact_checkpoint(tree, checkpoints)) return false;
   return *tree.removal_time - kCleanupTime > tree.change_time ||
          std::ranges::any_of(checkpoints, [&](const Checkpoint& other) {
            return other.inode_key != checkpoint.inode_key && is_completed_earlier(checkpoint, other) &&

@@ -40,10 +40,6 @@ CompletionRule select_completion_rule(const WatchOptions& options) {
   return create_marker_rule(marker);
 }
 
-void report_skip(const Checkpoint& checkpoint, std::string_view cause) {
-  fmt::print(stderr, "obt: skipped {}: {}\n", escape_text(checkpoint.name), cause);
-}
-
 class Watcher {
  public:
   Watcher(ClientSession& session, const WatchOptions& options)
@@ -82,7 +78,14 @@ class Watcher {
     }
   }
 
+  bool has_skipped() const { return has_skipped_; }
+
  private:
+  void report_skip(const Checkpoint& checkpoint, std::string_view cause) {
+    fmt::print(stderr, "obt: skipped {}: {}\n", escape_text(checkpoint.name), cause);
+    has_skipped_ = true;
+  }
+
   std::vector<Checkpoint> scan_pending() {
     checkpoints_ = scan_.list_checkpoints();
     std::vector<Checkpoint> pending = checkpoints_;
@@ -115,6 +118,7 @@ class Watcher {
   CheckpointScan scan_;
   WatchState state_;
   std::vector<Checkpoint> checkpoints_;  // Of the last scan.
+  bool has_skipped_ = false;
 };
 
 ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
@@ -128,7 +132,8 @@ ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
     const MonotonicTime scan_start = std::chrono::steady_clock::now();
     const std::optional<Checkpoint> checkpoint = watcher.find_next();
     if (!checkpoint) {
-      if (options.should_exit_when_idle) return ExitStatus::kSuccess;
+      if (options.should_exit_when_idle)
+        return watcher.has_skipped() ? ExitStatus::kAbandonedOrFailed : ExitStatus::kSuccess;
       delay =
           std::max(kScanInterval, kPauseToScanTimeRatio * (std::chrono::steady_clock::now() - scan_start));
     } else if (const auto error = watcher.try_push(*checkpoint)) {
