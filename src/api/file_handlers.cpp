@@ -55,6 +55,8 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
   if (status.content->base)
     pins.emplace(*call.node.get_archive().get_object_store(),
                  "objects/" + call.get_name_lookup()(status.orbital_node), status.stream);
+  if (pins && !pins->has_pin(*status.content->base))
+    throw Error(ErrorCode::kNotFound, "transfer {} cannot be decoded: {}", call.id_text, status.reason.text);
   return [reader, pins, content = *status.content](const ByteSink& sink) {
     read_payload_as_file(reader, content, pins, sink);
   };

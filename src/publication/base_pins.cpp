@@ -8,6 +8,15 @@
 namespace obt {
 namespace {
 
+// The name of an empty record beside the pins, with a sequence number after it.
+constexpr std::string_view kRetentionPrefix = "retain-before-";
+
+std::optional<std::uint64_t> parse_sequence(std::string_view name, std::string_view prefix) {
+  std::uint64_t sequence = 0;
+  if (name.starts_with(prefix)) std::from_chars(name.begin() + prefix.size(), name.end(), sequence);
+  return sequence > 0 ? std::optional(sequence) : std::nullopt;
+}
+
 void expose_pin(ObjectStore& store, ObjectWriter& writer) {
   const StagedObject pin = writer.finish_object();
   if (store.expose_object(pin, StagingOrigin::kThisProcess)) return;
@@ -105,13 +114,25 @@ void BasePins::copy_visible_file(const BaseFile& base, const std::string& stagin
   expose_pin(store_, *writer);
 }
 
+void BasePins::retain_pins_before(std::uint64_t sequence) const {
+  if (store_.list_children(get_stream_key()).empty()) return;
+  store_.create_record(fmt::format("{}/{}{:08}", get_stream_key(), kRetentionPrefix, sequence), {});
+}
+
 void BasePins::remove_pins_before(std::uint64_t sequence) const {
-  const Path stream_key = Path(describe_pin(0, {}).key).parent_path().parent_path();
-  for (const std::string& label : store_.list_children(stream_key)) {
-    std::uint64_t pin_sequence = UINT64_MAX;
-    std::from_chars(label.data(), label.data() + label.size(), pin_sequence);
-    if (pin_sequence < sequence) store_.remove_object(format_pin_key(visible_prefix_, stream_, label));
+  const std::vector<std::string> names = store_.list_children(get_stream_key());
+  std::uint64_t first_sequence = 1;
+  for (const std::string& name : names)
+    first_sequence = std::max(first_sequence, parse_sequence(name, kRetentionPrefix).value_or(0));
+  for (const std::string& name : names) {
+    const std::uint64_t pin_sequence = parse_sequence(name, "").value_or(0);
+    if (first_sequence <= pin_sequence && pin_sequence < sequence)
+      store_.remove_object(format_pin_key(visible_prefix_, stream_, name));
   }
+}
+
+std::string BasePins::get_stream_key() const {
+  return Path(describe_pin(0, {}).key).parent_path().parent_path();
 }
 
 ObjectDescriptor BasePins::describe_pin(std::uint64_t sequence, const Sha256Digest& sha256) const {

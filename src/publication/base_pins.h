@@ -24,9 +24,11 @@ class BasePins {
   bool verify_or_remove_pin(const BaseFile& base) const;  // Returns whether it exists and is intact.
   // Replaces a missing pin with a copy of the visible file, unless a user has deleted or changed that.
   PinRestoration restore_pin(const BaseFile& base) const;
+  void retain_pins_before(std::uint64_t sequence) const;  // Exempts them from remove_pins_before().
   void remove_pins_before(std::uint64_t sequence) const;
 
  private:
+  std::string get_stream_key() const;
   ObjectDescriptor describe_pin(std::uint64_t sequence, const Sha256Digest& sha256) const;
   std::optional<Sha256Digest> hash_pin(const ObjectDescriptor& pin) const;
   void copy_visible_file(const BaseFile& base, const std::string& staging_name) const;

@@ -192,6 +192,7 @@ std::shared_ptr<PayloadReader> StagingTask::open_reader() const {
 // Returns false if the payload needs a base that the store lacks.
 bool StagingTask::obtain_base(bool may_copy_visible_file) {
   if (!content_.base || std::holds_alternative<Path>(source_) || pins_.has_pin(*content_.base)) return true;
+  if (pins_.verify_or_remove_pin(*content_.base)) return true;  // A truncated pin occupies the key.
   const PinRestoration result =
       may_copy_visible_file ? pins_.restore_pin(*content_.base) : PinRestoration::kFileMissing;
   if (result != PinRestoration::kRestored) base_failure_ = result;

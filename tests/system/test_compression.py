@@ -45,17 +45,17 @@ def fleet(archive_cluster):  # noqa: F811
 
 
 def submit_pending_delta(fleet, directory):
-    """Publishes step 1, stops the station and the gateway, and submits step 2."""
+    """Publishes step 1, stops the ground nodes, and submits step 2."""
     push_path(fleet, write_checkpoint(directory, 1), "--wait")
     wait_until(lambda: list(fleet.get_data_directory("sat-01").glob("bases/pushes/*.index")))
-    fleet.kill_nodes("gs-01", "archive-1")
+    fleet.kill_nodes(*(fleet.nodes.keys() - {"sat-01"}))
     path = write_checkpoint(directory, 2)
     transfer = push_path(fleet, path)
     assert transfer["base_sequence"] == 1
     return transfer, path
 
 
-def move_to_ground_and_wipe_node(fleet, transfer):
+def move_to_ground(fleet, transfer):
     fleet.start_nodes("gs-01")
     wait_until(
         lambda: (
@@ -63,6 +63,10 @@ def move_to_ground_and_wipe_node(fleet, transfer):
             in ("in_ground_custody", "archive_unreachable")
         )
     )
+
+
+def move_to_ground_and_wipe_node(fleet, transfer):
+    move_to_ground(fleet, transfer)
     fleet.wipe_node("sat-01")
     fleet.start_nodes("sat-01", "archive-1")
     wait_until(lambda: fleet.get_status(transfer))
@@ -131,6 +135,35 @@ def test_delta_without_any_base_fails_until_its_file_is_pushed_again(fleet, tmp_
     assert "base_missing" in fleet.list_problem_kinds()
     assert push_path(fleet, path, "--wait")["sequence"] == 3
     assert_archive_has(fleet, transfer, path)
+
+
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+def test_visible_file_replaces_a_truncated_pin(fleet, tmp_path):
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    (pin,) = fleet.store.glob("bases/**/file")
+    pin.write_bytes(pin.read_bytes()[:1000])
+    move_to_ground_and_wipe_node(fleet, transfer)
+    assert_archive_has(fleet, transfer, path)
+
+
+def test_delta_on_a_decommissioned_station_is_recovered_after_its_base_was_removed(fleet, tmp_path):
+    fleet.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    plan = (tmp_path / "plan.csv").read_text()
+    (tmp_path / "plan.csv").write_text(plan + plan.splitlines()[1].replace("gs-01", "gs-02"))
+    fleet.start_nodes(*fleet.nodes)
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    move_to_ground(fleet, transfer)
+    fleet.kill_nodes("gs-01")
+    fleet.wipe_node("sat-01")
+    fleet.start_nodes("sat-01", "gs-02", "archive-1")
+    fleet.run_command("archive-1", "decommission", "gs-01")
+    for step in (3, 4, 5):
+        push_path(fleet, write_checkpoint(tmp_path, step), "--wait")
+    fleet.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    fleet.start_nodes("gs-01")
+    wait_until(lambda: fleet.get_status(transfer).get("state") == "recovered")
+    fleet.run_command("archive-1", "get", transfer["id"], tmp_path / "download")
+    assert hash_file(tmp_path / "download") == hash_file(path)
 
 
 def test_directories_of_pytorch_files_travel_as_deltas_both_ways(cluster):

@@ -8,7 +8,9 @@ namespace obt {
 namespace {
 
 constexpr ProblemKind kBaseMissing{"base_missing", Severity::kCritical};
+constexpr ProblemKind kPinReleaseFailed{"pin_release_failed", Severity::kWarning};
 constexpr Duration kWaitLifetime = 5s;  // Longer than the publisher's retry interval.
+constexpr Duration kReleaseRetryDelay = 5s;
 
 std::string describe_base(const Manifest& manifest) {
   const BaseFile& base = *manifest.content->base;
@@ -92,27 +94,46 @@ void BaseTracker::expire_waits() {
   }
 }
 
-// Every earlier push of the stream is final, so only later ones can need a pin.
+// Every earlier push of the stream is final, so only later ones can need a pin. After a gap in the stream,
+// though, an earlier delta may still turn up and be recovered.
 void BaseTracker::handle_outcome(const PublicationOutcome& outcome) {
-  const std::optional<Content>& content = outcome.manifest.content;
-  if (outcome.state != TransferState::kVisible || !content || content->oldest_base_sequence <= 1) return;
-  oldest_base_sequences_[{outcome.node_name, outcome.manifest.stream}] =
-      std::min(content->oldest_base_sequence, outcome.sequence);
+  if (outcome.state != TransferState::kVisible || !outcome.manifest.content) return;
+  const std::uint64_t oldest_sequence =
+      std::min(outcome.manifest.content->oldest_base_sequence, outcome.sequence);
+  if (oldest_sequence <= 1 && !outcome.is_order_unproven) return;
+  PinChange& change = pin_changes_[{outcome.node_name, outcome.manifest.stream}];
+  change.oldest_base_sequence = oldest_sequence;
+  if (outcome.is_order_unproven) change.retained_end_sequence = outcome.sequence;
   release_timer_.arm_after(0s);
 }
 
-// After a failure, the stream's next push releases them.
+// The streams take turns, so that one that fails delays no other for long.
 void BaseTracker::release_pins() {
-  if (oldest_base_sequences_.empty() || std::exchange(is_releasing_, true)) return;
-  const auto stream = oldest_base_sequences_.extract(oldest_base_sequences_.begin());
-  const BasePins pins(*store_, "objects/" + stream.key().first, stream.key().second);
-  context_.loop.submit_work(
-      WorkLane::kRequest, [pins, sequence = stream.mapped()] { pins.remove_pins_before(sequence); },
-      [this](const std::optional<Error>& error) {
-        if (error) spdlog::warn("event=pin_release_failed error=\"{}\"", error->what());
-        is_releasing_ = false;
-        release_pins();
-      });
+  if (pin_changes_.empty() || std::exchange(is_releasing_, true)) return;
+  auto next = pin_changes_.upper_bound(last_released_stream_);
+  if (next == pin_changes_.end()) next = pin_changes_.begin();
+  last_released_stream_ = next->first;
+  const PinChange change = next->second;
+  const BasePins pins(*store_, "objects/" + next->first.first, next->first.second);
+  const auto apply_change = [pins, change] {
+    if (change.retained_end_sequence > 0) pins.retain_pins_before(change.retained_end_sequence);
+    pins.remove_pins_before(change.oldest_base_sequence);
+  };
+  context_.loop.submit_work(WorkLane::kRequest, apply_change,
+                            std::bind_front(&BaseTracker::finish_release, this, change));
+}
+
+void BaseTracker::finish_release(const PinChange& change, const std::optional<Error>& error) {
+  const std::string subject = last_released_stream_.first + "/" + last_released_stream_.second;
+  is_releasing_ = false;
+  release_timer_.arm_after(error ? kReleaseRetryDelay : 0s);
+  if (error) {
+    return context_.problems.report_problem(
+        kPinReleaseFailed,
+        {.subject = subject, .message = error->what(), .remedy = "make bases/ in the store writable"});
+  }
+  context_.problems.clear_problem(kPinReleaseFailed, subject);
+  if (pin_changes_.at(last_released_stream_) == change) pin_changes_.erase(last_released_stream_);
 }
 
 }  // namespace obt

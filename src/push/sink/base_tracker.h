@@ -21,12 +21,19 @@ class BaseTracker {
 
  private:
   using StreamKey = std::pair<std::string, std::string>;  // The names of the node and the stream.
+  struct PinChange {
+    std::uint64_t retained_end_sequence = 0;
+    std::uint64_t oldest_base_sequence = 0;
+
+    bool operator==(const PinChange&) const = default;
+  };
 
   void handle_loss(const MessageOrigin& origin, const BaseLoss& loss);
   void fail_push(CustodyEntry& entry);
   void end_wait(TransferId id);
   void expire_waits();
   void release_pins();
+  void finish_release(const PinChange& change, const std::optional<Error>& error);
 
   NodeContext& context_;
   MessageRouter& router_;
@@ -36,7 +43,8 @@ class BaseTracker {
   DecommissionList& decommissions_;
   const std::shared_ptr<ObjectStore> store_;
   std::map<TransferId, MonotonicTime> wait_expiries_;
-  std::map<StreamKey, std::uint64_t> oldest_base_sequences_;  // Of the streams that may have obsolete pins.
+  std::map<StreamKey, PinChange> pin_changes_;
+  StreamKey last_released_stream_;
   bool is_releasing_ = false;
   Timer expiry_timer_{context_.loop, [this] { expire_waits(); }};
   Timer release_timer_{context_.loop, [this] { release_pins(); }};
