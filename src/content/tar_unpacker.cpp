@@ -44,7 +44,8 @@ struct Extent {
   std::uint64_t tar_offset = 0;  // Of the file's first byte.
 };
 
-void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents) {
+void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents,
+                  WriteChecksums* checksums) {
   const auto tar_file = file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kDirect);
   const Buffer buffer = Buffer::allocate_aligned(kBulkChunkBytes + kDirectIoAlignment);
   for (const auto& [path, range, tar_offset] : extents) {
@@ -57,6 +58,7 @@ void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vect
       if (tar_file->read_at(tar_offset + offset - misalignment, blocks) < misalignment + size) {
         throw Error(ErrorCode::kIo, "{} was truncated while it was unpacked", tar_path.string());
       }
+      if (checksums != nullptr) checksums->add_write(offset, blocks.subspan(misalignment, size));
       writer.write_at(offset, blocks.subspan(misalignment, size));
     }
     writer.sync_data();
@@ -204,12 +206,18 @@ bool MemberExtractor::extract_member(std::uint64_t available_bytes) {
     const Path directory = get_extraction_directory(tar_path_);
     file_system_.create_directory(directory);
     const Path path = directory / std::to_string(member_.begin);
-    if (file_system_.get_status(path).value_or(FileStatus()).size_bytes != extracted_bytes_)
-      throw Error(ErrorCode::kUnavailable, "{} was removed or modified", path.string());
-    copy_extents(file_system_, tar_path_, {{path, {extracted_bytes_, end}, member_.begin}});
+    copy_extents(file_system_, tar_path_, {{path, {extracted_bytes_, end}, member_.begin}},
+                 &checksums_[path]);
     extracted_bytes_ = end;
   }
   return member_.end <= available_bytes;
+}
+
+std::vector<BlockingJob> MemberExtractor::create_read_back_jobs() const {
+  std::vector<BlockingJob> jobs;
+  for (const auto& [path, checksums] : checksums_)
+    std::ranges::move(checksums.create_read_back_jobs(file_system_, path), std::back_inserter(jobs));
+  return jobs;
 }
 
 std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& tar_path,
@@ -219,7 +227,7 @@ std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& ta
   std::uint64_t job_bytes = 0;
   const auto add_job = [&] {
     jobs.emplace_back(
-        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {})));
+        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {}), nullptr));
     job_bytes = 0;
   };
   for (const Extent& file : TreeBuilder(file_system, tar_path, destination).create_tree()) {

@@ -1,7 +1,7 @@
 // Unpacks a tar archive of regular files and directories.
 #pragma once
 
-#include "content/bulk_file.h"
+#include "content/write_checksums.h"
 
 namespace obt {
 
@@ -12,7 +12,8 @@ class MemberExtractor {
   MemberExtractor(FileSystem& file_system, Path tar_path)
       : file_system_(file_system), tar_path_(std::move(tar_path)) {}
 
-  void extract_prefix(std::uint64_t size_bytes);  // That much of the archive is written.
+  void extract_prefix(std::uint64_t size_bytes);           // That much of the archive is written.
+  std::vector<BlockingJob> create_read_back_jobs() const;  // Of the copies. Call it before begin_unpacking().
 
  private:
   bool extract_member(std::uint64_t available_bytes);
@@ -21,6 +22,7 @@ class MemberExtractor {
   Path tar_path_;
   Range member_;  // The content of the last member whose header was read.
   std::uint64_t extracted_bytes_ = 0;
+  std::map<Path, WriteChecksums> checksums_;
 };
 
 // Holds those copies. begin_unpacking() removes it.

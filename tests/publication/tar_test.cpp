@@ -7,6 +7,7 @@
 #include "content/tar_packer.h"
 #include "content/tar_unpacker.h"
 #include "core/file_operations.h"
+#include "object_store/directory/directory_store.h"
 #include "publication/backend_test.h"
 
 namespace obt {
@@ -65,6 +66,26 @@ class TarTest : public testing::Test {
   Path source = directory.get_path() / "source";
   Path destination = directory.get_path() / "destination";
 };
+
+TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
+  write_source_file("weights", std::string(3 * kMinimumPartBytes, 'w'));
+  const Bytes bytes = pack_directory(source);
+  SeededRandom name_source(1);
+  for (const std::string_view suffix : {"/file", ".tar", ".members/512"}) {
+    const auto store =
+        create_directory_store({source.parent_path() / "store", "a"}, file_system, name_source);
+    const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/file"});
+    writer->write_part(0, 0, ByteView(bytes).first(kMinimumPartBytes));
+    writer->unpack_prefix(kMinimumPartBytes);
+    std::filesystem::resize_file(store->format_location("staging/x").append(suffix), kMebibyte);
+    writer->write_part(1, kMinimumPartBytes, ByteView(bytes).subspan(kMinimumPartBytes));
+    writer->unpack_prefix(2 * kMinimumPartBytes);
+    EXPECT_THAT([&] { store->run_jobs(writer->begin_unpacking()); },
+                throws_error(ErrorCode::kUnavailable, "was modified after offset 0"))
+        << suffix;
+    store->discard_staging("x");
+  }
+}
 
 TEST_F(TarTest, CompletesMembersThatWereExtractedFromAPrefix) {
   for (const char* name : {"a", "executable", "small/b", "z"}) {

@@ -312,6 +312,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   }
 
   void write_part(std::size_t /*part_index*/, std::uint64_t offset, ByteView bytes) override {
+    checksums_.add_write(offset, bytes);
     open_writer().write_at(offset, bytes);
   }
 
@@ -319,13 +320,22 @@ class DirectoryStore::Writer final : public ObjectWriter {
     if (object_.descriptor.is_directory) extractor_.extract_prefix(size_bytes);
   }
 
+  // Several parts may have been written over hours, so they are read back after the fingerprint is taken.
   std::vector<BlockingJob> begin_unpacking() override {
-    if (!object_.descriptor.is_directory) return {};
+    const bool has_several_parts = checksums_.count_writes() > 1;
+    if (!object_.descriptor.is_directory && !has_several_parts) return {};
     sync_file();
+    std::vector<BlockingJob> jobs;
+    if (has_several_parts) jobs = checksums_.create_read_back_jobs(file_system_, file_path_);
+    if (!object_.descriptor.is_directory) return jobs;
+    std::ranges::move(extractor_.create_read_back_jobs(), std::back_inserter(jobs));
     try {
-      return obt::begin_unpacking(file_system_, file_path_, staged_path_);
+      std::ranges::move(obt::begin_unpacking(file_system_, file_path_, staged_path_),
+                        std::back_inserter(jobs));
+      return jobs;
     } catch (const Error&) {
       check_file_fingerprint();  // Corruption is retried, whereas an invalid archive fails the transfer.
+      store_.run_jobs(jobs);
       throw;
     }
   }
@@ -384,6 +394,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   Path staged_path_;
   Path file_path_;  // Receives the object's bytes.
   MemberExtractor extractor_{file_system_, file_path_};
+  WriteChecksums checksums_;
   Bytes file_fingerprint_;
   std::mutex mutex_;
   std::optional<BulkWriter> writer_;
