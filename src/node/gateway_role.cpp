@@ -26,7 +26,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       reconciler_(agent_.context, agent_.router, archive_monitor_, log_recovery_, indexer_, catalog_,
                   archive.get_object_store(), publication_.get_publisher()),
       recovered_files_(agent_.context, archive.get_object_store()),
-      bases_(agent_.context, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
+      bases_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
              archive.get_object_store()),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
              sources_, shards_,

@@ -71,7 +71,7 @@ TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
   write_source_file("weights", std::string(3 * kMinimumPartBytes, 'w'));
   const Bytes bytes = pack_directory(source);
   SeededRandom name_source(1);
-  for (const std::string_view suffix : {"/file", ".tar", ".members/512"}) {
+  for (const std::string_view suffix : {"/file", ".tar", ".tar.members/512"}) {
     const auto store =
         create_directory_store({source.parent_path() / "store", "a"}, file_system, name_source);
     const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/file"});

@@ -19,10 +19,11 @@ std::string describe_base(const Manifest& manifest) {
 
 }  // namespace
 
-BaseTracker::BaseTracker(NodeContext& context, MessageRouter& router, Ledger& ledger,
+BaseTracker::BaseTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
                          StatusPublisher& statuses, FailureDetector& failures,
                          DecommissionList& decommissions, std::shared_ptr<ObjectStore> store)
     : context_(context),
+      peers_(peers),
       router_(router),
       ledger_(ledger),
       statuses_(statuses),
@@ -94,17 +95,25 @@ void BaseTracker::expire_waits() {
   }
 }
 
-// Every earlier push of the stream is final, so only later ones can need a pin. After a gap in the stream,
-// though, an earlier delta may still turn up and be recovered.
+// Every earlier push of the stream is final, so only later ones can need a pin.
 void BaseTracker::handle_outcome(const PublicationOutcome& outcome) {
-  if (outcome.state != TransferState::kVisible || !outcome.manifest.content) return;
+  const std::optional<Content>& content = outcome.manifest.content;
   const std::uint64_t oldest_sequence =
-      std::min(outcome.manifest.content->oldest_base_sequence, outcome.sequence);
-  if (oldest_sequence <= 1 && !outcome.is_order_unproven) return;
+      content ? std::min(content->oldest_base_sequence, outcome.sequence) : 0;
+  const bool must_retain = may_follow_lost_pushes(outcome);
+  if (oldest_sequence <= 1 && !must_retain) return;
   PinChange& change = pin_changes_[{outcome.node_name, outcome.manifest.stream}];
   change.oldest_base_sequence = oldest_sequence;
-  if (outcome.is_order_unproven) change.retained_end_sequence = outcome.sequence;
+  if (must_retain) change.retained_end_sequence = outcome.sequence;
   release_timer_.arm_after(0s);
+}
+
+// A delta that its node has lost with its disk may still turn up at a silent ground node, and be recovered.
+bool BaseTracker::may_follow_lost_pushes(const PublicationOutcome& outcome) const {
+  if (outcome.sequence <= 1 || outcome.manifest.position.index != 1) return false;
+  return !outcome.manifest.predecessor ||
+         !std::ranges::all_of(peers_.list_other_ground_nodes(),
+                              [this](NodeId node) { return peers_.is_open(node); });
 }
 
 // The streams take turns, so that one that fails delays no other for long.

@@ -11,8 +11,9 @@ namespace obt {
 
 class BaseTracker {
  public:
-  BaseTracker(NodeContext& context, MessageRouter& router, Ledger& ledger, StatusPublisher& statuses,
-              FailureDetector& failures, DecommissionList& decommissions, std::shared_ptr<ObjectStore> store);
+  BaseTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
+              StatusPublisher& statuses, FailureDetector& failures, DecommissionList& decommissions,
+              std::shared_ptr<ObjectStore> store);
 
   void handle_missing_base(CustodyEntry& entry);  // The publisher repeats it while the base is missing.
   void send_requests(NodeId orbital_node);
@@ -32,10 +33,12 @@ class BaseTracker {
   void fail_push(CustodyEntry& entry);
   void end_wait(TransferId id);
   void expire_waits();
+  bool may_follow_lost_pushes(const PublicationOutcome& outcome) const;
   void release_pins();
   void finish_release(const PinChange& change, const std::optional<Error>& error);
 
   NodeContext& context_;
+  const PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;
   StatusPublisher& statuses_;
