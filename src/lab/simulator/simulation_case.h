@@ -44,13 +44,13 @@ struct BaseFault {
   Duration time{};
 };
 
-enum class StoreFaultType { kRestore, kExpiry, kUnmount };
+enum class StoreFaultType { kRestore, kExpiry, kUnmount, kLostShards };
 
 struct StoreFault {
   StoreFaultType type = StoreFaultType::kRestore;
   Duration time{};
   Duration snapshot_time{};  // Of the backup, or of the newest records that expire.
-  Duration duration{};       // Of an unmount.
+  Duration duration{};       // Of an unmount, or until lost shards are put again.
 };
 
 struct StationDrain {

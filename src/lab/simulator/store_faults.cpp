@@ -33,8 +33,8 @@ void add_store_fault(SimulationCase& simulation_case, Duration time, SeededRando
   if (std::ranges::count(simulation_case.base_faults, BaseFaultType::kPrunedFiles, &BaseFault::type) > 0)
     return;
   const StoreFault fault{
-      random.draw_element<StoreFaultType>({kRestore, kRestore, kRestore, kExpiry, kUnmount}), time,
-      random.draw_duration(0s, time), random.draw_duration(10ms, 10s)};
+      random.draw_element<StoreFaultType>({kRestore, kRestore, kRestore, kExpiry, kUnmount, kLostShards}),
+      time, random.draw_duration(0s, time), random.draw_duration(10ms, 10s)};
   simulation_case.store_fault = fault;
   for (NodeId node = 1; node <= scenario.nodes.size(); ++node) {
     if (scenario.get_node(node).role != Role::kArchive) continue;
@@ -60,6 +60,7 @@ StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes
 
 void StoreFaults::apply_fault(const StoreFault& fault) {
   if (fault.type == StoreFaultType::kExpiry) return expire_records();
+  if (fault.type == StoreFaultType::kLostShards) return remove_shards(fault.duration);
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
     if (!disk_.get_status(root_ / "spill" / context_.cluster.get_node(gateway).name)) continue;
     context_.observation.faults.push_back({FaultType::kDiskLoss, gateway, fault.time, fault.time});
@@ -77,6 +78,19 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
     context_.scheduler.schedule_after(fault.duration, [this] { disk_.restore_snapshot(snapshot_, root_); });
   }
   publications_.cancel_release_audits();
+}
+
+void StoreFaults::remove_shards(Duration duration) {
+  const Path directory = root_ / "shards/data";
+  if (!disk_.get_status(directory)) return;
+  spdlog::info("FAULT the shards are lost for duration={:.3f}", to_seconds(duration));
+  for (const std::string& name : disk_.list_directory(directory)) {
+    const Path path = directory / name;
+    context_.scheduler.schedule_after(duration, [this, path, snapshot = disk_.take_snapshot(path)] {
+      disk_.restore_snapshot(snapshot, path);
+    });
+    disk_.restore_snapshot(nullptr, path);
+  }
 }
 
 // Like a lifecycle rule, it removes the records that existed at the snapshot's time. Such a rule takes days,

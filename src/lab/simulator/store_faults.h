@@ -19,6 +19,7 @@ class StoreFaults {
  private:
   void apply_fault(const StoreFault& fault);
   void expire_records();
+  void remove_shards(Duration duration);
   bool is_pending_in_orbit(const ObservedFile& file) const;
 
   SimulationContext& context_;
