@@ -10,6 +10,7 @@ namespace {
 // An object may be put, or put again, at any time.
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
+constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
 // A reply replaces those with a lower ticket number. For one number, its content is first unknown, then
 // missing or known.
@@ -137,7 +138,7 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
   }
   if (!error) return;
   spdlog::warn("event=shard_read_failed id={} error={}", to_string(entry.id), error->what());
-  if (!is_shard_lost(*error)) return;
+  if (!is_shard_lost(*error) && !is_persistent_device_error(entry, range, *error)) return;
   read_failures_.edit(entry) = {
       {ReasonCode::kDataLost,
        fmt::format(
@@ -146,6 +147,13 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
       range};
   schedule_retry(entry.id);
   availability_observers.notify_observers(entry);
+}
+
+bool ShardServer::is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error) {
+  if (error.get_code() != ErrorCode::kIo) return false;
+  DeviceError& known = device_errors_.edit(entry);
+  if ((IntervalSet(range) & known.range).empty()) known = {range, context_.get_time()};
+  return context_.get_time() - known.first_time >= kDeviceErrorTime;
 }
 
 void ShardServer::schedule_retry(const TransferId& id) {

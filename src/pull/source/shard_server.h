@@ -37,12 +37,17 @@ class ShardServer {
     Reason reason;
     Range range;
   };
+  struct DeviceError {
+    Range range;
+    MonotonicTime first_time;
+  };
 
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   bool is_lookup_complete);
   std::shared_ptr<PublishedPushReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
+  bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
   void retry_pulls();
@@ -55,6 +60,7 @@ class ShardServer {
   const Catalog& catalog_;
   const int encoder_thread_count_;
   EntryTable<std::shared_ptr<PublishedPushReader>> push_readers_{ledger_};
+  EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
