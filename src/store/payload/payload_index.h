@@ -99,7 +99,6 @@ class PayloadIndex {
   EventLoop& loop_;
   std::map<TransferId, SharedPayload> payloads_;
   std::uint64_t stored_bytes_ = 0;
-  std::uint64_t next_file_number_ = 1;
 
   std::set<TransferId> changed_ids_;
   std::vector<SharedPayload> removed_payloads_;
