@@ -8,6 +8,7 @@ namespace {
 // Beyond the credit that the node grants, so that only blind or misbehaving senders reach it.
 constexpr std::uint64_t kPendingBytesLimit = 512 * kMebibyte;
 constexpr std::size_t kMaximumUnverifiedManifests = 65'536;
+constexpr std::size_t kTargetUnverifiedManifests = 1024;
 // These bound what peers can make a ground node allocate, while no orbital node can exclude another.
 constexpr std::size_t kSharedEntryCount = 2 * kMaximumEntryCount;
 constexpr std::size_t kGuaranteedEntryCount = 4096;
@@ -17,6 +18,11 @@ constexpr std::size_t kGuaranteedEntryCount = 4096;
 BundleReceiver::BundleReceiver(NodeContext& context, MessageRouter& router, Ledger& ledger,
                                SignalSender& signals)
     : context_(context), router_(router), ledger_(ledger), signals_(signals) {
+  router_.add_handler<StatusRequest>([this](const MessageOrigin& origin, const StatusRequest& request) {
+    if (request.work_count == 0) return signals_.send_status(origin.node);
+    unconfirmed_work_counts_[origin.node] = request.work_count;
+    confirm_work(origin.node);
+  });
   router_.add_handler<ManifestList>([this](const MessageOrigin& origin, const ManifestList& list) {
     receive_manifests(origin.node, list.manifests, [] {});
   });
@@ -162,8 +168,15 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
         unverified_manifest_counts_[peer] -= manifest_count;
         context_.counters.invalid_messages += manifest_count - valid->size();
         for (const Manifest& manifest : *valid) accept_manifest(peer, manifest);
+        confirm_work(peer);
         callback();
       });
+}
+
+// Manifests can arrive faster than their signatures are verified, so the sender's window must cover that too.
+void BundleReceiver::confirm_work(NodeId peer) {
+  if (unverified_manifest_counts_[peer] > kTargetUnverifiedManifests) return;
+  if (const auto count = unconfirmed_work_counts_.extract(peer)) signals_.send_status(peer, count.mapped());
 }
 
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {

@@ -31,6 +31,7 @@ class BundleReceiver {
   void handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, Range range,
                             WriteOutcome outcome);
   void reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range);
+  void confirm_work(NodeId peer);
   void accept_manifest(NodeId peer, const Manifest& manifest);
 
   NodeContext& context_;
@@ -39,6 +40,7 @@ class BundleReceiver {
   SignalSender& signals_;
   std::map<NodeId, MonotonicTime> last_fragment_times_;
   std::map<NodeId, std::size_t> unverified_manifest_counts_;  // By peer.
+  std::map<NodeId, std::uint64_t> unconfirmed_work_counts_;
 };
 
 // The limit on an orbital node's transfers that are not final.

@@ -20,9 +20,6 @@ SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& pee
                            Ledger& ledger)
     : context_(context), link_(link), peers_(peers), router_(router), ledger_(ledger) {
   router_.add_handler<CustodyQuery>(std::bind_front(&SignalSender::handle_query, this));
-  router_.add_handler<StatusRequest>([this](const MessageOrigin& origin, const StatusRequest& request) {
-    send_status(origin.node, request.work_count);
-  });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
     if (const auto pending = pending_signals_.find(peer); pending != pending_signals_.end())
       pending->second.ids.clear();
