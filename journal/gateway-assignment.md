@@ -20,7 +20,7 @@ skewed load, every eighth node has four times the traffic. An extra move is betw
 
 With 1,024 nodes, rendezvous hashing gives 1.12, or 1.15 skewed, and the best alternative 1.09 skewed.
 
-## Decision
+## First decision
 
 Rendezvous hashing stays.
 
@@ -31,3 +31,31 @@ Rendezvous hashing stays.
   Publication stays safe, but only an owner posts that node's orders and mirrors its statuses, so they would wait until the
   upgrade ends. A fleet-wide switch has the same gap while the configuration is distributed.
 - Equal node counts remove only half of the imbalance under uneven traffic, and little at the scale that needs many gateways.
+
+## Second decision: bounded loads
+
+The target became 1.15 times the mean, and the wire format changed anyway, so nodes of two versions no longer had to agree.
+
+| Option | Why not |
+|---|---|
+| Node id modulo the gateway count | Ids such as 100, 200, 300 all land on two of eight gateways. |
+| Position in the list modulo the count | Removing one node or adding one gateway moves almost every node. |
+| Bounded loads over the gateways that are reachable now | Two gateways with different views can name each other as the owner. |
+| **Bounded loads over the configured gateways, then a fixed rotation** | Chosen. |
+
+Each node gets one ranking of all gateways, so forwarding always moves up that ranking. The k-th node of a gateway starts its
+other choices k positions further on, which spreads a failed gateway's nodes. A failure moves no other node; only a change of
+`cluster.toml` costs the four or so extra moves.
+
+`scenarios/eight_gateways` gives 1.00 times the mean, and 7 nodes against a mean of 6.9 with one gateway down. Skewed traffic
+stays at the 1.43 of the table. Balancing it needs measured loads that all ground nodes agree on, which was not built.
+
+## A gateway that runs but cannot publish
+
+Reachability alone kept a node at a gateway with expired credentials or a full disk. A gateway now says in its status that it
+cannot publish, and peers rank it last. It is not excluded: when the store is down for all, it still holds second copies.
+
+- Stations had counted on any live gateway to forward what it held. An impaired one may hold it in the store that it cannot
+  read, so they now send it again themselves.
+- A full local disk shows as no free space or as a commit that takes 3 s. The gateway then stays last for 5 s, because each
+  change of owner moves data.

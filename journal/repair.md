@@ -63,3 +63,20 @@ checker requires an outage within 10 s of the revocation.
 
 A station that is partitioned and then destroyed, with a whole pass on its disk, delays those files by ten times
 the pass.
+
+## The timeout follows the pass
+
+A 10 s gateway restart with a 10 MB station sent 110 MB for a 60 MB file. The guess was that the 2 s timeout was too short, but
+with one gateway nothing was sent twice. With two, no timeout was involved: the station switched gateways, stopped claiming
+what only the first one held, and the orbital node asked only the second.
+
+| Change | Bytes sent twice | Visible at |
+|---|---|---|
+| Before | 84% | 14.6 s |
+| Ranges that a station stops claiming are in doubt at every gateway, so the silent one's timeout applies | 0 | 17.2 s |
+
+Real processes, one run each. The file is later, because it waits for the restart while the link is idle.
+
+The base of 2 s became a quarter of the planned pass, which is 2 minutes at real scale, and the sum is capped there. Without the
+cap, a destroyed gateway that alone held 40 GB would have delayed the repair by 90 minutes. The cost is that a destroyed station
+delays its last fraction of a second of data by 2 minutes, unless an operator decommissions it.

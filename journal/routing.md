@@ -92,3 +92,25 @@ after a second of backlog. This was found by reading; it changed the refusals in
 Of 11,759 deadlines admitted on 600 random plans, one is missed (plan 168). The file's first transmission ended 0.48 s before
 the end of its pass, with loss in bursts of five packets, and one fragment's repair did not fit. The margin is 0.43 s at that rate.
 No finite margin excludes this, so it was not tuned to that seed.
+
+## Starvation under overload
+
+A 20 MB file never finished while 1 MB jobs, each in a new stream, arrived at 1.5 times the capacity. The first guess was a
+wrong virtual time. But exact equal shares starve it too: the number of busy streams grows linearly, so each one's bytes grow
+with the logarithm of the time, and 20 MB would take months.
+
+| Rule, beside exact virtual time | Result |
+|---|---|
+| Advance the virtual time by the bytes that overtake the oldest file | It also passes the tags of other waiting files. A small file at a station then waited 9.1 s. |
+| **Move only the oldest file ahead, once it has been overtaken by its own size** | The small file waits 0.2 s. |
+
+The 20 MB file is now visible at 43 s; half of the link would take about 30 s. In `checkpoint_among_jobs` the checkpoint is
+visible at 29 s, and the jobs pay for it: 61 instead of 78 finish.
+
+## Fair shares at stations
+
+Stations forwarded the oldest file first, so a 20 kB file waited 50 s behind checkpoints in `small_file_behind_backlog`. With the
+same `FairQueue`, keyed by node and stream, it takes 0.2 s, and the median of all files falls from 42.5 to 34.3 s.
+
+Shares by stream let one node take the backhaul with thousands of streams. A second level of queueing would fix that exactly.
+Hashing a long queue's streams into 16 shares takes three lines, and bounds the state too.

@@ -131,6 +131,32 @@ TEST_P(SimulatedCustodyTest, ThinBackhaulRefusesNoPushDuringAnArchiveOutage) {
     EXPECT_EQ(to_string(row.state), "visible") << row.reason;
 }
 
+TEST_P(SimulatedCustodyTest, EightGatewaysGetEqualLoads) {
+  std::map<NodeId, std::uint64_t> stored_bytes;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    for (const NodeId gateway : context.cluster.list_nodes(Role::kArchive))
+      stored_bytes[gateway] = nodes.at(gateway).get_engine().get_snapshot().counters.at("stored_bytes");
+  };
+  for (const RowOutcome& row : run_scenario("eight_gateways").rows) EXPECT_EQ(row.state, RowState::kVisible);
+  const double mean_bytes = 48.0 * scenario.transfers.front().size_bytes / 8;
+  for (const auto& [gateway, size_bytes] : stored_bytes) EXPECT_LE(size_bytes, 1.15 * mean_bytes);
+}
+
+TEST_P(SimulatedCustodyTest, NodeWithManyStreamsDoesNotTakeTheBackhaul) {
+  scenario.nodes[kStation - 1].backhaul = BitRate::from_mbps(1);
+  scenario.nodes.push_back({"sat-2", Role::kOrbital});
+  const auto other_satellite = static_cast<NodeId>(scenario.nodes.size());
+  add_pass(kStation, 1s, 15s);
+  add_pass(kStation, 12s, 80s);
+  scenario.plan.back().node = scenario.contacts.back().node = other_satellite;
+  for (int index = 0; index < 3000; ++index)
+    scenario.transfers.push_back({0s, kSatellite, Direction::kPush, fmt::format("job-{}", index), 2000});
+  scenario.transfers.push_back({13s, other_satellite, Direction::kPush, "stream", 10'000});
+  const Report report = run_fleet();
+  EXPECT_GT(report.metrics.push_latency->maximum, 50s);
+  EXPECT_LT(report.rows.back().visible_time.value_or(1h), 20s);
+}
+
 // With half of the downlink, the checkpoint would be complete at 26 s.
 TEST_P(SimulatedCustodyTest, NewStreamsDoNotStarveALargeFile) {
   EXPECT_LT(run_scenario("checkpoint_among_jobs").rows.front().visible_time.value_or(1h), 33s);
