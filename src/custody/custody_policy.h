@@ -15,6 +15,7 @@ class CustodyPolicy {
   virtual bool admit_manifest(const Manifest& manifest) = 0;
   virtual bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) = 0;
   virtual bool is_released(const TransferId& id) const = 0;
+  virtual bool is_decommissioned(NodeId /*node*/) const { return false; }
   // The storage for further fragments from `peer`.
   virtual std::uint64_t get_credit_bytes(NodeId peer) const = 0;
   virtual void complete_status(NodeId /*peer*/, PeerStatus& /*status*/) const {}
@@ -30,8 +31,6 @@ class CustodyPolicy {
     return {};
   }
   virtual SendRank get_rank(const CustodyEntry& entry, NodeId peer) const = 0;  // Lowest goes first.
-  // The node that will announce that the node's transfers are final, or kNoNode if none is reachable.
-  virtual NodeId get_gateway(NodeId orbital_node) const = 0;
 
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
   // Returns false, without calling back, if the payload comes from the custody store.

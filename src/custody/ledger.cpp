@@ -28,7 +28,6 @@ Ledger::Ledger(NodeContext& context) : context_(context) {
     if (entry != nullptr) entry->descriptor = descriptor;
   }
   for (const auto& [id, entry] : entries_) raise_events(entry, kAllEntryEvents);
-  subscribe(kAllEntryEvents, [this](CustodyEntry& entry) { change_observers.notify_observers(entry); });
 }
 
 CustodyEntry* Ledger::find_entry(const TransferId& id) {

@@ -61,14 +61,6 @@ class Ledger {
   ObserverList<const CustodyEntry&>
       erase_observers;  // For EntryTable, which release_observers may still read.
 
-  // Superseded by subscribe(), raise_event() and save_entry().
-  ObserverList<CustodyEntry&> change_observers;
-  void schedule_notification(const CustodyEntry& entry) { raise_events(entry, kAllEntryEvents); }
-  void mark_changed(const CustodyEntry& entry) {
-    save_entry(entry);
-    schedule_notification(entry);
-  }
-
  private:
   struct Subscription {
     EntryEvents events;

@@ -134,6 +134,9 @@ void SignalSender::handle_query(const MessageOrigin& origin, const CustodyQuery&
       signal.query_nonce = nonce;
       if (context_.is_gateway(context_.self) && context_.is_orbital(peer)) {
         signal.silent_nodes = peers_.list_silent_ground_nodes();
+        for (auto& [node, silence] : signal.silent_nodes) {
+          if (context_.policy->is_decommissioned(node)) silence = Duration::max();
+        }
       }
       router_.send_message(peer, signal);
     });

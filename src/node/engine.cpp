@@ -9,7 +9,7 @@
 #include "node/transmit_inhibit.h"
 #include "node/write_watchdog.h"
 #include "publication/gateway_store.h"
-#include "transfer/gateway/plan_issuer.h"
+#include "transfer/plan_issuer.h"
 
 namespace obt {
 namespace {

@@ -38,11 +38,9 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_) {
-  agent_.ledger.change_observers.add_observer(std::bind_front(&GatewayRole::handle_change, this));
+  agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
-  agent_.peers.ownership_observers.add_observer([this] {
-    for (auto& [id, entry] : agent_.ledger.get_entries()) agent_.ledger.schedule_notification(entry);
-  });
+  agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
   sources_.report_observers.add_observer(std::bind_front(&CommandDispatcher::send_commands, &commands_));
   connect_pushes();
   connect_pulls();
@@ -112,7 +110,8 @@ void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback
   if (forward_to_owner(id, {.is_abandonment_requested = true}, callback)) return;
   if (CustodyEntry* entry = agent_.ledger.find_entry(id)) {
     entry->is_abandonment_requested = true;
-    agent_.ledger.mark_changed(*entry);
+    agent_.ledger.save_entry(*entry);
+    agent_.ledger.raise_event(*entry, EntryEvent::kRequestChanged);
     const bool is_decidable = entry->manifest || failures_.has_source_lost(*entry);
     if (entry->direction == Direction::kPush && is_decidable)
       return statuses_.reply_when_final(id, std::move(callback));
@@ -136,7 +135,8 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
   if (forward_to_owner(id, {.requested_priority = priority}, callback)) return;
   if (CustodyEntry* entry = agent_.ledger.find_entry(id)) {
     entry->requested_priority = priority;
-    agent_.ledger.mark_changed(*entry);
+    agent_.ledger.save_entry(*entry);
+    agent_.ledger.raise_event(*entry, EntryEvent::kRequestChanged);
   }
   statuses_.reply_when_durable(id, std::move(callback));
 }
@@ -171,7 +171,7 @@ std::vector<NodeSummary> GatewayRole::list_summaries() const {
 }
 
 // A gateway that is not the owner forwards, like any custodian.
-void GatewayRole::handle_change(const CustodyEntry& entry) {
+void GatewayRole::offer_to_owner(const CustodyEntry& entry) {
   const NodeId owner = get_gateway(entry.orbital_node);
   if (agent_.peers.is_open(owner)) agent_.flows.get_flow(owner).offer_entry(entry);
 }

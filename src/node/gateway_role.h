@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/outcome_reconciler.h"
+#include "node/node_role.h"
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
 #include "push/relay/copy_rebuilder.h"
@@ -11,7 +12,6 @@
 #include "push/sink/recovered_files.h"
 #include "status/fleet_mirror.h"
 #include "transfer/command_dispatcher.h"
-#include "transfer/node_role.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -43,16 +43,17 @@ class GatewayRole final : public TransferEndpoint {
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
     rebuilder_.complete_claim(entry, recipient, claim);
   }
+  bool is_decommissioned(NodeId node) const override { return decommissions_.is_gone(node); }
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
   SendRank get_rank(const CustodyEntry& entry, NodeId peer) const override {
     // A pull may be needed in a pass, whereas a push has already reached a gateway.
     return {entry.direction == Direction::kPull ? demands_.get_rank(entry, peer) : INT64_MAX - 1};
   }
-  NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
+  NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
   bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
 
-  void handle_change(const CustodyEntry& entry);
+  void offer_to_owner(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
   void apply_predecessor_abandonment(CustodyEntry& entry);
@@ -105,6 +106,8 @@ class GatewayRole final : public TransferEndpoint {
   PullSource pulls_;
   CommandDispatcher commands_;
   FleetMirror mirror_;
+  LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,
+                         std::bind_front(&GatewayRole::offer_to_owner, this)};
 };
 
 }  // namespace obt

@@ -13,6 +13,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
       bases_(agent_.context, services.file_system, agent_.ledger, agent_.storage,
              services.encoder_thread_count),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
+  intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();
     if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/outcome_witness.h"
+#include "node/node_role.h"
 #include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
 #include "push/source/base_supplier.h"
@@ -10,7 +11,6 @@
 #include "push/source/push_intake.h"
 #include "status/ground_reporter.h"
 #include "transfer/messages.h"
-#include "transfer/node_role.h"
 
 namespace obt {
 
@@ -41,7 +41,7 @@ class OrbitalRole final : public TransferEndpoint {
     return downlink_.select_fallback_ranges(entry, peer);
   }
   SendRank get_rank(const CustodyEntry& entry, NodeId) const override { return schedule_.get_rank(entry); }
-  NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
+  NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry);
   void abandon_push(CustodyEntry& entry);
@@ -67,8 +67,8 @@ class OrbitalRole final : public TransferEndpoint {
   Inbox inbox_;
   ChainWriter chain_{agent_.context, agent_.peers, agent_.router};
   BaseCache bases_;
-  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_, statuses_,
-                     schedule_,      registry_,    inbox_space_,   bases_};
+  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,
+                     statuses_,      schedule_,    registry_,      bases_};
   BaseSupplier base_supplier_{agent_.context, agent_.router, agent_.ledger, catalog_, bases_, intake_};
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                              agent_.claims,  agent_.flows, schedule_};

@@ -3,10 +3,10 @@
 
 #include <deque>
 
+#include "node/node_role.h"
 #include "pull/cache/shard_cache.h"
 #include "push/relay/push_forwarder.h"
 #include "push/relay/signal_merger.h"
-#include "transfer/node_role.h"
 
 namespace obt {
 
@@ -31,7 +31,7 @@ class StationRole final : public NodeRole {
     return entry.direction == Direction::kPush ? forwarder_.get_rank(entry)
                                                : SendRank{demands_.get_rank(entry, peer)};
   }
-  NodeId get_gateway(NodeId orbital_node) const override { return agent_.peers.select_gateway(orbital_node); }
+  NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
 
   std::uint64_t get_acceptable_bytes(NodeId peer, Direction direction) const;
   void release_empty_pushes(NodeId peer, const CustodySignal& signal);

@@ -27,7 +27,6 @@ struct CustodyFixture : testing::Test {
     const Manifest* select_manifest(const CustodyEntry&, NodeId) const override { return nullptr; }
     IntervalSet select_ranges(const CustodyEntry&, NodeId) const override { return {}; }
     SendRank get_rank(const CustodyEntry&, NodeId) const override { return {}; }
-    NodeId get_gateway(NodeId) const override { return kNoNode; }
   };
 
   struct Process final : DatagramSocket {

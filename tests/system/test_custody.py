@@ -55,6 +55,29 @@ def test_gateway_restart_causes_no_repair_from_orbit(run_lab):
     assert report["duplicate_fraction"] < 0.02
 
 
+def test_decommission_ends_the_wait_for_a_silent_station(start_cluster, tmp_path):
+    cluster = start_cluster(
+        nodes=["sat-01", "gs-01", "gs-02", "archive-1"],
+        contacts=["sat-01,gs-01,0,3600,50,10,0,10,1", "sat-01,gs-02,0,3600,50,10,0,10,1"],
+    )
+    for node in ("archive-1", "gs-02"):
+        cluster.kill_node(node)
+    transfer = push_bytes(cluster, tmp_path / "file", 100_000)
+    wait_until(lambda: cluster.run_json("sat-01", "status", transfer["id"])["custody_bytes"] >= 100_000)
+    cluster.kill_node("gs-01")
+    for node in ("archive-1", "gs-02"):
+        cluster.restart_node(node)
+
+    wait_until(
+        lambda: (
+            cluster.run_command("archive-1", "decommission", "gs-01", expected_status=None).returncode == 0
+        )
+    )
+
+    # The repair timeout for this plan is 120 s.
+    cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", "60s")
+
+
 def test_healthy_gateway_takes_over_from_one_that_is_cut_off_from_s3(minio, start_cluster, tmp_path):
     gateways = ["archive-1", "archive-2"]
     cluster = start_cluster(

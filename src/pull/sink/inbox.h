@@ -6,10 +6,10 @@
 #include "pull/messages.h"
 #include "pull/reply_table.h"
 #include "pull/sink/inbox_bases.h"
+#include "pull/sink/inbox_space.h"
 #include "pull/sink/pull_queue.h"
 #include "pull/sink/ticket_store.h"
-#include "transfer/orbital/inbox_space.h"
-#include "transfer/orbital/transfer_registry.h"
+#include "transfer/transfer_registry.h"
 
 namespace obt {
 

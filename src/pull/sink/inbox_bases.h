@@ -2,8 +2,8 @@
 #pragma once
 
 #include "publication/publisher.h"
+#include "pull/sink/inbox_space.h"
 #include "status/submission.h"
-#include "transfer/orbital/inbox_space.h"
 
 namespace obt {
 

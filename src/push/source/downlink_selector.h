@@ -5,7 +5,7 @@
 #include "custody/entry_table.h"
 #include "custody/flow_table.h"
 #include "custody/ledger_scan.h"
-#include "transfer/orbital/transfer_schedule.h"
+#include "transfer/transfer_schedule.h"
 
 namespace obt {
 

@@ -12,7 +12,7 @@ constexpr Duration kStorageTimeoutInContact = 3s;
 
 PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage,
                        ChainWriter& chain, StatusPublisher& statuses, TransferSchedule& schedule,
-                       TransferRegistry& registry, InboxSpace& inbox_space, BaseCache& bases)
+                       TransferRegistry& registry, BaseCache& bases)
     : context_(context),
       peers_(peers),
       storage_(storage),
@@ -20,7 +20,6 @@ PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudg
       statuses_(statuses),
       schedule_(schedule),
       registry_(registry),
-      inbox_space_(inbox_space),
       bases_(bases) {}
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
@@ -94,7 +93,7 @@ bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCall
 void PushIntake::request_storage(StorageRequest request) {
   if (serve_storage_request(request)) return;
   storage_requests_.push_back(std::move(request));
-  inbox_space_.recount_files();
+  shortage_observers.notify_observers();
   storage_timer_.arm_after(kStoragePollInterval);
 }
 

@@ -5,8 +5,7 @@
 
 #include "push/source/base_cache.h"
 #include "push/source/chain_writer.h"
-#include "transfer/orbital/inbox_space.h"
-#include "transfer/orbital/transfer_registry.h"
+#include "transfer/transfer_registry.h"
 
 namespace obt {
 
@@ -16,13 +15,15 @@ class PushIntake {
 
   PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage, ChainWriter& chain,
              StatusPublisher& statuses, TransferSchedule& schedule, TransferRegistry& registry,
-             InboxSpace& inbox_space, BaseCache& bases);
+             BaseCache& bases);
 
   void begin_push(const Submission& submission, const std::function<void(PushStart)>& callback);
   void extend_push(const Writer& writer, std::uint64_t total_bytes,
                    const std::function<void(std::optional<TransferStatus>)>& callback);
   void commit_push(const Writer& writer, const StatusCallback& callback);
   void cancel_push(const Writer& writer);
+
+  ObserverList<> shortage_observers;  // A push has begun to wait for storage.
 
  private:
   struct Upload {
@@ -50,7 +51,6 @@ class PushIntake {
   StatusPublisher& statuses_;
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
-  InboxSpace& inbox_space_;
   BaseCache& bases_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;

@@ -1,4 +1,4 @@
-#include "transfer/gateway/plan_issuer.h"
+#include "transfer/plan_issuer.h"
 
 #include <charconv>
 

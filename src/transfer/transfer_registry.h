@@ -2,8 +2,8 @@
 #pragma once
 
 #include "custody/claim_tracker.h"
-#include "transfer/orbital/transfer_schedule.h"
 #include "transfer/transfer_factory.h"
+#include "transfer/transfer_schedule.h"
 
 namespace obt {
 

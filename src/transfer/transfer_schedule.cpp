@@ -1,4 +1,4 @@
-#include "transfer/orbital/transfer_schedule.h"
+#include "transfer/transfer_schedule.h"
 
 #include "config/text_values.h"
 #include "transfer/transfer_factory.h"

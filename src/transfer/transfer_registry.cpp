@@ -1,4 +1,4 @@
-#include "transfer/orbital/transfer_registry.h"
+#include "transfer/transfer_registry.h"
 
 #include "store/node_records.h"
 

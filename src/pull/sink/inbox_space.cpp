@@ -1,4 +1,4 @@
-#include "transfer/orbital/inbox_space.h"
+#include "pull/sink/inbox_space.h"
 
 namespace obt {
 namespace {
