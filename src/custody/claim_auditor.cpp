@@ -202,13 +202,29 @@ bool ClaimAuditor::is_query_recent(std::uint64_t nonce) const {
   return nonce >= first_recent_nonce_ && context_.loop.get_time() - last_query_time_ <= kMaximumQueryGap;
 }
 
+std::vector<NodeId> ClaimAuditor::list_other_custodians(NodeId gateway,
+                                                        std::span<const TransferId> ids) const {
+  if (!context_.is_orbital(context_.self) || !context_.is_gateway(gateway)) return {};
+  std::set<NodeId> custodians;
+  for (const TransferId& id : ids) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr) continue;
+    for (const auto& [peer, progress] : entry->peers) {
+      if (peer != gateway && progress.is_custodian() && !peers_.is_open(peer)) custodians.insert(peer);
+    }
+  }
+  return {custodians.begin(), custodians.end()};
+}
+
 void ClaimAuditor::send_query(NodeId custodian, std::span<const TransferId> ids) {
   ++last_nonce_;
   if (!is_query_recent(last_nonce_)) first_recent_nonce_ = last_nonce_;
   last_query_time_ = context_.loop.get_time();
   while (!ids.empty()) {
     const std::span batch = ids.first(std::min(ids.size(), kMaximumIdsPerMessage));
-    router_.send_message(custodian, CustodyQuery{last_nonce_, {batch.begin(), batch.end()}});
+    router_.send_message(
+        custodian,
+        CustodyQuery{last_nonce_, {batch.begin(), batch.end()}, list_other_custodians(custodian, batch)});
     ids = ids.subspan(batch.size());
   }
 }

@@ -42,6 +42,7 @@ class ClaimAuditor {
   // Queues the due audits and, given a stale_time, those of the custodians and the gateway that have not
   // replied since. Returns whether it queued any.
   bool queue_audits(const CustodyEntry& entry, std::optional<MonotonicTime> stale_time);
+  std::vector<NodeId> list_other_custodians(NodeId gateway, std::span<const TransferId> ids) const;
   void send_queued_audits(NodeId custodian, AuditQueue& queue);
 
   NodeContext& context_;

@@ -83,6 +83,17 @@ std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {
   return std::min(memory_bytes, context_.policy->get_credit_bytes(peer)) / kLoadUnitBytes;
 }
 
+std::map<NodeId, Duration> SignalSender::measure_silences(std::span<const NodeId> nodes) const {
+  std::map<NodeId, Duration> silences;
+  for (const NodeId node : nodes) {
+    if (peers_.is_open(node)) continue;
+    const bool is_gone =
+        context_.cluster.find_node(node) == nullptr || context_.policy->is_decommissioned(node);
+    silences[node] = is_gone ? Duration::max() : peers_.get_observed_silence(node);
+  }
+  return silences;
+}
+
 void SignalSender::flush_signals() {
   const MonotonicTime now = context_.loop.get_time();
   std::erase_if(pending_signals_, [&](const auto& item) {
@@ -123,23 +134,20 @@ void SignalSender::send_pending_signal(NodeId peer, PendingSignal& pending) {
 
 void SignalSender::handle_query(const MessageOrigin& origin, const CustodyQuery& query) {
   const NodeId peer = origin.node;
-  if (query.ids.size() > kMaximumIdsPerMessage || pending_query_counts_[peer] == kMaximumPendingQueries)
+  if (std::max(query.ids.size(), query.custodians.size()) > kMaximumIdsPerMessage ||
+      pending_query_counts_[peer] == kMaximumPendingQueries)
     return;
   ++pending_query_counts_[peer];
   query_observers.notify_observers(peer, query);
   // The first commit drains pending writes, so that the reply covers every fragment that preceded the query.
   ledger_.commit_changes([this, peer, query] {
-    prepare_signal(peer, query.ids, [this, peer, nonce = query.nonce](CustodySignal& signal) {
-      --pending_query_counts_[peer];
-      signal.query_nonce = nonce;
-      if (context_.is_gateway(context_.self) && context_.is_orbital(peer)) {
-        signal.silent_nodes = peers_.list_silent_ground_nodes();
-        for (auto& [node, silence] : signal.silent_nodes) {
-          if (context_.policy->is_decommissioned(node)) silence = Duration::max();
-        }
-      }
-      router_.send_message(peer, signal);
-    });
+    prepare_signal(peer, query.ids,
+                   [this, peer, nonce = query.nonce, custodians = query.custodians](CustodySignal& signal) {
+                     --pending_query_counts_[peer];
+                     signal.query_nonce = nonce;
+                     signal.silent_nodes = measure_silences(custodians);
+                     router_.send_message(peer, signal);
+                   });
   });
 }
 

@@ -32,6 +32,7 @@ class SignalSender {
 
   Holding describe_holding(NodeId recipient, const TransferId& id);
   std::uint64_t compute_credit_units(NodeId peer) const;
+  std::map<NodeId, Duration> measure_silences(std::span<const NodeId> nodes) const;
   void flush_signals();
   void send_pending_signal(NodeId peer, PendingSignal& pending);
   void handle_query(const MessageOrigin& origin, const CustodyQuery& query);

@@ -106,7 +106,8 @@ struct CustodySignal {
   std::uint64_t query_nonce = 0;  // 0 if unsolicited.
   std::uint64_t credit_units = 0;
   std::vector<Holding> holdings;
-  std::map<NodeId, Duration> silent_nodes;  // In a gateway's reply: ground nodes that it does not hear.
+  // In a gateway's reply: the custodians that it does not hear. Duration::max() means gone for good.
+  std::map<NodeId, Duration> silent_nodes;
 
   OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes)
 };
@@ -115,8 +116,9 @@ struct CustodyQuery {
   static constexpr MessageType kType = MessageType::kCustodyQuery;
   std::uint64_t nonce = 0;
   std::vector<TransferId> ids;
+  std::vector<NodeId> custodians;  // From orbit to a gateway: whose silence to report.
 
-  OBT_FIELDS(nonce, ids)
+  OBT_FIELDS(nonce, ids, custodians)
 };
 
 // A fragment arrived and was not taken into custody.

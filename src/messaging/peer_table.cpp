@@ -55,14 +55,11 @@ std::vector<NodeId> PeerTable::list_other_ground_nodes() const {
   return nodes;
 }
 
-std::map<NodeId, Duration> PeerTable::list_silent_ground_nodes() const {
+Duration PeerTable::get_observed_silence(NodeId peer) const {
   Duration connected_time{};
-  for (const NodeId peer : open_peers_) connected_time = std::max(connected_time, get_state_age(peer));
-  std::map<NodeId, Duration> silences;
-  for (const NodeId node : list_other_ground_nodes()) {
-    if (!is_open(node)) silences[node] = std::min(get_silence(node), connected_time);
-  }
-  return silences;
+  for (const NodeId open_peer : open_peers_)
+    connected_time = std::max(connected_time, get_state_age(open_peer));
+  return std::min(get_silence(peer), connected_time);
 }
 
 const PeerStatus* PeerTable::find_status(NodeId peer) const {

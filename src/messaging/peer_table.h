@@ -28,7 +28,7 @@ class PeerTable {
   Duration get_silence(NodeId peer) const { return is_open(peer) ? 0s : get_state_age(peer); }
   std::vector<NodeId> list_other_ground_nodes() const;
   // Counts only the time in which this node has heard some ground node, and so was not cut off itself.
-  std::map<NodeId, Duration> list_silent_ground_nodes() const;
+  Duration get_observed_silence(NodeId peer) const;
   const PeerStatus* find_status(NodeId peer) const;  // Of the open contact.
   // The gateway that owns the orbital node, or kNoNode if none is reachable. On the ground it is the node's
   // most

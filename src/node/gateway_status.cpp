@@ -70,6 +70,14 @@ void GatewayRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
   } else if (status.custody_bytes == size_bytes) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kInGroundCustody, "in custody at stations, on its way to the archive"};
+    for (const CustodianStatus& custodian : status.custodians) {
+      if (custodian.node == entry.orbital_node || agent_.peers.is_open(custodian.node) ||
+          (custodian.ranges - agent_.ledger.get_held_ranges(entry)).empty())
+        continue;
+      status.reason = {
+          ReasonCode::kWaitingForSilentNode,
+          fmt::format("in custody at {}, which is silent", agent_.context.get_name(custodian.node))};
+    }
   }
 }
 

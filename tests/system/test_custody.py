@@ -2,8 +2,10 @@
 
 import itertools
 import os
+import re
 import shutil
 
+import pytest
 from lab_support import start_obt, wait_until
 from s3_support import FaultyProxy, format_archive_settings
 
@@ -55,7 +57,8 @@ def test_gateway_restart_causes_no_repair_from_orbit(run_lab):
     assert report["duplicate_fraction"] < 0.02
 
 
-def test_decommission_ends_the_wait_for_a_silent_station(start_cluster, tmp_path):
+@pytest.mark.parametrize("action", ["decommission", "remove"])
+def test_operator_ends_the_wait_for_a_silent_station(start_cluster, tmp_path, action):
     cluster = start_cluster(
         nodes=["sat-01", "gs-01", "gs-02", "archive-1"],
         contacts=["sat-01,gs-01,0,3600,50,10,0,10,1", "sat-01,gs-02,0,3600,50,10,0,10,1"],
@@ -65,14 +68,17 @@ def test_decommission_ends_the_wait_for_a_silent_station(start_cluster, tmp_path
     transfer = push_bytes(cluster, tmp_path / "file", 100_000)
     wait_until(lambda: cluster.run_json("sat-01", "status", transfer["id"])["custody_bytes"] >= 100_000)
     cluster.kill_node("gs-01")
+    if action == "remove":
+        tables = re.split(r"(?m)^(?=\[)", cluster.cluster_file.read_text())
+        cluster.cluster_file.write_text("".join(table for table in tables if "gs-01" not in table))
+        plan_file = cluster.cluster_file.with_name("plan.csv")
+        plan_file.write_text(re.sub(r".*gs-01.*\n", "", plan_file.read_text()))
     for node in ("archive-1", "gs-02"):
         cluster.restart_node(node)
-
-    wait_until(
-        lambda: (
-            cluster.run_command("archive-1", "decommission", "gs-01", expected_status=None).returncode == 0
+    if action == "decommission":
+        wait_until(
+            lambda: not cluster.run_command("archive-1", action, "gs-01", expected_status=None).returncode
         )
-    )
 
     # The repair timeout for this plan is 120 s.
     cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", "60s")

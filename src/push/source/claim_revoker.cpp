@@ -52,7 +52,7 @@ void ClaimRevoker::count_exclusive_bytes(const CustodyEntry& entry) {
 }
 
 bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) const {
-  if (ground_silence == Duration::max()) return true;  // It is decommissioned.
+  if (ground_silence == Duration::max()) return true;
   const auto exclusive = exclusive_bytes_.find(custodian);
   const std::uint64_t size_bytes = exclusive == exclusive_bytes_.end() ? 0 : exclusive->second.get_total();
   const Duration silence = std::min(ground_silence, peers_.get_silence(custodian));
