@@ -157,7 +157,7 @@ def test_tracker_releases_each_checkpoint_once(
     training.write_files(name_format.format(110), {"rank_0.pt": TORCH_BYTES})  # The job crashes here.
     assert training.watch_once(*arguments) == [name_format.format(90), name_format.format(100)]
     save_step(120)
-    assert training.watch_once(*arguments) == [name_format.format(120)]
+    assert training.watch_once(*arguments, expected_status=5) == [name_format.format(120)]
     assert "only 1 of the 2 files" in training.messages
 
 
