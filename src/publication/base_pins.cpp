@@ -73,7 +73,30 @@ std::unique_ptr<ObjectWriter> BasePins::add_pin(std::unique_ptr<ObjectWriter> wr
 }
 
 void BasePins::read_range(const BaseFile& base, std::uint64_t offset, MutableByteView bytes) const {
-  store_.read_range(describe_pin(base.sequence, base.sha256).key, offset, bytes);
+  try {
+    store_.read_range(describe_pin(base.sequence, base.sha256).key, offset, bytes);
+  } catch (const Error& error) {
+    // The pin is not replaced, because the error may pass and the pin may be the last copy.
+    if (error.get_code() != ErrorCode::kIo || !read_visible_range(base, offset, bytes)) throw;
+  }
+}
+
+bool BasePins::read_visible_range(const BaseFile& base, std::uint64_t offset, MutableByteView bytes) const {
+  const auto append_chunk = [&](ByteView chunk) {
+    const std::size_t count = std::min(chunk.size(), bytes.size());
+    std::copy_n(chunk.data(), count, bytes.data());
+    bytes = bytes.subspan(count);
+  };
+  return can_read([&] {
+           store_.read_object_range(describe_visible_file(base), {offset, offset + bytes.size()},
+                                    append_chunk);
+         }) &&
+         bytes.empty();
+}
+
+ObjectDescriptor BasePins::describe_visible_file(const BaseFile& base) const {
+  return {format_object_key(visible_prefix_, stream_, base.sequence, base.name), base.sha256,
+          base.is_directory};
 }
 
 bool BasePins::has_pin(const BaseFile& base) const {
@@ -106,11 +129,9 @@ PinRestoration BasePins::restore_pin(const BaseFile& base) const {
 }
 
 void BasePins::copy_visible_file(const BaseFile& base, const std::string& staging_name) const {
-  const ObjectDescriptor file{format_object_key(visible_prefix_, stream_, base.sequence, base.name),
-                              base.sha256, base.is_directory};
   const auto writer = store_.begin_object(staging_name, describe_pin(base.sequence, base.sha256));
   write_verified_parts(*writer, base.size_bytes, base.sha256,
-                       [&](const ByteSink& sink) { store_.read_object(file, sink); });
+                       [&](const ByteSink& sink) { store_.read_object(describe_visible_file(base), sink); });
   expose_pin(store_, *writer);
 }
 

@@ -28,6 +28,8 @@ class BasePins {
   void remove_pins_before(std::uint64_t sequence) const;
 
  private:
+  bool read_visible_range(const BaseFile& base, std::uint64_t offset, MutableByteView bytes) const;
+  ObjectDescriptor describe_visible_file(const BaseFile& base) const;
   std::string get_stream_key() const;
   ObjectDescriptor describe_pin(std::uint64_t sequence, const Sha256Digest& sha256) const;
   std::optional<Sha256Digest> hash_pin(const ObjectDescriptor& pin) const;
