@@ -39,3 +39,27 @@ includes the request and publication.
 | Random | 11,000,000 | 11,000,000 | 4.99 s | 17.6 |
 | Prose | 39,952,321 | 11,072,070 | 5.43 s | 58.8 |
 | Code | 22,944,616 | 3,516,941 | 1.84 s | 99.9 |
+
+## bzip3 replaces zstd
+
+Block sorting gains more than any zstd level. The code corpus is now 23.4 MB, and the tokens are the prose in a vocabulary of 50,257 as uint16 (22.0 MB).
+
+| Ratio | zstd -9 | bzip3, 8 MiB | 16 MiB | **32 MiB** | Over zstd -9 |
+|---|---|---|---|---|---|
+| Prose | 3.61 | 4.97 | 5.10 | 5.23 | 1.449 |
+| Code | 6.50 | 7.97 | 8.07 | 8.13 | 1.250 |
+| Tokens | 2.12 | 2.57 | 2.63 | 2.69 | 1.272 |
+
+A state takes six times its block, so a process runs two at most. With 160 MB of prose the gateway peaked at 493 MiB and the node at 452 MiB. Each block
+is now sampled by itself, so an incompressible start no longer matters.
+
+The price is latency. One run each at 20 Mbit/s, on a machine with four times more runnable threads than cores:
+
+| Seconds; zstd, then bzip3 | `put` | On the uplink | Until visible |
+|---|---|---|---|
+| Prose, 40 MB | 1.4; 34 | 5.1; 3.6 | 5.1; 26 |
+| Code | 0.6; 10 | 1.8; 1.6 | 1.8; 7.2 |
+| Tokens | 0.9; 21 | 4.7; 3.9 | 4.8; 7.8 |
+| Prose, 160 MB | 2.2; 29 | 19.5; 13.5 | 20; 24 |
+
+The uplink is the scarce resource and decoding continues after the pass, so bzip3 is the default.
