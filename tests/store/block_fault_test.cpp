@@ -110,6 +110,18 @@ TEST_P(BlockFaultTest, ReceivedPayloadDropsTheDamagedRangesAndStoresThemAgain) {
   }
 }
 
+TEST_P(BlockFaultTest, StagedPayloadWhoseRecordsAreLostIsStoredAgain) {
+  SimulatedFileSystem gateway_disk;
+  StoreProcess process(gateway_disk);
+  const Fragment payload = generate_payload(2, kFilePayloadBytes);
+  process.write_fragment(payload);
+  gateway_disk.create_hard_link(kDataPath, "/staged");
+  gateway_disk.damage_block(Path(kDataPath).replace_extension("states"), 0, GetParam());
+  EXPECT_FALSE(process.read_fragment(payload.descriptor.id, payload.get_range()));
+  EXPECT_EQ(process.write_fragment(payload), WriteOutcome::kDurable);
+  EXPECT_TRUE(process.can_read(payload, payload.get_range()));
+}
+
 TEST_P(BlockFaultTest, MirroredFileSurvivesAnyOneBlock) {
   const Bytes bytes(5000, 7);
   const Bytes content = encode_mirrored_file(bytes);

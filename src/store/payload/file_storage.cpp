@@ -22,6 +22,16 @@ std::vector<std::span<const Fragment>> split_into_runs(std::span<const Fragment>
   return runs;
 }
 
+// A stored record that is destroyed conflicts with nothing.
+bool has_conflict(std::vector<SegmentRecord> stored, const std::vector<SegmentRecord>& records,
+                  std::uint64_t first_index) {
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (correct_segment_record(stored[index], first_index + index) && stored[index] != records[index])
+      return true;
+  }
+  return false;
+}
+
 // Sets inner_states and end_state from begin_state.
 void compute_states(Fragment& fragment) {
   const std::uint32_t segment_bytes = fragment.descriptor.segment_bytes;
@@ -78,12 +88,13 @@ void FileStorage::write_run(std::span<const Fragment> run) {
     parts.emplace_back(fragment.data.get_view());
   }
   if (files_.is_hard_linked()) {
-    if (files_.read_records(segment_index, records.size()) != records) {
+    if (has_conflict(files_.read_records(segment_index, records.size()), records, segment_index)) {
       throw Error(ErrorCode::kIo, "a write at offset {} would change the published file of payload {}",
                   offset, to_string(get_descriptor().id));
     }
     // Writing equal bytes would still change the published file's modification time.
-    if (std::ranges::all_of(run, std::bind_front(&FileStorage::has_fragment_data, this))) return;
+    if (std::ranges::all_of(run, std::bind_front(&FileStorage::has_fragment_data, this)))
+      return files_.write_records(segment_index, records);
   }
   const std::scoped_lock lock(write_mutex_);
   files_.write_data(offset, std::move(parts));
