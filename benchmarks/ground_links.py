@@ -122,7 +122,7 @@ class Run(contextlib.ExitStack):
     def create_devices(self) -> None:
         for host in ("station", "router", "archive"):
             subprocess.run(["ip", "netns", "add", self.get_namespace(host)], check=True)
-            self.callback(subprocess.run, ["ip", "netns", "delete", self.get_namespace(host)])
+            self.callback(subprocess.check_call, ["ip", "netns", "delete", self.get_namespace(host)])
         self.run_commands(
             "router", f"ip link add inner type veth peer wan netns {self.get_namespace('station')}"
         )
@@ -254,7 +254,8 @@ class Run(contextlib.ExitStack):
 
 def measure_case(name: str, transport: str) -> str:
     with Run(CASES[name], transport) as run:
-        return f"{name} {transport} {run.measure_backhaul()}"
+        result = run.measure_backhaul()
+    return f"{name} {transport} {result}"
 
 
 def main() -> None:
