@@ -58,7 +58,7 @@ test-asan:
 test-tsan:
 	@scripts/install-packages build test sanitizers
 	$(CONFIGURE_CLANG) -B build-tsan -DCMAKE_CXX_FLAGS="$(SANITIZER_FLAGS) -fsanitize=thread"
-	cmake --build build-tsan --parallel $(JOBS) --target obt node_test store_test transfer_test
+	cmake --build build-tsan --parallel $(JOBS) --target obt platform_test store_test status_test
 	$(CTEST) --test-dir build-tsan --tests-regex 'SystemEventLoop|WorkerPool|CustodyStoreTest|Catalog'
 	OBT_BINARY=$(CURDIR)/build-tsan/obt TSAN_OPTIONS=log_path=$(CURDIR)/build-tsan/race \
 	  $(PYTEST) tests/system/test_push.py tests/system/test_client_commands.py tests/system/test_serve.py \

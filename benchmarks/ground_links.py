@@ -30,7 +30,7 @@ from pathlib import Path
 OBT = os.environ.get("OBT_BINARY", str(Path(__file__).resolve().parents[1] / "build/obt"))
 # A name after the slash is TCP's congestion control, for obt and for the competing flow.
 TRANSPORTS = ("compact/cubic", "tcp/cubic", "compact/bbr", "tcp/bbr")
-ADDRESSES = {"station": "10.77.1.2", "archive": "10.77.2.2"}
+ADDRESSES = {"station": "198.18.1.2", "archive": "198.18.2.2"}
 NODES = {
     "sat-01": ("orbital", "station"),
     "gs-01": ("station", "station"),
@@ -153,7 +153,7 @@ class Run(contextlib.ExitStack):
                 "ip link set lo up",
                 "ip link set wan up" + ("" if case.has_offload else " gso_max_segs 1"),
                 f"ip address add {address}/24 dev wan noprefixroute",
-                f"ip route add 10.77.0.0/16 via {router} dev wan onlink congctl {self.congestion_control}",
+                f"ip route add 198.18.0.0/16 via {router} dev wan onlink congctl {self.congestion_control}",
             )
         self.run_commands(
             "router",
