@@ -101,6 +101,7 @@ def main() -> None:
     )
     write_takeover(root / "gateway_takeover")
     write_busy_station(root / "station_100_contacts", 100)
+    write_busy_station(root / "station_400_contacts", 400)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,6 @@
 // Measures the link layer alone, in virtual time, over rates, loss, delay and plan errors.
 // Usage: link_sweep [ltp|compact] [SEED] [CASE_NAME_SUBSTRING]
-#include <future>
-
+#include "core/parallel_jobs.h"
 #include "link/test_network.h"
 
 namespace obt {
@@ -13,6 +12,7 @@ struct SweepCase {
   std::optional<std::vector<TestPass>> plan;  // Equal to `passes` if empty.
   bool is_duplex = false;
   std::size_t mtu = kDefaultMtu;
+  std::size_t header_bytes = kIpv4UdpHeaderBytes;
   Duration maximum_stall{};  // Of each process, as on a loaded machine.
 };
 
@@ -94,6 +94,38 @@ void add_plan_error_cases(std::vector<SweepCase>& cases, double mbps, double upl
            {create_pass(1s, 21s, 0.5)});
 }
 
+void add_limiter_cases(std::vector<SweepCase>& cases, double mbps, RateLimiter limiter) {
+  const TestPass pass{
+      .end = 21s, .downlink_mbps = mbps, .downlink_limiter = limiter, .uplink_limiter = limiter};
+  const std::string name = fmt::format(
+      "modem {} {}ms {}", kLimiterKindNames.at(static_cast<int>(limiter.kind)), limiter.depth / 1ms, mbps);
+  for (const double factor : {1.0, 0.3, 2.0}) {
+    const TestPass planned_pass{pass.start, pass.end, mbps * factor, pass.uplink_mbps * factor};
+    cases.push_back({fmt::format("{} plan={}x", name, factor), {pass}, {{planned_pass}}, true});
+  }
+  cases.push_back({.name = name + " stalls", .passes = {pass}, .is_duplex = true, .maximum_stall = 1ms});
+}
+
+void add_modem_cases(std::vector<SweepCase>& cases) {
+  for (const Duration depth : {1ms, 2ms, 5ms, 10ms, 15ms, 25ms}) add_limiter_cases(cases, 300, {depth});
+  add_limiter_cases(cases, 600, {2ms, LimiterKind::kPolicer});
+  add_limiter_cases(cases, 300, {50ms, LimiterKind::kPolicer});
+  for (const double bit_error_rate : {1e-7, 1e-6, 5e-6}) {
+    for (const std::size_t mtu : {1500, 9000}) {
+      cases.push_back(
+          {.name = fmt::format("modem bit_error_rate={} mtu={}", bit_error_rate, mtu),
+           .passes =
+               {{.end = 21s, .downlink_mbps = 300, .loss_fraction = 0, .bit_error_rate = bit_error_rate}},
+           .mtu = mtu});
+    }
+  }
+  const TestPass blind_pass{1s, 21s, 300, 0};
+  cases.push_back({.name = "modem no_uplink", .passes = {blind_pass}});
+  cases.push_back({.name = "modem no_uplink mtu=1400", .passes = {blind_pass}, .mtu = 1400});
+  cases.push_back(
+      {.name = "modem no_uplink ipv6", .passes = {blind_pass}, .header_bytes = kIpv6UdpHeaderBytes});
+}
+
 // Stalls the node for about a fifth of the time.
 void schedule_stalls(TestNetwork& network, NodeId node, const SweepCase& sweep_case, std::uint64_t seed) {
   SeededRandom random(seed + node);
@@ -107,6 +139,7 @@ void schedule_stalls(TestNetwork& network, NodeId node, const SweepCase& sweep_c
 
 std::string run_case(const SweepCase& sweep_case, LinkProtocol protocol, std::uint64_t seed) {
   TestNetwork network(protocol, seed);
+  network.header_bytes = sweep_case.header_bytes;
   network.set_plan(sweep_case.plan.value_or(sweep_case.passes));
   network.set_passes(sweep_case.passes, sweep_case.mtu);
   for (const NodeId node : {kOrbital, kStation}) schedule_stalls(network, node, sweep_case, seed);
@@ -166,15 +199,18 @@ int main(int argc, char** argv) {
   obt::add_plan_error_cases(cases, 1200, 20);
   obt::add_plan_error_cases(cases, 80, 4);
   obt::add_plan_error_cases(cases, 24, 0.4);
+  obt::add_modem_cases(cases);
   obt::add_range_cases(cases, seed);
-  std::vector<std::future<std::string>> results;
+  std::vector<std::function<std::string()>> jobs;
   for (const obt::SweepCase& sweep_case : cases) {
     if (argc > 3 && sweep_case.name.find(argv[3]) == std::string::npos) continue;
-    results.push_back(std::async(std::launch::async, obt::run_case, sweep_case, protocol, seed));
+    jobs.emplace_back(std::bind_front(obt::run_case, sweep_case, protocol, seed));
   }
   for (const double mbps : {1200, 24}) {
     if (argc > 3 && argv[3] != std::string_view("file_latency")) continue;
-    results.push_back(std::async(std::launch::async, obt::measure_file_latency, mbps, protocol, seed));
+    jobs.emplace_back(std::bind_front(obt::measure_file_latency, mbps, protocol, seed));
   }
-  for (std::future<std::string>& result : results) fmt::print("{}\n", result.get());
+  std::vector<std::string> results(jobs.size());
+  obt::run_parallel_jobs(jobs.size(), [&](std::size_t index) { results[index] = jobs[index](); });
+  for (const std::string& result : results) fmt::print("{}\n", result);
 }

@@ -131,8 +131,10 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
 Json wait_for_admission(ApiClient& client, Json transfer) {
   for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
     using enum ReasonCode;
-    const bool is_out_of_contact = std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable}.contains(
-        parse_reason_code(transfer["reason_code"].get<std::string>()));
+    const bool is_out_of_contact =
+        std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable, kPeerIncompatible,
+                 kTransmitterInhibited}
+            .contains(parse_reason_code(transfer["reason_code"].get<std::string>()));
     if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
     transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
   }

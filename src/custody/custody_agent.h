@@ -53,6 +53,9 @@ class CustodyAgent final : private LinkClient {
   }
   void handle_control_message(NodeId peer, ByteView message) override;
   void handle_beacon_payload(NodeId peer, ByteView payload) override;
+  void handle_mismatch(NodeId peer, const std::optional<PeerMismatch>& mismatch) override {
+    context.link_obstacles.set_mismatch(peer, mismatch);
+  }
   bool has_transfers() const override { return !ledger.get_entries().empty(); }
 };
 

@@ -9,8 +9,8 @@
 
 namespace obt {
 
-// In a short pass, the cutoff is the largest avoidable waste.
-constexpr bool is_short_pass(Duration planned_duration) { return planned_duration < 12s; }
+// An end that sends more slowly tells its peer, because its reports may not fit.
+inline constexpr BitRate kMaximumAnnouncedRate{150'000};
 
 struct PathEstimate {
   // False while sending blind: no report will come, so a bundle's outcome is kUnknown soon after it is sent.
@@ -21,11 +21,17 @@ struct PathEstimate {
   double loss_fraction = 0;    // Of sent packets; an assumption until it has been measured.
   // The capacity that write_data_segment() gets. It follows the path MTU in both directions.
   std::size_t maximum_segment_bytes = 0;
-  Duration report_interval{};                     // Between the peer's packets that offer is_packet_shared.
-  std::optional<MonotonicTime> planned_end_time;  // Both are of the nearest planned window.
-  bool is_pass_short = false;
+  std::size_t preferred_segment_bytes = SIZE_MAX;  // For new data.
+  Duration report_interval{};                      // Between the peer's packets that offer is_packet_shared.
+  std::optional<MonotonicTime> planned_end_time;   // Of the nearest planned window.
+  BitRate peer_send_rate;                          // As planned or announced; 0 if it is unknown.
   Duration minimum_round_trip_time{};
   bool is_peer_blind = false;  // Its last packet was sent blind.
+
+  // Until the planned end. Unlimited if there is none, or if the contact has outlasted it.
+  Duration get_remaining_duration(MonotonicTime now) const {
+    return planned_end_time && *planned_end_time > now ? *planned_end_time - now : Duration::max();
+  }
 };
 
 // None of these methods calls back into the convergence layer.

@@ -30,8 +30,6 @@ class ThreadedLinkLayer final : public LinkLayer {
   }
 
   void set_inhibited(bool is_inhibited) override { engine_.is_inhibited = is_inhibited; }
-  bool is_inhibited() const override { return engine_.is_inhibited; }
-  const std::map<NodeId, PeerMismatch>& get_mismatches() const override { return engine_.mismatches; }
 
   void request_contact(NodeId peer, MonotonicTime end_time) override {
     post_call(peer, [=](ShardRunner& runner) { runner.get_shard().request_contact(peer, end_time); });

@@ -93,6 +93,7 @@ class LinkClient {
   // In kOpen only: in order, exactly once, and bound to this node's boot id.
   virtual void handle_control_message(NodeId peer, ByteView message) = 0;
   virtual void handle_beacon_payload(NodeId peer, ByteView payload) = 0;
+  virtual void handle_mismatch(NodeId /*peer*/, const std::optional<PeerMismatch>& /*mismatch*/) {}
   // While it is true, an orbital node of a large fleet searches faster for contacts that the plan lacks.
   virtual bool has_transfers() const { return false; }
 };
@@ -123,8 +124,6 @@ class LinkLayer : public ContactControl {
   virtual void set_plan(SharedPlan plan) = 0;
   // Takes effect at once: no further datagram is sent on a space link. The node still receives.
   virtual void set_inhibited(bool is_inhibited) = 0;
-  virtual bool is_inhibited() const = 0;
-  virtual const std::map<NodeId, PeerMismatch>& get_mismatches() const = 0;
 };
 
 struct LinkEnvironment {

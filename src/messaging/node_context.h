@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/link_layer.h"
+#include "messaging/link_obstacles.h"
 #include "messaging/trace.h"
 #include "store/custody_store.h"
 
@@ -28,6 +29,7 @@ struct NodeContext : LinkEnvironment {
   SharedPlan plan;
   CustodyPolicy* policy = nullptr;  // Set by the role before the loop runs.
   CustodyCounters counters;
+  LinkObstacles link_obstacles;
 
   MonotonicTime get_time() const { return loop.get_time(); }
   WallTime get_wall_time() const { return loop.get_wall_time(); }

@@ -237,7 +237,7 @@ class NodeEngine final : public Engine {
   PlanDistributor plans_{agent_.context, agent_.peers,    agent_.router,
                          agent_.signals, agent_.receiver, agent_.flows};
   std::optional<PlanIssuer> plan_issuer_;
-  TransmitInhibit inhibit_{agent_.context.get_name(agent_.context.self), *store_, *agent_.link, problems_};
+  TransmitInhibit inhibit_{agent_.context, *agent_.link};
   DiskMonitor disk_monitor_{agent_.context, agent_.peers, agent_.router};
   HeapPrefaulter prefaulter_{agent_, plans_};
   PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};

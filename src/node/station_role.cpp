@@ -151,7 +151,10 @@ void StationRole::send_statuses() {
     agent_.signals.send_status(peer);
     PeerStatus status;
     complete_status(peer, status);
-    status_timer_.arm_after(status.backhaul > BitRate{} ? kBacklogStatusInterval : kReportInterval);
+    // A thin backhaul saturates early in a contact.
+    const bool is_contact_new = agent_.peers.get_state_age(peer) < kReportInterval;
+    status_timer_.arm_after(status.backhaul > BitRate{} || is_contact_new ? kBacklogStatusInterval
+                                                                          : kReportInterval);
   }
 }
 

@@ -12,6 +12,7 @@ constexpr std::size_t kMinimumShallowQueuePackets = 2;
 }  // namespace
 
 ChannelCounters& ChannelCounters::operator+=(const ChannelCounters& other) {
+  offered_bytes += other.offered_bytes;
   closed_packets += other.closed_packets;
   oversized_packets += other.oversized_packets;
   queue_dropped_packets += other.queue_dropped_packets;
@@ -32,12 +33,13 @@ Channel::Channel(std::vector<ChannelWindow> windows, std::size_t mtu, std::uint6
 }
 
 std::optional<Duration> Channel::transmit_datagram(Duration now, std::size_t payload_bytes) {
+  const std::size_t packet_bytes = payload_bytes + header_bytes_;
+  counters_.offered_bytes += packet_bytes;
   while (window_index_ < windows_.size() && windows_[window_index_].end <= now) ++window_index_;
   if (window_index_ == windows_.size() || now < windows_[window_index_].start) {
     ++counters_.closed_packets;
     return std::nullopt;
   }
-  const std::size_t packet_bytes = payload_bytes + header_bytes_;
   if (packet_bytes > mtu_) {
     ++counters_.oversized_packets;
     return std::nullopt;

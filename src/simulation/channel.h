@@ -43,6 +43,7 @@ struct ChannelWindow {
 
 // Byte counts are of whole IP packets.
 struct ChannelCounters {
+  std::uint64_t offered_bytes = 0;
   std::uint64_t closed_packets = 0;  // Offered outside every window, or cut off by the end of one.
   std::uint64_t oversized_packets = 0;
   std::uint64_t queue_dropped_packets = 0;

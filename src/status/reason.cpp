@@ -40,6 +40,7 @@ std::string_view to_string(ReasonCode code) {
     case kWaitingForBase: return "waiting_for_base";
     case kBaseLost: return "base_lost";
     case kOutOfOrder: return "out_of_order";
+    case kTransmitterInhibited: return "transmitter_inhibited";
     case kUnknown: break;
   }
   // clang-format on

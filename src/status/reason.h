@@ -42,7 +42,8 @@ enum class ReasonCode {
   kWaitingForBase,
   kBaseLost,
   kOutOfOrder,
-  kMaximum = kOutOfOrder,
+  kTransmitterInhibited,
+  kMaximum = kTransmitterInhibited,
 };
 
 std::string_view to_string(ReasonCode code);

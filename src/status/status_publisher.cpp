@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "status/link_reason.h"
+
 namespace obt {
 namespace {
 
@@ -76,6 +78,8 @@ TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const 
   set_custodian(status, context_.self, ledger_.get_held_ranges(entry));
   for (const auto& [peer, progress] : entry.peers) set_custodian(status, peer, progress.claim.ranges);
   describer_(entry, status);
+  if (auto reason = explain_missing_contact(context_, entry.orbital_node, status.reason.code))
+    status.reason = std::move(*reason);
   if (status.state == TransferState::kFailed || is_behind_failure(status)) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;

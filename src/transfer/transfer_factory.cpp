@@ -1,24 +1,11 @@
 #include "transfer/transfer_factory.h"
 
-#include "link/convergence_layer.h"
 #include "store/node_records.h"
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kCountersRecord = "counters";
-constexpr std::size_t kRateSampleContactCount = 4;
-
-std::vector<Contact> list_sample_contacts(const NodeContext& context, NodeId orbital_node) {
-  return context.plan->list_upcoming_contacts(orbital_node, context.loop.get_wall_time(),
-                                              kRateSampleContactCount);
-}
-
-bool has_only_short_passes(const NodeContext& context, NodeId orbital_node) {
-  return std::ranges::all_of(list_sample_contacts(context, orbital_node), [](const Contact& contact) {
-    return is_short_pass(contact.end - contact.start);
-  });
-}
 
 }  // namespace
 
@@ -49,8 +36,7 @@ std::uint64_t TransferFactory::allocate_submission_index() {
 
 std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction) {
   const BitRate rate = estimate_planned_rate(context, orbital_node, direction);
-  if (rate < BitRate::from_mbps(100) || has_only_short_passes(context, orbital_node))
-    return kMinimumSegmentBytes;
+  if (rate < BitRate::from_mbps(100)) return kMinimumSegmentBytes;
   return rate <= BitRate::from_mbps(300) ? kMaximumSegmentBytes / 2 : kMaximumSegmentBytes;
 }
 

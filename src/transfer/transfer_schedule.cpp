@@ -68,6 +68,8 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
     scheduler_->observe_station(context_.get_wall_time(), station,
                                 {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes,
                                  status.backhaul, needs_eviction ? status.replication_rate : std::nullopt});
+    // Each moment of sending to a saturated backhaul adds many times as long to the delivery.
+    if (status.backhaul > BitRate{} && !is_withheld(station)) update_timer_.arm_after(scale_interval(0s));
   });
   ledger_.subscribe(kHoldingEvents, std::bind_front(&TransferSchedule::record_progress, this));
   ledger_.release_observers.add_observer(std::bind_front(&TransferSchedule::remove_entry, this));

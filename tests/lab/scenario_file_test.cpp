@@ -48,6 +48,22 @@ TEST(ScenarioFileTest, ReadsSizesWithThousandsSeparators) {
   }
 }
 
+TEST(ScenarioFileTest, ReadsModemConditions) {
+  const Scenario scenario = read_with_file(
+      "contacts.csv",
+      "node,station,start,end,downlink_mbps,uplink_mbps,loss_percent,delay_ms,"
+      "downlink_queue_ms,limiter,uplink_start,bit_error_rate\nsat-01,gs-01,0,5,1,1,0,0,2,policer,3,5e-6\n");
+  const RateLimiter downlink{2ms, LimiterKind::kPolicer};
+  const RateLimiter uplink{50ms, LimiterKind::kPolicer};
+  EXPECT_EQ(scenario.contacts,
+            (std::vector<ScenarioContact>{
+                {1, 2, 0s, 3s, {1'000'000}, {0}, 0, 0s, 1, downlink, uplink, 5e-6},
+                {1, 2, 3s, 5s, {1'000'000}, {1'000'000}, 0, 0s, 1, downlink, uplink, 5e-6}}));
+  const TemporaryDirectory directory;
+  write_scenario(scenario, directory.get_path());
+  EXPECT_EQ(read_scenario(directory.get_path()).contacts, scenario.contacts);
+}
+
 TEST(ScenarioFileTest, ReadsWhatItWrote) {
   Scenario scenario = read_scenario("scenarios/two_stations");
   scenario.seed = UINT64_MAX - 1;

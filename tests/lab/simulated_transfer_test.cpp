@@ -22,6 +22,8 @@ TEST_P(SimulatedTransferTest, LastSegmentOvertakesItsNeighbour) {
   constexpr std::uint64_t kSizeBytes = kMaximumSegmentBytes + 1;
   add_push(kSizeBytes);
   add_pass(kStation, 1s, 5s);
+  // At this rate, the last byte is a fragment of its own.
+  scenario.plan.back().downlink = scenario.contacts.back().downlink = BitRate::from_mbps(6);
   // Holds back part of the data that precedes the last byte.
   simulation_case.packet_filter = [sent_bytes = std::size_t{0}](NodePair pair, Duration,
                                                                 std::size_t size_bytes) mutable {

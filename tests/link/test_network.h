@@ -113,6 +113,7 @@ class TestNetwork {
   LinkLayer& get_link(NodeId node) { return *nodes_.at(node).client.link; }
   SimulatedEventLoop& get_loop(NodeId node) { return nodes_.at(node).loop; }  // Of its link threads.
   SimulatedEventLoop& get_engine_loop(NodeId node) { return nodes_.at(node).engine_loop; }
+  SingleLoopThreads& get_link_threads(NodeId node) { return nodes_.at(node).link_threads; }
   const ProblemRegistry& get_problems(NodeId node) { return nodes_.at(node).problems; }
   TestKeyRing& get_keys(NodeId node) { return nodes_.at(node).keys; }
   PeerRecord& get_record(NodeId node, NodeId peer) { return nodes_.at(node).client.peers[peer]; }

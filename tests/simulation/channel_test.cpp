@@ -36,6 +36,32 @@ TEST(ChannelTest, PacketContinuesAtTheRateOfAnAdjacentWindow) {
   EXPECT_EQ(channel.transmit_datagram(999500us, kFullPayloadBytes), 1003ms);
 }
 
+TEST(ChannelTest, ShallowQueueDelaysAndPolicerPassesTheSameBurst) {
+  for (const auto& [kind, last_arrival] :
+       {std::pair(LimiterKind::kQueue, 3ms), {LimiterKind::kPolicer, 0ms}}) {
+    Channel channel({{.rate = kPacketPerMillisecond, .limiter = {3ms, kind}}}, 1500, 1);
+    for (int index = 0; index < 2; ++index) channel.transmit_datagram(0s, kFullPayloadBytes);
+    EXPECT_EQ(channel.transmit_datagram(0s, kFullPayloadBytes), last_arrival);
+    EXPECT_FALSE(channel.transmit_datagram(0s, kFullPayloadBytes));
+    EXPECT_TRUE(channel.transmit_datagram(1ms, kFullPayloadBytes));
+  }
+}
+
+TEST(ChannelTest, Ipv6HeadersCountTowardTheMtu) {
+  Channel channel({{}}, 1500, 1, kIpv6UdpHeaderBytes);
+  EXPECT_TRUE(channel.transmit_datagram(0s, 1452));
+  EXPECT_FALSE(channel.transmit_datagram(0s, 1453));
+}
+
+TEST(ChannelTest, BitErrorsLoseLargePacketsMoreOften) {
+  for (const auto& [packet_bytes, expected_count] : {std::pair(1500, 94'176), {9000, 69'768}}) {
+    Channel channel({{.bit_error_rate = 5e-6}}, 9000, 1);
+    for (int index = 0; index < 100'000; ++index)
+      channel.transmit_datagram(index * 1ms, packet_bytes - kIpv4UdpHeaderBytes);
+    EXPECT_NEAR(channel.get_counters().delivered_packets, expected_count, 500);
+  }
+}
+
 TEST(ChannelTest, LossHasTheConfiguredFractionAndBurstLength) {
   for (const auto& [burst_packets, expected_length] : {std::pair{1.0, 1 / 0.92}, {10.0, 10.0}}) {
     Channel channel({{.loss_fraction = 0.08, .burst_packets = burst_packets}}, 1500, 7);

@@ -6,7 +6,8 @@ namespace obt {
 namespace {
 
 Json describe_counters(const ChannelCounters& counters) {
-  return {{"closed_packets", counters.closed_packets},
+  return {{"offered_bytes", counters.offered_bytes},
+          {"closed_packets", counters.closed_packets},
           {"oversized_packets", counters.oversized_packets},
           {"queue_dropped_packets", counters.queue_dropped_packets},
           {"serialized_packets", counters.serialized_packets},

@@ -8,6 +8,10 @@
 namespace obt {
 namespace {
 
+constexpr Duration kFragmentDuration = 50ms;
+constexpr std::uint64_t kEfficientFragmentBytes = 256 * kKibibyte;
+constexpr int kFragmentsPerRemainingDuration = 250;
+
 class CompactLayer final : public ConvergenceLayer {
  public:
   CompactLayer(const CompactLayerOptions& options, ConvergenceHost& host)
@@ -16,7 +20,7 @@ class CompactLayer final : public ConvergenceLayer {
         sender_(host, options.uses_erasure_coding),
         reporter_(options.received_packets),
         assembler_(host, options.uses_erasure_coding),
-        repair_decoder_(assembler_) {}
+        repair_decoder_(assembler_, reporter_) {}
 
   bool handle_segment(MonotonicTime now, ByteView segment) override {
     Decoder decoder(segment);
@@ -37,7 +41,7 @@ class CompactLayer final : public ConvergenceLayer {
 
   std::size_t write_feedback_segment(MonotonicTime now, MutableByteView segment,
                                      bool is_packet_shared) override {
-    segment = segment.first(std::min(segment.size(), path_.maximum_segment_bytes));
+    segment = segment.first(std::min(segment.size(), path_.preferred_segment_bytes));
     std::size_t size = 0;
     sender_.append_records(now, is_packet_shared, segment, size);
     if (is_packet_shared) reporter_.queue_new_packets(path_);
@@ -90,17 +94,20 @@ std::unique_ptr<ConvergenceLayer> create_compact_layer(const CompactLayerOptions
 
 // Larger fragments take fewer headers and less CPU time, but more repair rounds, so that more data remains to
 // be written when the last byte arrives.
-std::uint64_t compute_compact_fragment_bytes(const PathEstimate& path, bool is_downlink) {
+std::uint64_t compute_compact_fragment_bytes(MonotonicTime now, const PathEstimate& path, bool is_downlink) {
   // An urgent file waits for the fragment in progress. A push can wait longer, because it needs no request.
-  std::uint64_t size = compute_capacity_bytes(path.send_rate, 50ms);
-  if (is_downlink) size = std::clamp((path.is_pass_short ? 64 : 256) * kKibibyte, size, 2 * size);
+  std::uint64_t size = compute_capacity_bytes(path.send_rate, kFragmentDuration);
+  if (is_downlink) size = std::clamp(kEfficientFragmentBytes, size, 2 * size);
+  const Duration longest_duration = path.get_remaining_duration(now) / kFragmentsPerRemainingDuration;
+  size = std::min(
+      size, std::max(kEfficientFragmentBytes, compute_capacity_bytes(path.send_rate, longest_duration)));
   // A fragment of n symbols is outstanding for about 2 + log(n) / log(1 / loss) repair rounds.
   const double round_limit =
       kMaximumOutstandingBytes /
       (1.0 + compute_capacity_bytes(path.send_rate, path.round_trip_time + path.report_interval));
-  size = std::min<double>(size, path.maximum_segment_bytes * std::pow(path.loss_fraction, 2 - round_limit));
-  return std::clamp<std::uint64_t>(size, kMinimumSegmentBytes,
-                                   path.is_pass_short ? 256 * kKibibyte : kMebibyte);
+  if (can_peer_report_losses(path))
+    size = std::min<double>(size, path.maximum_segment_bytes * std::pow(path.loss_fraction, 2 - round_limit));
+  return std::clamp<std::uint64_t>(size, kMinimumSegmentBytes, kMebibyte);
 }
 
 }  // namespace obt

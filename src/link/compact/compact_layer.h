@@ -17,6 +17,6 @@ struct CompactLayerOptions {
 
 std::unique_ptr<ConvergenceLayer> create_compact_layer(const CompactLayerOptions& options,
                                                        ConvergenceHost& host);
-std::uint64_t compute_compact_fragment_bytes(const PathEstimate& path, bool is_downlink);
+std::uint64_t compute_compact_fragment_bytes(MonotonicTime now, const PathEstimate& path, bool is_downlink);
 
 }  // namespace obt

@@ -14,6 +14,7 @@ constexpr double kRepeatedRunsPerSavedSecond = 4000;
 constexpr std::size_t kRunsPerByte = 4;  // At most.
 constexpr Duration kLongAnswerDuration = 1ms;
 constexpr std::size_t kMaximumQueuedRanges = 256;
+constexpr std::size_t kMaximumRecoveredRanges = 256;
 constexpr int kReportsDelayedAfterReordering = 100;
 
 class BitWriter {
@@ -110,7 +111,10 @@ void ReceptionReporter::queue_new_packets(const PathEstimate& path) {
   }
   // On a path that reorders, a gap gets one report interval to fill before it is reported as loss.
   const std::uint64_t previous_end = std::exchange(observed_end_, packets_.get_end());
-  const std::uint64_t end = delayed_report_count_ > 0 ? previous_end : observed_end_;
+  const std::uint64_t deferred_begin = std::exchange(deferred_begin_, std::nullopt).value_or(UINT64_MAX);
+  const std::uint64_t end =
+      std::max(recent_ends_.back(),
+               std::min(deferred_begin, delayed_report_count_ > 0 ? previous_end : observed_end_));
   delayed_report_count_ = std::max(0, delayed_report_count_ - 1);
 
   // A repetition saves the round trip of a request whenever the first report is lost.
@@ -155,12 +159,26 @@ void ReceptionReporter::append_reports(MutableByteView segment, std::size_t& siz
   }
 }
 
+void ReceptionReporter::add_recovered_packets(Range packet_numbers) {
+  recovered_.add_range(packet_numbers);
+  if (recovered_.size() > kMaximumRecoveredRanges) recovered_.remove_range(recovered_.front());
+}
+
+std::uint64_t ReceptionReporter::find_run_end(Range packet_numbers, bool is_received) const {
+  while (true) {
+    const Range recovered = recovered_.find_first_overlap(packet_numbers);
+    const std::uint64_t limit = recovered.empty() ? packet_numbers.end : recovered.begin;
+    const std::uint64_t end = packets_.find_run_end(packet_numbers.begin, limit, is_received);
+    if (!is_received || recovered.empty() || end < limit) return end;
+    packet_numbers.begin = recovered.end;
+  }
+}
+
 std::vector<std::uint64_t> ReceptionReporter::list_run_lengths(Range packet_numbers,
                                                                std::size_t maximum_count) const {
   std::vector<std::uint64_t> lengths;
   while (!packet_numbers.empty() && lengths.size() < maximum_count) {
-    const std::uint64_t end =
-        packets_.find_run_end(packet_numbers.begin, packet_numbers.end, lengths.size() % 2 == 0);
+    const std::uint64_t end = find_run_end(packet_numbers, lengths.size() % 2 == 0);
     lengths.push_back(end - std::exchange(packet_numbers.begin, end));
   }
   return lengths;

@@ -30,13 +30,20 @@ class ReceptionReporter {
   void queue_new_packets(const PathEstimate& path);
   void queue_requested_packets(MonotonicTime now, const PathEstimate& path,
                                const IntervalSet& packet_numbers);
+  void defer_reports_from(std::uint64_t packet_number) {
+    deferred_begin_ = packet_number;
+  }                                                  // For one report.
+  void add_recovered_packets(Range packet_numbers);  // They count as received.
   void append_reports(MutableByteView segment, std::size_t& size);
 
  private:
+  std::uint64_t find_run_end(Range packet_numbers, bool is_received) const;
   std::vector<std::uint64_t> list_run_lengths(Range packet_numbers, std::size_t maximum_count) const;
 
   const ReplayWindow& packets_;
   IntervalSet queued_;
+  IntervalSet recovered_;
+  std::optional<std::uint64_t> deferred_begin_;
   std::multimap<MonotonicTime, IntervalSet> long_answers_;  // By the time until which they are not repeated.
   std::array<std::uint64_t, 3> recent_ends_{};              // Of the last reports, oldest first.
   std::uint64_t observed_end_ = 0;

@@ -33,6 +33,8 @@ void RepairDecoder::handle_description(MonotonicTime now, const RepairBlock& des
   Block& block = find_or_create_block(description.id);
   if (block.is_finished) return;
   block.sources = std::move(sources);
+  block.packet_numbers = description.packet_numbers;
+  if (!block.packet_numbers.empty()) reporter_.defer_reports_from(block.packet_numbers.front().begin);
   decode_block_if_possible(now, block);
 }
 
@@ -57,6 +59,8 @@ void RepairDecoder::decode_block_if_possible(MonotonicTime now, Block& block) {
   if (is_needed && block.repairs.size() < block.required_repair_count) return;
   const Block finished_block = std::exchange(block, {.id = block.id, .is_finished = true});
   if (is_needed) recover_symbols(now, finished_block, missing_positions);
+  if (!finished_block.packet_numbers.empty())
+    reporter_.add_recovered_packets(finished_block.packet_numbers.front());
 }
 
 void RepairDecoder::recover_symbols(MonotonicTime now, const Block& block,

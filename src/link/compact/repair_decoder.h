@@ -3,13 +3,15 @@
 
 #include <map>
 
+#include "link/compact/reception_report.h"
 #include "link/compact/symbol_assembler.h"
 
 namespace obt {
 
 class RepairDecoder {
  public:
-  explicit RepairDecoder(SymbolAssembler& assembler) : assembler_(assembler) {}
+  RepairDecoder(SymbolAssembler& assembler, ReceptionReporter& reporter)
+      : assembler_(assembler), reporter_(reporter) {}
 
   // Both throw kMalformedData.
   void handle_description(MonotonicTime now, const RepairBlock& description);
@@ -24,6 +26,7 @@ class RepairDecoder {
   struct Block {
     std::uint16_t id = 0;
     std::vector<SourceSymbol> sources;  // Empty until the description arrives.
+    IntervalSet packet_numbers;
     std::map<std::size_t, Bytes> repairs;
     std::size_t required_repair_count = 0;  // As of the last attempt to decode.
     bool is_finished = false;
@@ -35,6 +38,7 @@ class RepairDecoder {
                        const std::vector<std::size_t>& missing_positions);
 
   SymbolAssembler& assembler_;
+  ReceptionReporter& reporter_;
   std::deque<Block> blocks_;  // The most recent.
   Bytes sources_;
 };

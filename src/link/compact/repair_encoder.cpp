@@ -28,7 +28,8 @@ std::size_t RepairStrength::get_maximum_source_count() const {
 }
 
 void RepairEncoder::encode_group(const std::vector<std::uint64_t>& symbol_indexes,
-                                 const RepairStrength& strength, std::size_t maximum_segment_bytes) {
+                                 const RepairStrength& strength, std::size_t maximum_segment_bytes,
+                                 Range packet_numbers) {
   const std::size_t source_limit = strength.get_maximum_source_count();
   const std::size_t block_count = divide_rounding_up(symbol_indexes.size(), source_limit);
   std::multimap<std::size_t, Bytes> segments_by_position;
@@ -38,7 +39,8 @@ void RepairEncoder::encode_group(const std::vector<std::uint64_t>& symbol_indexe
       block_symbols.push_back(symbol_indexes[index]);
     }
     std::size_t position = 0;
-    for (Bytes& segment : encode_block(block_symbols, strength, maximum_segment_bytes)) {
+    for (Bytes& segment : encode_block(block_symbols, strength, maximum_segment_bytes,
+                                       block_count == 1 ? packet_numbers : Range{})) {
       segments_by_position.emplace(position++, std::move(segment));
     }
   }
@@ -64,8 +66,9 @@ RepairBlock RepairEncoder::describe_block(std::span<const std::uint64_t> symbol_
 
 std::vector<Bytes> RepairEncoder::encode_block(std::span<const std::uint64_t> symbol_indexes,
                                                const RepairStrength& strength,
-                                               std::size_t maximum_segment_bytes) {
-  const RepairBlock block = describe_block(symbol_indexes);
+                                               std::size_t maximum_segment_bytes, Range packet_numbers) {
+  RepairBlock block = describe_block(symbol_indexes);
+  block.packet_numbers = packet_numbers;
   Bytes description(maximum_segment_bytes);
   std::size_t description_size = 0;
   if (!append_record(RecordType::kRepairBlock, block, description, description_size)) {

@@ -21,9 +21,9 @@ class RepairEncoder {
   explicit RepairEncoder(SymbolStream& stream) : stream_(stream) {}
 
   // symbol_indexes are outstanding and ascending. A group that exceeds one block is interleaved over several,
-  // which spreads a loss burst.
+  // which spreads a loss burst. packet_numbers are as in RepairBlock.
   void encode_group(const std::vector<std::uint64_t>& symbol_indexes, const RepairStrength& strength,
-                    std::size_t maximum_segment_bytes);
+                    std::size_t maximum_segment_bytes, Range packet_numbers);
   std::size_t write_segment(MutableByteView segment);  // Returns 0 if none is queued.
   bool has_segments() const { return !segments_.empty(); }
   void discard_segments() { segments_.clear(); }
@@ -31,7 +31,8 @@ class RepairEncoder {
  private:
   RepairBlock describe_block(std::span<const std::uint64_t> symbol_indexes) const;
   std::vector<Bytes> encode_block(std::span<const std::uint64_t> symbol_indexes,
-                                  const RepairStrength& strength, std::size_t maximum_segment_bytes);
+                                  const RepairStrength& strength, std::size_t maximum_segment_bytes,
+                                  Range packet_numbers = {});
 
   SymbolStream& stream_;
   std::uint16_t next_block_id_ = 0;

@@ -53,8 +53,11 @@ struct RepairBlock {
   std::uint16_t id = 0;
   std::vector<SymbolRun> runs;
   Bytes boundary_bitmap;  // Bit i is set if the block's symbol i is a kBoundarySymbol.
+  // If it is not empty, the block has the symbols of all these packets. Once it is decoded, the receiver
+  // reports them as received.
+  IntervalSet packet_numbers;
 
-  OBT_FIELDS(id, runs, boundary_bitmap)
+  OBT_FIELDS(id, runs, boundary_bitmap, packet_numbers)
 };
 
 // Appends a record to the first `size` bytes of `segment`. Returns false if it does not fit.

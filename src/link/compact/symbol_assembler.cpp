@@ -118,7 +118,7 @@ void SymbolAssembler::deliver_bundle_if_complete(MonotonicTime now, std::uint64_
   host_.handle_bundle(bundle);
 }
 
-// Sizes change only with the MTU, so a missing symbol is as large as its neighbours.
+// Sizes change only between bundles, so a missing symbol is as large as its neighbours.
 PartialBundle SymbolAssembler::assemble_partial_bundle(std::uint64_t first_index) const {
   const Symbol& first = *find_received_symbol(first_index);
   std::vector<std::pair<std::size_t, ByteView>> pieces{

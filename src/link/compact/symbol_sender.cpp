@@ -1,5 +1,7 @@
 #include "link/compact/symbol_sender.h"
 
+#include <cmath>
+
 namespace obt {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::uint64_t kMinimumBacklogCodingBytes = 4 * kMebibyte;
 // In standard deviations of a block's losses.
 constexpr double kBlindMargin = 2.2;
 constexpr double kContactEndMargin = 1.5;
+constexpr double kShortReportMargin = 1.5;
 constexpr double kBacklogEndMargin = 3.5;
 constexpr Duration kIdleDelay = 5ms;  // A shorter gap between bundles is not the end of the data.
 // Blind bundles stay this long, so that they continue by selective repeat if the station turns out to answer.
@@ -20,8 +23,21 @@ constexpr std::uint64_t kMaximumDetachedRunLength = 256;  // Copying a longer lo
 constexpr std::uint64_t kDuplicationDistance = kMaximumSymbolSpan / 4;
 constexpr std::uint64_t kFloorAnnouncementStep = 512;
 constexpr int kFinalFloorAnnouncementCount = 3;
+constexpr double kReportLinkShare = 0.7;
+constexpr double kReportHeaderBitsPerSecond = 5000;
 
 }  // namespace
+
+// A report takes the entropy of the loss for each packet.
+bool can_peer_report_losses(const PathEstimate& path) {
+  if (path.peer_send_rate == BitRate{} || path.peer_send_rate >= kMaximumAnnouncedRate) return true;
+  const double loss = std::clamp(path.loss_fraction, kNegligibleLossFraction, 0.5);
+  const double bits_per_packet = -loss * std::log2(loss) - (1 - loss) * std::log2(1 - loss);
+  const double packets_per_second = path.send_rate.bits_per_second / 8.0 / path.preferred_segment_bytes;
+  return bits_per_packet * packets_per_second <
+         kReportLinkShare * std::max(path.peer_send_rate.bits_per_second - kReportHeaderBitsPerSecond,
+                                     path.peer_send_rate.bits_per_second / 4.0);
+}
 
 std::size_t SymbolSender::write_segment(MonotonicTime now, std::uint64_t packet_number,
                                         MutableByteView segment) {
@@ -59,8 +75,8 @@ std::size_t SymbolSender::write_source_symbol(MonotonicTime now, std::uint64_t p
   return kSegmentHeaderBytes + stream_.get_symbol_size(*index);
 }
 
-// Every symbol is coded while blind, and in the last round trip before the planned end of the contact or the
-// end of the backlog.
+// Every symbol is coded while blind, while the peer cannot report each loss, and in the last round trip
+// before the planned end of the contact or the end of the backlog.
 std::optional<SymbolSender::CodingPolicy> SymbolSender::update_continuous_coding(MonotonicTime now) {
   if (!path_.has_feedback) {
     // Groups shrink toward the planned end, so that the last repair symbols still get through.
@@ -74,13 +90,16 @@ std::optional<SymbolSender::CodingPolicy> SymbolSender::update_continuous_coding
       path_.planned_end_time && now < *path_.planned_end_time &&
       now >= *path_.planned_end_time - repair_delay * 5 / 4 &&
       compute_capacity_bytes(path_.send_rate, repair_delay) >= kMinimumFinalCodingBytes;
-  if ((!is_contact_ending && !is_backlog_ending(repair_delay)) ||
+  const bool shortens_reports = uses_erasure_coding_ && !can_peer_report_losses(path_);
+  if ((!shortens_reports && !is_contact_ending && !is_backlog_ending(repair_delay)) ||
       path_.loss_fraction < kNegligibleLossFraction) {
     is_coding_ = false;
     return std::nullopt;
   }
   // Earlier symbols are coded only if they are repeated.
   if (!std::exchange(is_coding_, true)) uncoded_count_ = 0;
+  if (shortens_reports)
+    return CodingPolicy{{path_.loss_fraction, kShortReportMargin}, 1, repair_delay / 3, true};
   return CodingPolicy{
       {path_.loss_fraction, is_contact_ending ? kContactEndMargin : kBacklogEndMargin}, 2, repair_delay / 3};
 }
@@ -104,14 +123,20 @@ void SymbolSender::encode_due_group(MonotonicTime now, const CodingPolicy& polic
   const std::size_t count = std::min(uncoded_count_, full_count);
   std::vector<std::uint64_t> indexes;
   std::for_each_n(first, count, [&](const Transmission& transmission) {
-    if (!transmission.is_reported && stream_.is_symbol_outstanding(transmission.symbol_index)) {
+    if ((policy.shortens_reports || !transmission.is_reported) &&
+        stream_.is_symbol_outstanding(transmission.symbol_index)) {
       indexes.push_back(transmission.symbol_index);
     }
   });
+  // The range includes the packets since the previous transmission, which carried no symbol.
+  const Range packet_numbers{
+      first == transmissions_.begin() ? first->packet_number : first[-1].packet_number + 1,
+      first[count - 1].packet_number + 1};
   uncoded_count_ -= count;
   std::ranges::sort(indexes);
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
-  repairs_.encode_group(indexes, policy.strength, segment_bytes_);
+  repairs_.encode_group(indexes, policy.strength, segment_bytes_,
+                        policy.shortens_reports ? packet_numbers : Range{});
 }
 
 // With nothing else to send, repair symbols are free and save the round trips of the last retransmissions.

@@ -1,13 +1,15 @@
 // Chooses the next segment to send: a retransmission, a new symbol or a repair symbol.
 //
-// Selective repeat wastes no capacity, so erasure coding is added only where a round trip is unavailable or
-// capacity is free. See journal/loss-repair.md.
+// Selective repeat wastes no capacity, so erasure coding is added only where a round trip is unavailable,
+// reports do not fit, or capacity is free. See journal/loss-repair.md.
 #pragma once
 
 #include "link/compact/reception_report.h"
 #include "link/compact/repair_encoder.h"
 
 namespace obt {
+
+bool can_peer_report_losses(const PathEstimate& path);  // Whether the reverse link has the capacity.
 
 class SymbolSender {
  public:
@@ -35,6 +37,7 @@ class SymbolSender {
     RepairStrength strength;
     std::size_t group_block_count = 1;
     Duration maximum_group_duration{};
+    bool shortens_reports = false;  // The receiver does not report the losses that it has repaired.
   };
 
   std::size_t write_source_symbol(MonotonicTime now, std::uint64_t packet_number, MutableByteView segment);
@@ -52,7 +55,7 @@ class SymbolSender {
   std::size_t segment_bytes_ = 0;
   PacketQueue<Transmission> transmissions_;  // From the oldest that is not reported.
   std::size_t uncoded_count_ = 0;            // The newest transmissions, which no repair block covers.
-  bool is_coding_ = false;                   // Continuously, because the contact or the backlog is ending.
+  bool is_coding_ = false;                   // Continuously, although there are reports.
   std::deque<std::uint64_t> lost_symbols_;
   std::uint64_t reported_end_ = 0;
   IntervalSet unreported_packets_;             // Below reported_end_: their reports were lost.

@@ -82,11 +82,22 @@ SymbolStream::Symbol SymbolStream::fill_symbol(Position& position, MutableByteVi
   return symbol;
 }
 
+// The size changes only between bundles, so that a receiver can locate the symbols of an incomplete one.
+std::size_t SymbolStream::choose_symbol_bytes(const EncodedBundle& bundle, std::size_t maximum_bytes) {
+  const std::size_t preferred_bytes =
+      std::min(maximum_bytes, host_.get_path_estimate().preferred_segment_bytes - kSegmentHeaderBytes);
+  if (write_position_.offset == 0) symbol_bytes_ = preferred_bytes;
+  if (symbol_bytes_ == preferred_bytes) return symbol_bytes_;
+  const std::size_t remaining_bytes = bundle.size() - write_position_.offset;
+  return std::min(symbol_bytes_, encode_value(remaining_bytes + 1).size() + remaining_bytes);
+}
+
 std::optional<std::uint64_t> SymbolStream::write_new_symbol(MutableByteView payload) {
-  if (symbols_.size() == kMaximumSymbolSpan || find_or_take_bundle(write_position_.bundle_index) == nullptr) {
-    return std::nullopt;
-  }
-  const Symbol symbol = fill_symbol(write_position_, payload);
+  if (symbols_.size() == kMaximumSymbolSpan) return std::nullopt;
+  const EncodedBundle* next_bundle = find_or_take_bundle(write_position_.bundle_index);
+  if (next_bundle == nullptr) return std::nullopt;
+  const Symbol symbol =
+      fill_symbol(write_position_, payload.first(choose_symbol_bytes(*next_bundle, payload.size())));
   symbols_.push_back(symbol);
   for (const std::uint64_t index : symbol.list_bundle_indexes()) {
     Bundle& bundle = get_bundle(index);

@@ -69,6 +69,7 @@ class SymbolStream {
 
   Bundle& get_bundle(std::uint64_t index) { return bundles_[index - first_bundle_index_]; }
   const EncodedBundle* find_or_take_bundle(std::uint64_t index);
+  std::size_t choose_symbol_bytes(const EncodedBundle& bundle, std::size_t maximum_bytes);
   Symbol fill_symbol(Position& position, MutableByteView payload);
   void release_bundles(const Symbol& symbol);
   void release_copy(Symbol& symbol);
@@ -82,7 +83,8 @@ class SymbolStream {
   PacketQueue<Symbol> symbols_;
   std::uint64_t first_symbol_index_ = 0;
   Position write_position_;
-  std::vector<Bytes> copies_;  // Reused, because one in twenty packets may need one.
+  std::size_t symbol_bytes_ = 0;  // Of the bundle at write_position_.
+  std::vector<Bytes> copies_;     // Reused, because one in twenty packets may need one.
   std::vector<std::uint32_t> free_copy_indexes_;
   std::size_t outstanding_bytes_ = 0;  // Of bundles without an outcome, which the receiver may be holding.
   std::size_t held_bytes_ = 0;         // Of bundles in memory here.

@@ -45,7 +45,8 @@ std::size_t LtpLayer::write_feedback_segment(MonotonicTime now, MutableByteView 
 }
 
 std::size_t LtpLayer::write_data_segment(MonotonicTime now, MutableByteView segment) {
-  return sender_.write_data_segment(now, segment);
+  return sender_.write_data_segment(
+      now, segment.first(std::min(segment.size(), host_.get_path_estimate().preferred_segment_bytes)));
 }
 
 std::optional<MonotonicTime> LtpLayer::get_deadline() const {

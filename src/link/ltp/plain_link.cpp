@@ -9,7 +9,7 @@ namespace {
 const PathEstimate kAssumedPath{.has_feedback = true,
                                 .send_rate = BitRate::from_mbps(20),
                                 .round_trip_time = 100ms,
-                                .maximum_segment_bytes = kDefaultDatagramBytes};
+                                .maximum_segment_bytes = kSafeMtu - kIpv6UdpHeaderBytes};
 // Other LTP engines pass segments between processes, so their reports take longer than the path alone.
 constexpr Duration kMinimumRoundTripTime = 20ms;
 
@@ -46,7 +46,7 @@ bool PlainLink::accepts_segment(const ltp::Segment& segment) {
 }
 
 std::vector<Buffer> PlainLink::handle_datagram(ByteView datagram) {
-  received_bytes_ += datagram.size() + kIpv4UdpHeaderBytes;
+  received_bytes_ += datagram.size() + header_bytes_;
   timer_.arm_after(0s);
   layer_.handle_segment(environment_.loop.get_time(), datagram);
   return std::exchange(received_blocks_, {});
@@ -55,6 +55,10 @@ std::vector<Buffer> PlainLink::handle_datagram(ByteView datagram) {
 void PlainLink::update_path(const LinkStatus& status) {
   is_open_ = status.state == ContactState::kOpen;
   if (!is_open_) return;
+  header_bytes_ = environment_.socket.get_header_bytes(peer_);
+  // Standard LTP cannot discover the path MTU.
+  path_.maximum_segment_bytes =
+      std::min(environment_.cluster.space_mtu.value_or(kSafeMtu), kJumboMtu) - header_bytes_;
   path_.send_rate = status.expected_send_rate;
   path_.round_trip_time = std::max(status.round_trip_time, kMinimumRoundTripTime);
 }
@@ -113,8 +117,8 @@ MutableByteView PlainLink::get_segment_buffer() const {
 bool PlainLink::commit_segment(std::size_t size) {
   if (size == 0) return false;
   batch_.commit_datagram(peer_, size);
-  pacer_.consume_credit(size + kIpv4UdpHeaderBytes);
-  sent_bytes_ += size + kIpv4UdpHeaderBytes;
+  pacer_.consume_credit(size + header_bytes_);
+  sent_bytes_ += size + header_bytes_;
   return true;
 }
 

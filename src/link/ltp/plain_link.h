@@ -45,6 +45,7 @@ class PlainLink final : ConvergenceHost {
   Pacer pacer_;
   DatagramBatch batch_;
   Timer timer_;
+  std::size_t header_bytes_ = kIpv4UdpHeaderBytes;
   bool is_open_ = false;
   std::vector<Buffer> received_blocks_;
   std::uint32_t next_sequence_number_;

@@ -7,6 +7,10 @@
 
 namespace obt {
 
+// For a bottleneck that may buffer as little as 1 ms.
+inline constexpr Duration kFineBatchInterval = 500us;
+inline constexpr Duration kFineBurstDuration = 2ms;
+
 struct PacingPolicy {
   BitRate rate;
   // Packets leave in batches, because a wake-up costs as much as sending 100 of them (journal/data-path.md).

@@ -18,21 +18,22 @@ std::optional<PathMeasurement> MeasurementWindow::add_sample(const PathSample& s
   samples_.push_back(sample);
   if (!is_old_enough(samples_.front(), kMinimumBytes)) return std::nullopt;
   while (is_old_enough(samples_[1], preferred_bytes_)) samples_.pop_front();
+  return measure_path(samples_.front(), sample);
+}
 
-  const PathSample& start = samples_.front();
-  const double duration = to_seconds(sample.send_time - start.send_time);
-  const double delay_growth = to_seconds(sample.one_way_delay - start.one_way_delay);
-  const double sent_bytes = sample.sent_bytes - start.sent_bytes;
-  const double packet_count = sample.sent_count - start.sent_count;
+PathMeasurement measure_path(const PathSample& start, const PathSample& end) {
+  const double duration = to_seconds(end.send_time - start.send_time);
+  const double delay_growth = to_seconds(end.one_way_delay - start.one_way_delay);
+  const double sent_bytes = end.sent_bytes - start.sent_bytes;
+  const double packet_count = end.sent_count - start.sent_count;
   return PathMeasurement{
       .start_time = start.send_time,
       .duration = duration,
       .packet_count = packet_count,
       .send_rate = sent_bytes / duration,
       .service_rate = sent_bytes / std::max(duration + delay_growth, duration * kMinimumArrivalCompression),
-      .loss_fraction =
-          std::clamp(1 - (sample.received_count - start.received_count) / packet_count, 0.0, 0.99),
-      .utilization = sent_bytes / (sent_bytes + sample.unused_bytes - start.unused_bytes),
+      .loss_fraction = std::clamp(1 - (end.received_count - start.received_count) / packet_count, 0.0, 0.99),
+      .utilization = sent_bytes / (sent_bytes + end.unused_bytes - start.unused_bytes),
       .delay_growth = delay_growth};
 }
 

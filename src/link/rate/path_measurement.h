@@ -7,6 +7,14 @@
 
 namespace obt {
 
+inline constexpr double kPacerLimitedUtilization = 0.8;
+inline constexpr double kSignificantRateRatio = 0.88;
+
+inline double to_bytes_per_second(BitRate rate) { return static_cast<double>(rate.bits_per_second) / 8; }
+inline BitRate to_bit_rate(double bytes_per_second) {
+  return {static_cast<std::uint64_t>(bytes_per_second * 8)};
+}
+
 // The path between two samples. Rates are in bytes per second, and durations in seconds.
 struct PathMeasurement {
   MonotonicTime start_time;
@@ -21,7 +29,10 @@ struct PathMeasurement {
   // Several standard deviations, because loss comes in bursts.
   double get_loss_uncertainty() const { return 1.5 / std::sqrt(packet_count + 1); }
   double get_delivery_rate() const { return service_rate * (1 - loss_fraction); }
+  bool is_pacer_limited() const { return utilization >= kPacerLimitedUtilization; }
 };
+
+PathMeasurement measure_path(const PathSample& start, const PathSample& end);
 
 class MeasurementWindow {
  public:

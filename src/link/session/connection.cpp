@@ -8,9 +8,10 @@ namespace {
 
 constexpr Duration kAssumedRoundTripTime = 100ms;
 constexpr Duration kStartupDuration = 30ms;
+constexpr Duration kMaximumFramesDelay = 8ms;
+constexpr BitRate kScarceFeedbackRate{50'000};
 constexpr Duration kGroundIdleTimeout = 1s;
 constexpr Duration kIgnoredReceiveDelay = 100ms;  // A longer wait is overload, not a scheduling stall.
-constexpr BitRate kMinimumLongBatchRate = BitRate::from_mbps(200);
 constexpr Duration kReceiveRatePeriod = 250ms;
 constexpr std::size_t kControlChunkHeaderBytes = 12;
 constexpr std::size_t kMinimumFeedbackCapacity = 400;
@@ -18,6 +19,9 @@ constexpr BitRate kMinimumControlRepetitionRate = BitRate::from_mbps(10);
 constexpr Duration kControlRepetitionDelay = 30ms;
 // Control messages go before data, because they may borrow more from the pacer than one data packet can.
 constexpr double kControlDebtPacketCount = 2;
+// Reports may borrow more again, but must not fill the buffer of a link that is too slow for them.
+constexpr double kFeedbackDebtPacketCount = 3;
+constexpr Duration kFeedbackDebtDuration = 200ms;
 
 }  // namespace
 
@@ -35,7 +39,7 @@ Connection::Connection(const ShardEnvironment& environment, LinkClient& client,
       monitor_(kAssumedRoundTripTime, options.loss_fraction),
       rate_controller_(options.kind, expectation.send_rate),
       pacer_(loop_.get_time(), socket_.get_buffer_bytes()),
-      mtu_(options.datagram_bytes),
+      mtu_(options.assumed_mtu - options.header_bytes, options.header_bytes, options.maximum_mtu),
       schedule_(options.kind, loop_.get_time()),
       bundles_(status.peer, client, environment.loop, path_) {
   set_expectation(loop_.get_time(), expectation);
@@ -64,12 +68,7 @@ void Connection::open_contact(MonotonicTime now) {
 void Connection::set_expectation(MonotonicTime now, const PathExpectation& expectation) {
   const bool has_rate_changed = expectation.send_rate != expectation_.send_rate;
   expectation_ = expectation;
-  if (expectation.window) {
-    path_.planned_end_time = now + (expectation.window->end - loop_.get_wall_time());
-    path_.is_pass_short = is_short_pass(expectation.window->end - expectation.window->start);
-    if (!path_.is_pass_short && expectation.send_rate >= kMinimumLongBatchRate)
-      rate_controller_.use_long_batches();
-  }
+  if (expectation.window) path_.planned_end_time = now + (expectation.window->end - loop_.get_wall_time());
   if (has_rate_changed) rate_controller_.set_expected_rate(now, expectation.send_rate);
   update_path_estimate();
 }
@@ -97,20 +96,36 @@ bool Connection::has_ended(MonotonicTime now) const {
   return has_peer_closed_ || is_unused;
 }
 
+void Connection::update_segment_sizes(MonotonicTime now) {
+  const std::size_t overhead_bytes = options_.header_bytes + kPacketOverheadBytes;
+  const std::size_t mtu = path_.has_feedback ? get_mtu() : options_.blind_mtu;
+  path_.maximum_segment_bytes = mtu - overhead_bytes;
+  path_.preferred_segment_bytes =
+      std::min({mtu, packet_size_.get_limit_bytes(now), compute_largest_packet_bytes(path_.send_rate)}) -
+      overhead_bytes;
+}
+
 void Connection::update_path_estimate() {
+  const MonotonicTime now = loop_.get_time();
   status_.send_rate = path_.send_rate = rate_controller_.get_rate();
+  // Routing takes a ground link's rate for the backhaul, which a probe would overstate.
+  if (options_.kind == LinkKind::kGround)
+    status_.send_rate = std::min(path_.send_rate, rate_controller_.get_capacity());
   status_.expected_send_rate = expectation_.send_rate;
   status_.round_trip_time = path_.round_trip_time = monitor_.get_round_trip_time();
   path_.minimum_round_trip_time = monitor_.get_minimum_round_trip_time();
   status_.loss_fraction = path_.loss_fraction = monitor_.get_loss_fraction();
-  path_.maximum_segment_bytes = mtu_.get_datagram_bytes() - kPacketOverheadBytes;
+  path_.peer_send_rate = announced_peer_rate_.value_or(expectation_.receive_rate);
+  const bool is_peer_slow = path_.peer_send_rate > BitRate{} && path_.peer_send_rate < kScarceFeedbackRate;
+  rate_controller_.set_feedback_scarce(is_peer_slow || path_.send_rate < kScarceFeedbackRate);
+  update_segment_sizes(now);
   path_.report_interval = schedule_.get_peer_interval();
   status_.preferred_fragment_bytes = options_.protocol == LinkProtocol::kCompact
-                                         ? compute_compact_fragment_bytes(path_, options_.is_downlink)
+                                         ? compute_compact_fragment_bytes(now, path_, options_.is_downlink)
                                          : compute_ltp_fragment_bytes(path_.send_rate);
   // A small bundle often arrives without loss, so the peer has data one repair round sooner.
-  if (loop_.get_time() < startup_end_time_) status_.preferred_fragment_bytes = kMinimumSegmentBytes;
-  schedule_.set_path(path_, std::max(expectation_.receive_rate, status_.receive_rate));
+  if (now < startup_end_time_) status_.preferred_fragment_bytes = kMinimumSegmentBytes;
+  schedule_.set_path(now, path_, std::max(expectation_.receive_rate, status_.receive_rate));
 }
 
 void Connection::update_receive_rate(MonotonicTime now) {
@@ -132,7 +147,7 @@ bool Connection::accept_packet(MonotonicTime now, std::uint64_t packet_number, s
   needs_poll_ |= is_peer_overdue();
   schedule_.record_received_packet(now);
   status_.last_heard_time = now;
-  status_.received_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
+  status_.received_bytes += datagram_bytes + options_.header_bytes;
   update_receive_rate(now);
   return true;
 }
@@ -149,7 +164,7 @@ bool Connection::handle_packet(MonotonicTime now, std::uint64_t packet_number, P
     content = frames.is_padded ? ByteView() : decoder.get_remaining();
   } else {
     schedule_.record_traffic(now);
-    receive_period_bytes_ += datagram_bytes + kIpv4UdpHeaderBytes;
+    receive_period_bytes_ += datagram_bytes + options_.header_bytes;
   }
   if (!content.empty()) needs_poll_ |= layer_->handle_segment(now, content);
   return true;
@@ -159,7 +174,12 @@ void Connection::handle_frames(MonotonicTime now, const LinkFrames& frames) {
   needs_poll_ = true;
   if (frames.closes_contact) has_peer_closed_ = true;
   if (frames.requests_report) schedule_.request_immediate_report();
-  if (frames.report) handle_report(now, *frames.report);
+  if (frames.report) {
+    schedule_.set_peer_interval(frames.report->next_report_milliseconds * 1ms, frames.offers_dormancy);
+    announced_peer_rate_ =
+        frames.send_rate.value_or(std::max(expectation_.receive_rate, kMaximumAnnouncedRate));
+    handle_report(now, *frames.report);
+  }
   if (frames.needs_contact)
     peer_needed_until_ = now + std::max(kGroundIdleTimeout, 2 * schedule_.get_peer_interval());
   if (frames.control_acknowledgment) control_sender_.handle_acknowledgment(*frames.control_acknowledgment);
@@ -172,10 +192,10 @@ void Connection::handle_frames(MonotonicTime now, const LinkFrames& frames) {
 }
 
 void Connection::handle_report(MonotonicTime now, const PathReport& report) {
-  schedule_.set_peer_interval(report.next_report_milliseconds * 1ms);
   const std::optional<PathSample> sample = monitor_.handle_report(now, report);
   if (!sample) return;
   mtu_.handle_report(report);
+  if (options_.kind == LinkKind::kSpace) packet_size_.add_sample(now, *sample);
   rate_controller_.handle_sample(now, *sample, schedule_.get_peer_interval());
   update_path_estimate();
 }
@@ -190,12 +210,13 @@ MonotonicTime Connection::send_packets(MonotonicTime now) {
   schedule_.set_dormancy_allowed(now, schedule_.is_unused(now) && now > needed_until_);
   if (schedule_.is_unused(now)) received_packets_.release_history();
   control_sender_.detect_losses(now);
-  send_mtu_probes(now);
+  if (!is_muted_) send_mtu_probes(now);
   while (get_frames_time() <= now) send_frames(now);
   send_feedback_segments(now);
   if (next_batch_time_.value_or(now) <= now) send_data_segments(now);
-  return std::min({get_frames_time(), next_batch_time_.value_or(MonotonicTime::max()),
-                   layer_->get_deadline().value_or(MonotonicTime::max())});
+  return std::min(
+      {get_frames_time(), next_batch_time_.value_or(MonotonicTime::max()),
+       std::max(layer_->get_deadline().value_or(MonotonicTime::max()), get_feedback_credit_time())});
 }
 
 void Connection::schedule_measurements(MonotonicTime now) {
@@ -209,17 +230,28 @@ void Connection::schedule_measurements(MonotonicTime now) {
   }
 }
 
+MonotonicTime Connection::get_feedback_credit_time() const {
+  const double debt_bytes = std::max<double>(kFeedbackDebtPacketCount * path_.preferred_segment_bytes,
+                                             compute_capacity_bytes(path_.send_rate, kFeedbackDebtDuration));
+  return pacer_.get_credit_time(-debt_bytes);
+}
+
 MonotonicTime Connection::get_frames_time() const {
   if (!path_.has_feedback) return MonotonicTime::max();
   const MonotonicTime credit_time =
-      pacer_.get_credit_time(-kControlDebtPacketCount * mtu_.get_datagram_bytes());
-  return std::min(schedule_.get_report_time(), std::max(control_sender_.get_deadline(), credit_time));
+      pacer_.get_credit_time(-kControlDebtPacketCount * path_.preferred_segment_bytes);
+  const MonotonicTime due_time = std::min(std::max(schedule_.get_report_time(), get_feedback_credit_time()),
+                                          std::max(control_sender_.get_deadline(), credit_time));
+  // The queue is shortest just before a batch. Earlier frames would arrive no sooner, and might not fit.
+  const bool is_batch_near = options_.kind == LinkKind::kSpace && next_batch_time_ &&
+                             *next_batch_time_ - kMaximumFramesDelay <= due_time;
+  return is_batch_near ? std::max(due_time, *next_batch_time_) : due_time;
 }
 
 void Connection::send_frames(MonotonicTime now) {
   LinkFrames frames{.needs_contact = is_permanent_ || now <= needed_until_};
   if (schedule_.should_add_report(now)) add_report(now, frames);
-  const MutableByteView content = session_.get_content_buffer().first(path_.maximum_segment_bytes);
+  const MutableByteView content = session_.get_content_buffer().first(path_.preferred_segment_bytes);
   const std::size_t reserved_bytes =
       std::min(content.size(), encode_frames(frames).size() + kControlChunkHeaderBytes);
   const Duration timeout = path_.round_trip_time * 5 / 4 + schedule_.get_acknowledgment_delay() + 10ms;
@@ -243,6 +275,8 @@ std::size_t Connection::write_frames(const LinkFrames& frames) {
 
 void Connection::add_report(MonotonicTime now, LinkFrames& frames) {
   frames.requests_report = schedule_.is_request_due(now);
+  frames.offers_dormancy = schedule_.is_dormancy_allowed();
+  if (path_.send_rate < kMaximumAnnouncedRate) frames.send_rate = path_.send_rate;
   frames.control_acknowledgment = control_receiver_.take_acknowledgment();
   frames.report = PathReport{
       .packet_number = received_packets_.get_end() - 1,
@@ -270,15 +304,17 @@ void Connection::send_mtu_probes(MonotonicTime now) {
     std::ranges::fill(session_.get_content_buffer().first(content_size), 0);
     write_frames({.is_padded = true});
     monitor_.record_sent_packet(now, session_.get_next_packet_number(), 0, pacer_.get_unused_bytes());
-    status_.sent_bytes += session_.send_packet(PacketKind::kFrames, content_size) + kIpv4UdpHeaderBytes;
+    status_.sent_bytes += session_.send_packet(PacketKind::kFrames, content_size) + options_.header_bytes;
     schedule_.request_immediate_report();  // A small packet after the probes lets the peer report on them.
   }
 }
 
 void Connection::send_feedback_segments(MonotonicTime now) {
   const std::size_t capacity = std::max(path_.maximum_segment_bytes, kMinimumFeedbackCapacity);
-  while (const std::size_t size =
-             layer_->write_feedback_segment(now, session_.get_content_buffer().first(capacity), false)) {
+  while (get_feedback_credit_time() <= now) {
+    const std::size_t size =
+        layer_->write_feedback_segment(now, session_.get_content_buffer().first(capacity), false);
+    if (size == 0) return;
     send_feedback_packet(now, get_segment_kind(), size);
   }
 }
@@ -287,6 +323,7 @@ void Connection::send_data_segments(MonotonicTime now) {
   rate_controller_.record_send_lateness(now - std::exchange(next_batch_time_, std::nullopt).value_or(now));
   const bool is_ground = options_.kind == LinkKind::kGround;
   if (is_ground && is_peer_overdue()) return;  // The peer has stalled, and its socket buffer is full.
+  if (is_muted_) return;
   while (pacer_.has_credit()) {
     const std::size_t size =
         layer_->write_data_segment(now, session_.get_content_buffer().first(path_.maximum_segment_bytes));
@@ -302,20 +339,21 @@ PacketKind Connection::get_segment_kind() const {
 }
 
 void Connection::send_feedback_packet(MonotonicTime now, PacketKind kind, std::size_t content_size) {
-  status_.sent_feedback_bytes += content_size + kPacketOverheadBytes + kIpv4UdpHeaderBytes;
+  if (is_muted_) return;
+  status_.sent_feedback_bytes += content_size + kPacketOverheadBytes + options_.header_bytes;
   send_packet(now, kind, content_size);
 }
 
 void Connection::send_packet(MonotonicTime now, PacketKind kind, std::size_t content_size) {
   const std::size_t datagram_bytes = session_.send_packet(kind, content_size);
-  status_.sent_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
+  status_.sent_bytes += datagram_bytes + options_.header_bytes;
   record_sent_datagram(now, datagram_bytes);
 }
 
 void Connection::record_sent_datagram(MonotonicTime now, std::size_t datagram_bytes) {
   const std::uint64_t packet_number = session_.get_next_packet_number() - 1;
-  pacer_.consume_credit(datagram_bytes + kIpv4UdpHeaderBytes);
-  monitor_.record_sent_packet(now, packet_number, datagram_bytes + kIpv4UdpHeaderBytes,
+  pacer_.consume_credit(datagram_bytes + options_.header_bytes);
+  monitor_.record_sent_packet(now, packet_number, datagram_bytes + options_.header_bytes,
                               pacer_.get_unused_bytes());
   if (path_.has_feedback) mtu_.record_sent_packet(packet_number, datagram_bytes);
 }

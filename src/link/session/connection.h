@@ -3,6 +3,7 @@
 
 #include "link/link_shard.h"
 #include "link/rate/pacer.h"
+#include "link/rate/packet_size_selector.h"
 #include "link/rate/path_expectation.h"
 #include "link/rate/rate_controller.h"
 #include "link/session/bundle_tracker.h"
@@ -17,7 +18,10 @@ namespace obt {
 struct ConnectionOptions {
   LinkKind kind = LinkKind::kSpace;
   LinkProtocol protocol = LinkProtocol::kCompact;
-  std::size_t datagram_bytes = kDefaultDatagramBytes;
+  std::size_t header_bytes = kIpv4UdpHeaderBytes;  // Of IP and UDP.
+  std::size_t blind_mtu = kSafeMtu;  // Without reports, the loss of every larger packet would go unnoticed.
+  std::size_t assumed_mtu = kStandardMtu;
+  std::size_t maximum_mtu = kJumboMtu;
   double loss_fraction = 0;
   bool is_downlink = false;  // Of the direction in which this node sends.
 };
@@ -38,6 +42,8 @@ class Connection {
   void set_expectation(MonotonicTime now, const PathExpectation& expectation);
   void keep_open_until(MonotonicTime time) { needed_until_ = std::max(needed_until_, time); }
   void set_permanent() { is_permanent_ = true; }  // Keeps it open, but lets it become dormant.
+  // While it is muted, it takes no bundles and discards its feedback.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
   void add_control_message(ByteView message, MonotonicTime deadline);
   // Returns whether send_packets() must be called before the time that it returned.
   bool notify_bundle_ready();
@@ -59,7 +65,7 @@ class Connection {
     return schedule_.has_peer_timed_out(tolerance);
   }
   Duration get_report_interval() const { return path_.report_interval; }
-  std::size_t get_datagram_bytes() const { return mtu_.get_datagram_bytes(); }
+  std::size_t get_mtu() const { return mtu_.get_datagram_bytes() + options_.header_bytes; }
 
  private:
   static constexpr int kOverdueRequestCount = 4;
@@ -67,6 +73,8 @@ class Connection {
   void handle_frames(MonotonicTime now, const LinkFrames& frames);
   void handle_report(MonotonicTime now, const PathReport& report);
   void update_path_estimate();
+  void update_segment_sizes(MonotonicTime now);
+  MonotonicTime get_feedback_credit_time() const;
   void update_receive_rate(MonotonicTime now);
 
   void schedule_measurements(MonotonicTime now);
@@ -101,6 +109,7 @@ class Connection {
   RateController rate_controller_;
   Pacer pacer_;
   MtuDiscovery mtu_;
+  PacketSizeSelector packet_size_;
   ReportSchedule schedule_;
   ControlSender control_sender_;
   ControlReceiver control_receiver_;
@@ -112,7 +121,9 @@ class Connection {
   MonotonicTime measured_step_time_;
   MonotonicTime needed_until_;
   MonotonicTime peer_needed_until_;
+  std::optional<BitRate> announced_peer_rate_;
   bool needs_poll_ = true;
+  bool is_muted_ = false;
   bool is_permanent_ = false;
   bool has_peer_closed_ = false;
 };

@@ -13,17 +13,18 @@ constexpr int kRoundCount = 4;
 constexpr std::array<std::size_t, 11> kCommonMtus{400,  576,  1000, 1200, 1280, 1400,
                                                   1450, 1500, 2000, 4000, 9000};
 
-std::vector<std::size_t> list_common_sizes(std::size_t minimum_bytes, std::size_t maximum_bytes) {
+}  // namespace
+
+std::vector<std::size_t> MtuDiscovery::list_common_sizes(std::size_t minimum_bytes,
+                                                         std::size_t maximum_bytes) const {
   std::vector<std::size_t> sizes;
   for (const std::size_t mtu : kCommonMtus) {
-    const std::size_t size = mtu - kIpv4UdpHeaderBytes;
+    const std::size_t size = mtu - header_bytes_;
     if (size >= minimum_bytes && size < maximum_bytes) sizes.push_back(size);
   }
   sizes.push_back(maximum_bytes);
   return sizes;
 }
-
-}  // namespace
 
 void MtuDiscovery::record_sent_packet(std::uint64_t packet_number, std::size_t datagram_bytes) {
   if (datagram_bytes == datagram_bytes_) ++sent_packet_count_;
@@ -34,7 +35,7 @@ void MtuDiscovery::record_sent_packet(std::uint64_t packet_number, std::size_t d
 
 void MtuDiscovery::handle_report(const PathReport& report) {
   confirmed_bytes_ =
-      std::clamp<std::size_t>(report.largest_datagram_bytes, kMinimumDatagramBytes, kMaximumDatagramBytes);
+      std::clamp<std::size_t>(report.largest_datagram_bytes, kMinimumDatagramBytes, maximum_bytes_);
   datagram_bytes_ = std::max(datagram_bytes_, confirmed_bytes_);
   std::erase_if(unconfirmed_packets_, [&](const auto& packet) { return packet.second <= confirmed_bytes_; });
   if (search_) {
@@ -46,7 +47,7 @@ void MtuDiscovery::handle_report(const PathReport& report) {
     sent_packet_count_ = 0;
     has_searched_upward_ = false;
   } else if (!has_searched_upward_ && sent_packet_count_ >= kUpwardSearchPacketCount) {
-    start_search(list_common_sizes(datagram_bytes_ + 1, kMaximumDatagramBytes), kRoundCount);
+    start_search(list_common_sizes(datagram_bytes_ + 1, maximum_bytes_), kRoundCount);
     has_searched_upward_ = true;
   }
 }
@@ -70,7 +71,7 @@ void MtuDiscovery::finish_round() {
   unconfirmed_packets_.clear();
   const auto smallest_failure = std::ranges::upper_bound(search.probe_sizes, datagram_bytes_);
   // The size that bounded the search has arrived, so its earlier probes were lost to congestion.
-  if (smallest_failure == search.probe_sizes.end() && datagram_bytes_ < kMaximumDatagramBytes)
+  if (smallest_failure == search.probe_sizes.end() && datagram_bytes_ < maximum_bytes_)
     has_searched_upward_ = false;
   if (search.remaining_round_count == 0 || smallest_failure == search.probe_sizes.end()) return;
 

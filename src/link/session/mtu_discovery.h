@@ -10,7 +10,11 @@ namespace obt {
 
 class MtuDiscovery {
  public:
-  explicit MtuDiscovery(std::size_t assumed_datagram_bytes) : datagram_bytes_(assumed_datagram_bytes) {}
+  explicit MtuDiscovery(std::size_t assumed_datagram_bytes, std::size_t header_bytes = kIpv4UdpHeaderBytes,
+                        std::size_t maximum_mtu = kJumboMtu)
+      : header_bytes_(header_bytes),
+        maximum_bytes_(maximum_mtu - header_bytes),
+        datagram_bytes_(assumed_datagram_bytes) {}
 
   std::size_t get_datagram_bytes() const { return datagram_bytes_; }
   void record_sent_packet(std::uint64_t packet_number, std::size_t datagram_bytes);  // Not for probes.
@@ -26,9 +30,12 @@ class MtuDiscovery {
     int remaining_round_count = 0;
   };
 
+  std::vector<std::size_t> list_common_sizes(std::size_t minimum_bytes, std::size_t maximum_bytes) const;
   void start_search(std::vector<std::size_t> probe_sizes, int round_count);
   void finish_round();
 
+  std::size_t header_bytes_;
+  std::size_t maximum_bytes_;
   std::size_t datagram_bytes_;
   std::size_t confirmed_bytes_ = kMinimumDatagramBytes;
   std::uint64_t sent_packet_count_ = 0;

@@ -11,7 +11,9 @@ enum FrameFlag : unsigned {
   kNeedsContact = 16,
   kClosesContact = 32,
   kIsPadded = 64,
-  kAllFrameFlags = 127,
+  kOffersDormancy = 128,
+  kHasSendRate = 256,
+  kAllFrameFlags = 511,
 };
 
 unsigned select_flag(bool condition, FrameFlag flag) { return condition ? flag : 0U; }
@@ -51,16 +53,18 @@ std::uint64_t expand_truncated_number(std::uint64_t truncated, int bit_count, st
 
 Bytes encode_frames(const LinkFrames& frames) {
   Encoder encoder;
-  encoder.write(select_flag(frames.report.has_value(), kHasReport) |
-                select_flag(frames.control_acknowledgment.has_value(), kHasControlAcknowledgment) |
-                select_flag(frames.control_chunk.has_value(), kHasControlChunk) |
-                select_flag(frames.requests_report, kRequestsReport) |
-                select_flag(frames.needs_contact, kNeedsContact) |
-                select_flag(frames.closes_contact, kClosesContact) |
-                select_flag(frames.is_padded, kIsPadded));
+  encoder.write(
+      select_flag(frames.report.has_value(), kHasReport) |
+      select_flag(frames.control_acknowledgment.has_value(), kHasControlAcknowledgment) |
+      select_flag(frames.control_chunk.has_value(), kHasControlChunk) |
+      select_flag(frames.requests_report, kRequestsReport) |
+      select_flag(frames.needs_contact, kNeedsContact) | select_flag(frames.closes_contact, kClosesContact) |
+      select_flag(frames.is_padded, kIsPadded) | select_flag(frames.offers_dormancy, kOffersDormancy) |
+      select_flag(frames.send_rate.has_value(), kHasSendRate));
   if (frames.report) encoder.write(*frames.report);
   if (frames.control_acknowledgment) encoder.write(*frames.control_acknowledgment);
   if (frames.control_chunk) encoder.write(*frames.control_chunk);
+  if (frames.send_rate) encoder.write(frames.send_rate->bits_per_second);
   return encoder.take_bytes();
 }
 
@@ -69,10 +73,12 @@ LinkFrames decode_frames(Decoder& decoder) {
   LinkFrames frames{.requests_report = (flags & kRequestsReport) != 0,
                     .needs_contact = (flags & kNeedsContact) != 0,
                     .closes_contact = (flags & kClosesContact) != 0,
-                    .is_padded = (flags & kIsPadded) != 0};
+                    .is_padded = (flags & kIsPadded) != 0,
+                    .offers_dormancy = (flags & kOffersDormancy) != 0};
   if (flags & kHasReport) decoder.read(frames.report.emplace());
   if (flags & kHasControlAcknowledgment) decoder.read(frames.control_acknowledgment.emplace());
   if (flags & kHasControlChunk) decoder.read(frames.control_chunk.emplace());
+  if (flags & kHasSendRate) frames.send_rate = BitRate{decoder.read_varint()};
   return frames;
 }
 

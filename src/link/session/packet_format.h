@@ -18,8 +18,9 @@ inline constexpr int kPacketNumberBits = 24;
 inline constexpr std::uint64_t kMaximumPacketNumber = std::uint64_t{1} << 48;
 inline constexpr std::size_t kSenderHintCount = 64;
 inline constexpr std::size_t kMinimumDatagramBytes = 256 - kIpv4UdpHeaderBytes;
-inline constexpr std::size_t kDefaultDatagramBytes = 1500 - kIpv4UdpHeaderBytes;
-inline constexpr std::size_t kMaximumDatagramBytes = 9000 - kIpv4UdpHeaderBytes;
+inline constexpr std::size_t kStandardMtu = 1500;
+inline constexpr std::size_t kJumboMtu = 9000;
+inline constexpr std::size_t kMaximumDatagramBytes = kJumboMtu - kIpv4UdpHeaderBytes;
 
 // One direction of one contact. Each session has its own key and its own packet numbers.
 struct SessionId {
@@ -113,6 +114,8 @@ struct LinkFrames {
   bool needs_contact = false;
   bool closes_contact = false;
   bool is_padded = false;
+  bool offers_dormancy = false;
+  std::optional<BitRate> send_rate;  // Only if it is so low that it may limit the reports.
 };
 
 Bytes encode_frames(const LinkFrames& frames);

@@ -3,7 +3,7 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kBeaconOverheadBytes = 90;  // With the IP and UDP headers.
+constexpr std::size_t kBeaconOverheadBytes = 66;
 constexpr Duration kMinimumBeaconInterval = 5ms;
 constexpr Duration kReacquisitionDuration = 20s;  // Beacons continue this long after a space contact ends.
 constexpr int kDistancePerSearchInterval = 1000;
@@ -12,6 +12,15 @@ constexpr Duration kEchoRequirementDuration = 2s;
 constexpr Duration kBlindReceptionTimeout = 1s;
 constexpr Duration kMinimumBlindRoundTrip = 120ms;
 constexpr Duration kMaximumBlindRoundTrip = 800ms;
+constexpr Duration kMaximumBeaconInterval = 100ms;  // Unless the link is too slow for that.
+constexpr int kMaximumBeaconPercent = 50;
+constexpr Duration kUnheardTimeout = 2s;
+constexpr BitRate kProbeRate{8'000};  // Of the beacons in a direction that is planned at rate 0.
+
+bool is_direction_unplanned(const std::optional<PlannedWindow>& window, WallTime wall_time) {
+  return window && window->send_rate == BitRate{} &&
+         window->get_distance(wall_time) <= 2 * kReacquisitionDuration;
+}
 
 // For how long blind packets can have been arriving. If the clocks agree, the beacon's age is half a round
 // trip.
@@ -47,6 +56,9 @@ void PeerLink::maintain_contact() {
 }
 
 void PeerLink::notify_bundle_ready() {
+  // The station may not have heard a beacon yet, and could then not decrypt the bundle.
+  if (status_.state == ContactState::kBlind && !connection_->get_bundle_tracker().has_outstanding_bundles())
+    last_beacon_time_.reset();
   if (connection_ && connection_->notify_bundle_ready()) schedule_poll();
 }
 
@@ -212,9 +224,12 @@ PathExpectation PeerLink::build_expectation() const {
 
 void PeerLink::create_connection() {
   const ShardEnvironment& environment = context_.environment;
-  ConnectionOptions options{kind_, environment.cluster.get_link_protocol(environment.self, status_.peer)};
+  ConnectionOptions options{kind_, get_protocol(), environment.socket.get_header_bytes(status_.peer)};
   if (kind_ == LinkKind::kSpace) {
-    options.datagram_bytes = context_.space_datagram_bytes;
+    const std::optional<std::size_t> configured_mtu = environment.cluster.space_mtu;
+    options.maximum_mtu = std::min(configured_mtu.value_or(kJumboMtu), kJumboMtu);
+    options.assumed_mtu = std::min(context_.space_mtu, options.maximum_mtu);
+    options.blind_mtu = std::min(options.assumed_mtu, configured_mtu.value_or(kSafeMtu));
     options.is_downlink = may_send_blind_;
     options.loss_fraction = context_.space_loss_fraction;
   }
@@ -240,7 +255,7 @@ void PeerLink::close_contact(MonotonicTime now) {
     beacon_payload_.clear();
   }
   if (is_open() && kind_ == LinkKind::kSpace) {
-    context_.space_datagram_bytes = std::min(connection_->get_datagram_bytes(), kDefaultDatagramBytes);
+    context_.space_mtu = std::min(connection_->get_mtu(), kStandardMtu);
     context_.space_loss_fraction = status_.loss_fraction;
   }
   if (inbound_) retire_inbound_session();
@@ -302,6 +317,7 @@ void PeerLink::poll_link() {
   MonotonicTime poll_time = send_due_beacon(now, window);
   if (status_.state != ContactState::kClosed) {
     connection_->set_expectation(now, expectation);
+    connection_->set_muted(should_mute(now, window));
     poll_time = std::min(poll_time, connection_->send_packets(now));
   } else if (inbound_) {
     poll_time = std::min(poll_time, *status_.last_heard_time + kBlindReceptionTimeout);
@@ -316,14 +332,35 @@ void PeerLink::poll_link() {
   if (poll_time != MonotonicTime::max()) timer_.arm_at(poll_time);
 }
 
+// A peer that has heard no beacon can decrypt nothing else.
+bool PeerLink::should_mute(MonotonicTime now, const std::optional<PlannedWindow>& window) const {
+  if (!may_transmit()) return true;
+  return kind_ == LinkKind::kSpace && is_open() && !is_heard() &&
+         (is_direction_unplanned(window, loop_.get_wall_time()) ||
+          now > inbound_->start_time + kUnheardTimeout);
+}
+
+Duration PeerLink::compute_beacon_interval(BitRate rate, int percent) const {
+  const std::size_t size_bytes = kBeaconOverheadBytes +
+                                 context_.environment.socket.get_header_bytes(status_.peer) +
+                                 beacon_payload_.size();
+  return compute_transmission_time(size_bytes * 100 / percent, rate).value_or(0s);
+}
+
 std::optional<Duration> PeerLink::get_beacon_interval(MonotonicTime now,
                                                       const std::optional<PlannedWindow>& window) const {
-  // The interval at which beacons take `percent` of the link.
+  const std::optional<Duration> interval = get_preferred_beacon_interval(now, window);
+  if (!interval) return std::nullopt;
+  const bool is_probe = !is_heard() && is_direction_unplanned(window, loop_.get_wall_time());
+  return std::max(*interval, is_probe ? compute_beacon_interval(kProbeRate, 100)
+                                      : compute_beacon_interval(get_send_rate(), kMaximumBeaconPercent));
+}
+
+std::optional<Duration> PeerLink::get_preferred_beacon_interval(
+    MonotonicTime now, const std::optional<PlannedWindow>& window) const {
   const auto compute_interval = [&](int percent) {
-    const BitRate rate = connection_ ? status_.send_rate : build_expectation().send_rate;
-    const std::size_t size_bytes = (kBeaconOverheadBytes + beacon_payload_.size()) * 100 / percent;
-    return std::clamp<Duration>(compute_transmission_time(size_bytes, rate).value_or(0s),
-                                kMinimumBeaconInterval, 100ms);
+    return std::clamp(compute_beacon_interval(get_send_rate(), percent), kMinimumBeaconInterval,
+                      kMaximumBeaconInterval);
   };
   if (is_beacon_requested_) return compute_interval(is_open() ? 2 : 50);
   if (status_.state == ContactState::kBlind && connection_->get_bundle_tracker().has_outstanding_bundles()) {
@@ -382,8 +419,10 @@ void PeerLink::send_beacon(MonotonicTime now) {
        .payload =
            is_open() && inbound_->is_bound && connection_->is_peer_overdue() ? Bytes() : beacon_payload_,
        .protocol = get_protocol()});
-  status_.sent_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
-  status_.sent_feedback_bytes += datagram_bytes + kIpv4UdpHeaderBytes;
+  const std::size_t packet_bytes =
+      datagram_bytes + context_.environment.socket.get_header_bytes(status_.peer);
+  status_.sent_bytes += packet_bytes;
+  status_.sent_feedback_bytes += packet_bytes;
   if (connection_) connection_->record_sent_datagram(now, datagram_bytes);
 }
 

@@ -35,7 +35,7 @@ struct LinkContext {
   // The links that accept a session with each hint.
   std::array<std::vector<LinkCandidate>, kSenderHintCount> links_by_hint;
   // Measured in the last space contact. A blind contact cannot measure them.
-  std::size_t space_datagram_bytes = kDefaultDatagramBytes;
+  std::size_t space_mtu = kStandardMtu;
   double space_loss_fraction = 0.05;
 };
 
@@ -82,6 +82,7 @@ class PeerLink {
   void retire_inbound_session();
 
   PathExpectation build_expectation() const;
+  BitRate get_send_rate() const { return connection_ ? status_.send_rate : build_expectation().send_rate; }
   void create_connection();
   void open_contact(MonotonicTime now, Duration peer_receiving_duration);
   void close_contact(MonotonicTime now);
@@ -89,6 +90,12 @@ class PeerLink {
   void update_contact_state(MonotonicTime now, const std::optional<PlannedWindow>& window);
   void set_state(ContactState state);
 
+  bool is_heard() const { return is_open() && inbound_->is_bound; }
+  bool should_mute(MonotonicTime now, const std::optional<PlannedWindow>& window) const;
+  Duration compute_beacon_interval(BitRate rate,
+                                   int percent) const;  // At which they take that much of the rate.
+  std::optional<Duration> get_preferred_beacon_interval(MonotonicTime now,
+                                                        const std::optional<PlannedWindow>& window) const;
   std::optional<Duration> get_beacon_interval(MonotonicTime now,
                                               const std::optional<PlannedWindow>& window) const;
   MonotonicTime send_due_beacon(MonotonicTime now, const std::optional<PlannedWindow>& window);

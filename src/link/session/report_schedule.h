@@ -22,11 +22,11 @@ class ReportSchedule {
  public:
   ReportSchedule(LinkKind kind, MonotonicTime now) : kind_(kind), heard_time_(now), active_until_(now) {}
 
-  void set_path(const PathEstimate& path, BitRate expected_receive_rate);
+  void set_path(MonotonicTime now, const PathEstimate& path, BitRate expected_receive_rate);
   void record_received_packet(MonotonicTime now);
   void record_traffic(MonotonicTime now);  // Selects the short report interval for some time.
   void record_control_chunk(MonotonicTime now);
-  void set_peer_interval(Duration interval);
+  void set_peer_interval(Duration interval, bool offers_dormancy);
   // With false, a failure of the peer is detected as quickly as if the contact had never been dormant.
   void set_dormancy_allowed(MonotonicTime now, bool is_allowed);
   // Asks the peer for a report at `time` and for another one measurement later, unless it reports that often.
@@ -42,6 +42,7 @@ class ReportSchedule {
   }
   Duration record_sent_report(MonotonicTime now);  // Returns the longest time until the next.
 
+  bool is_dormancy_allowed() const { return is_dormancy_allowed_; }
   bool is_unused(MonotonicTime now) const { return kind_ == LinkKind::kGround && now > active_until_ + 1s; }
   Duration get_peer_interval() const { return peer_interval_; }
   Duration get_acknowledgment_delay() const;  // The peer's, for a control chunk.
@@ -69,6 +70,7 @@ class ReportSchedule {
   std::uint64_t sent_report_count_ = 0;
   int unanswered_request_count_ = 0;
   bool is_dormancy_allowed_ = false;
+  bool is_dormancy_offered_ = false;  // By the peer.
 };
 
 }  // namespace obt

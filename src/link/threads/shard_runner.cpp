@@ -83,10 +83,8 @@ void ShardRunner::handle_status_change(NodeId peer) {
   const LinkStatus status = shard_->get_status(peer);
   const std::lock_guard lock(status_mutex_);
   if (std::exchange(statuses_[peer], status).mismatch == status.mismatch) return;
-  events_.add_callback([this, peer, mismatch = status.mismatch] {
-    engine_.mismatches.erase(peer);
-    if (mismatch) engine_.mismatches.emplace(peer, *mismatch);
-  });
+  events_.add_callback(
+      [this, peer, mismatch = status.mismatch] { engine_.client.handle_mismatch(peer, mismatch); });
 }
 
 void ShardRunner::handle_contact_state(NodeId peer, ContactState state) {

@@ -13,9 +13,8 @@ namespace obt {
 
 // What a node's link threads know of the engine.
 struct EngineHandle {
-  LinkClient& client;  // The first three are for use on the engine's thread only.
+  LinkClient& client;  // Both are for use on the engine's thread only.
   BundleSupplier& supplier;
-  std::map<NodeId, PeerMismatch> mismatches;
   std::atomic<bool> is_inhibited = false;
   std::atomic<bool> has_transfers = false;
   std::atomic<std::uint64_t> undelivered_bytes = 0;  // Received, and waiting for the engine's thread.

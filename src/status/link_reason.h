@@ -1,0 +1,13 @@
+// The reason of a transfer that waits for a contact which cannot open.
+#pragma once
+
+#include "messaging/node_context.h"
+#include "status/reason.h"
+
+namespace obt {
+
+// Returns nullopt unless `waiting_code` means that a contact is missing, and an obstacle to it is known.
+std::optional<Reason> explain_missing_contact(const NodeContext& context, NodeId orbital_node,
+                                              ReasonCode waiting_code);
+
+}  // namespace obt
