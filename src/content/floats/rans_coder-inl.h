@@ -18,6 +18,25 @@ inline constexpr int kStateBits = 31;
 inline constexpr int kMaximumStepBits = kStateBits - kWordBits;
 inline constexpr int kMinimumState = 1 << kMaximumStepBits;
 
+// Entry [mask] lists the lanes that a mask of up to 8 lanes selects.
+inline constexpr auto kSelectedLanes = [] {
+  std::array<std::array<std::uint8_t, 8>, 256> lanes{};
+  for (unsigned mask = 0; mask < lanes.size(); ++mask) {
+    for (unsigned bits = mask, index = 0; bits != 0; bits &= bits - 1)
+      lanes[mask][index++] = std::countr_zero(bits);
+  }
+  return lanes;
+}();
+
+// Without AVX-512, Highway 1.0.3's Compress() copies its lookup table to the stack in every call.
+HWY_INLINE Ints compress_lanes(Ints values, IntMask is_selected) {
+  if constexpr (kLaneCount > 8) return hn::Compress(values, is_selected);
+  std::array<std::uint8_t, 8> mask{};
+  hn::StoreMaskBits(kInts, is_selected, mask.data());
+  return hn::TableLookupLanes(
+      values, hn::IndicesFromVec(kInts, load_ints<std::uint8_t>(kSelectedLanes[mask[0]].data(), 0)));
+}
+
 class RansWriter {
  public:
   explicit RansWriter(std::uint16_t* words) : end_(words) {}  // It may write kLaneCount words past the end.
@@ -44,7 +63,7 @@ class RansWriter {
 
  private:
   HWY_INLINE Ints spill_words(Ints states, IntMask is_full) {
-    store_ints<std::uint16_t>(hn::Compress(keep_low_bits(states, kWordBits), is_full), end_, 0);
+    store_ints<std::uint16_t>(compress_lanes(keep_low_bits(states, kWordBits), is_full), end_, 0);
     end_ += hn::CountTrue(kInts, is_full);
     return hn::IfThenElse(is_full, hn::ShiftRight<kWordBits>(states), states);
   }

@@ -54,10 +54,9 @@ bool could_faults_destroy_base(const SimulationContext& context, NodeId orbital_
       std::ranges::count_if(context.observation.faults, [&](const ObservedFault& fault) {
         return fault.type == FaultType::kDiskLoss && fault.node == orbital_node;
       });
+  const std::optional<StoreFault>& store_fault = context.settings.store_fault;
   const bool was_store_restored =
-      std::ranges::any_of(context.settings.store_faults, [&](const StoreFault& fault) {
-        return fault.type == StoreFaultType::kRestore && fault.time <= context.get_time();
-      });
+      store_fault && store_fault->type == StoreFaultType::kRestore && store_fault->time <= context.get_time();
   const bool has_lost_pins = has_occurred(kLostPins) || has_occurred(kCorruptPin);
   return (was_store_restored || (has_occurred(kPrunedFiles) && has_lost_pins)) &&
          (has_occurred(kCorruptCopy) || disk_loss_count > 0);
