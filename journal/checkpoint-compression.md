@@ -64,6 +64,7 @@ needed. Highway 1.0.3 has no `Expand` or leading-zero count; a table of lane cou
 | Scales and predictions expanded for a whole block | They left the cache. Tiles of 2,048 elements raised encoding from 302–393 to 449–473 MB/s, and decoding from 599–692 to 795. |
 | Unpacking a directory after its last byte | 4.7 s for 3.5 GB, so about a minute for 40 GB. Large members are now extracted meanwhile: 0.6 s in the best run. |
 | Hashing only what the decoder writes | A staged file that was damaged during a pass became visible. It is now read back against a CRC of each part. That takes time in proportion to its size again, and correctness wins. |
+| Highway's `Compress` with AVX2 | It was found late, on a CPU without AVX-512. A static table of lanes raised encoding from 230 to 542 MB/s, and from 204 to 415 with a base. |
 | `std::array` of SIMD vectors | It does not compile for NEON. |
 
 ## Not built
