@@ -102,7 +102,9 @@ OutcomeReconciler::Comparison OutcomeReconciler::compare_with_catalog(const std:
     if (status && status->state == TransferState::kVisible && status->node_name != node_name)
       former_names[id] = status->node_name;
     if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
-    if (status && status->is_missing) comparison.notice.missing_ids.push_back(id);
+    // A restored archive may have abandoned a push that the node lists as published.
+    if (status && (status->is_missing || status->state == TransferState::kAbandoned))
+      comparison.notice.missing_ids.push_back(id);
   }
   std::vector<TransferStatus> lost_statuses = list.statuses;
   std::erase_if(lost_statuses, [&](const TransferStatus& status) {
@@ -129,7 +131,8 @@ FileNotice OutcomeReconciler::compare_missing_files(const std::string& node_name
   for (const TransferId& id : list.missing_ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
     if (status && !status->path.empty() && !status->is_missing) notice.restored_ids.push_back(id);
-    if (status && status->is_missing && status->is_deleted) notice.abandoned_ids.push_back(id);
+    if (status && get_reported_state(*status) == TransferState::kAbandoned)
+      notice.abandoned_ids.push_back(id);
   }
   if (catalog_.get_missing_count() == 0) return notice;
   // An earlier notice may have been lost.

@@ -13,6 +13,8 @@ constexpr Duration kBlockedPollInterval = 500ms;
 // The author of an open batch is usually alive, and finishes it without hashing its objects again.
 constexpr Duration kTakeoverDelay = 500ms;
 constexpr Duration kOpenBatchPollInterval = 50ms;
+// Longer than ArchiveMonitor takes to raise the position that covers a batch.
+constexpr Duration kLastBatchCheckDelay = 3s;
 // A batch's two records take two round trips, so this many objects use 80% of a remote store's limit.
 constexpr std::size_t kMinimumRemoteBatchDepth = 8;
 constexpr std::size_t kMaximumActiveStreams = 256;
@@ -305,7 +307,11 @@ void NodePublisher::handle_segment(const LogSegment& segment) {
   if (segment.commits.empty()) return;
   retry_delay_ = {};
   node_.writer.put_position(position_);
-  if (context_.is_inbox) trim_inbox_log();
+  if (context_.is_inbox) {
+    trim_inbox_log();
+  } else {
+    schedule_last_batch_check();
+  }
   if (!has_chain_update) return;
   node_.writer.put_chains(node_.chains);
   for (const auto& [name, stream] : streams_) enqueue_stream(name);
@@ -404,6 +410,12 @@ void NodePublisher::schedule_poll() {
 
 void NodePublisher::poll_log() {
   if (context_.environment.cluster.list_nodes(Role::kArchive).size() > 1) refresh_outcomes([] {});
+}
+
+// The store's position does not show a restore that undoes a batch before the position is raised.
+void NodePublisher::schedule_last_batch_check() {
+  last_batch_timer_.cancel();
+  last_batch_timer_.arm_after(kLastBatchCheckDelay);
 }
 
 // The inbox has no other reader, so batches before the durable log position are never read again.

@@ -62,6 +62,7 @@ class NodePublisher {
   void suspend_log(Duration duration);
   void schedule_poll();
   void poll_log();
+  void schedule_last_batch_check();
   void trim_inbox_log();
 
   PublisherContext& context_;
@@ -94,6 +95,7 @@ class NodePublisher {
   RetryDelay retry_delay_;
   Timer update_timer_;
   Timer poll_timer_;
+  Timer last_batch_timer_{context_.environment.loop, [this] { refresh_outcomes([] {}); }};
 };
 
 }  // namespace obt

@@ -150,7 +150,8 @@ class LogPublisher final : public Publisher {
   // Cleanup waits for the logs, because an interrupted batch needs the objects that it names.
   void read_logs(const std::vector<std::string>& names) {
     for (const NodeConfig& node : context_.environment.cluster.nodes) {
-      if (!std::ranges::binary_search(names, node.name)) continue;
+      // A log that only this disk knows of is read too, which detects its loss.
+      if (!std::ranges::binary_search(names, node.name) && !stored_states_.contains(node.name)) continue;
       ++unread_log_count_;
       refresh_outcomes(node.id, [this] {
         if (--unread_log_count_ == 0) finish_recovery();

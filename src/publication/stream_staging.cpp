@@ -92,7 +92,7 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
     transfer.source = id;
     context_.client.handle_local_copy_mismatch(id);
   } else if (std::holds_alternative<MissingBase>(result)) {
-    transfer.staging_error.reset();
+    set_staging_error(transfer, std::nullopt);
     context_.client.handle_missing_base(id);
   } else if (error) {
     transfer.is_failed = true;

@@ -17,6 +17,14 @@ constexpr std::size_t kRecordsPerTransaction = 8192;
 constexpr const char* kSerialSource = "journal_serial";
 constexpr const char* kChecksumSource = "journal_checksum";
 
+// SQLite recovers a damaged write-ahead log by dropping its last transactions, without an error.
+void check_stored_serial(CatalogDatabase& database, std::uint64_t written_serial) {
+  if (const std::uint64_t serial = database.read_position(kSerialSource); serial < written_serial) {
+    throw Error(ErrorCode::kMalformedData, "the catalog has lost transactions: {}={}, expected at least {}",
+                kSerialSource, serial, written_serial);
+  }
+}
+
 }  // namespace
 
 Catalog::Catalog(CustodyStore& store, const ClusterConfig& cluster, EventLoop& loop,
@@ -39,7 +47,13 @@ void Catalog::run_on_database(const std::function<void(CatalogDatabase&)>& opera
   std::optional<Error> corruption;
   const std::uint64_t rebuild_count = rebuild_count_;
   try {
-    if (const std::shared_lock lock(database_mutex_); database_) return operation(*database_);
+    if (const std::shared_lock lock(database_mutex_); database_) {
+      auto serial_lock = acquire_lock();
+      const std::uint64_t written_serial = written_serial_;
+      serial_lock.unlock();
+      check_stored_serial(*database_, written_serial);
+      return operation(*database_);
+    }
     const std::scoped_lock lock(database_mutex_);
     if (!database_) open_database();
     return operation(*database_);
