@@ -40,7 +40,6 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void start_jobs();
   // Suppresses the callback, and discards what is staged and not exposed.
   void cancel_task();
-  bool has_unfinished_jobs() const { return job_count_ > 0; }
 
  private:
   enum class Phase { kBegin, kParts, kUnpacking, kDone };

@@ -97,16 +97,6 @@ TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing) {
   return status;
 }
 
-std::string explain_overtaking(const TransferId& visible_id) {
-  return fmt::format("{}: the node lost its disk, and transfer {}, which may be newer, is ahead of it",
-                     kOvertakenReason, to_string(visible_id));
-}
-
-std::string explain_lost_predecessor(const TransferId& predecessor) {
-  return fmt::format("{}: the node lost its disk, and the earlier pull {} was not recovered",
-                     kOvertakenReason, to_string(predecessor));
-}
-
 std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes) {
   std::string names;
   for (const NodeId node : nodes) names += (names.empty() ? "" : ", ") + context.get_name(node);

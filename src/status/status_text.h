@@ -11,8 +11,6 @@
 namespace obt {
 
 inline constexpr std::string_view kAbandonmentReason = "abandonment is requested";
-inline constexpr std::string_view kStorageReason = "waiting for storage on the node";
-inline constexpr std::string_view kOvertakenReason = "it would be out of order";
 
 TransferStatus describe_manifest(const Manifest& manifest);
 TransferStatus describe_outcome(const PublicationOutcome& outcome);
@@ -30,8 +28,6 @@ std::string format_file_key(
 TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing);
 std::string format_node_names(const NodeContext& context, std::span<const NodeId> nodes);
 Reason explain_blocking(const TransferId& predecessor);
-std::string explain_overtaking(const TransferId& visible_id);
-std::string explain_lost_predecessor(const TransferId& predecessor);
 // No bytes remain to be sent: the transfer is queued behind its predecessor, or active with `activity`.
 void describe_complete_payload(TransferStatus& status, const Reason& activity);
 
