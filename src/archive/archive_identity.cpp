@@ -1,7 +1,5 @@
 #include "archive/archive_identity.h"
 
-#include <spdlog/spdlog.h>
-
 #include "object_store/record_format.h"
 
 namespace obt {
@@ -17,18 +15,6 @@ struct PositionRecord {
   OBT_FIELDS(position, ids)
 };
 
-// A damaged record is treated as a missing one, which a probe writes again.
-template <typename Record>
-Record load_intact_record(ObjectStore& store, const std::string& key) {
-  try {
-    return load_record<Record>(store, key).value_or(Record());
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kMalformedData) throw;
-    spdlog::warn("ignoring a damaged record: {}", error.what());
-    return {};
-  }
-}
-
 bool has_publications(ObjectStore& store) {
   return !store.list_children("records").empty() || !store.list_children("objects").empty();
 }
@@ -36,8 +22,9 @@ bool has_publications(ObjectStore& store) {
 ArchiveIdentity create_identity(ObjectStore& store, const StoreProbe& probe) {
   ArchiveMemory copies;
   for (const std::string& name : store.list_children(kPositionsKey))
-    copies.merge_memory(
-        {load_intact_record<PositionRecord>(store, fmt::format("{}/{}", kPositionsKey, name)).ids});
+    copies.merge_memory({load_intact_record<PositionRecord>(store, fmt::format("{}/{}", kPositionsKey, name))
+                             .value_or(PositionRecord())
+                             .ids});
   if (!copies.ids.empty()) {
     store.replace_record(kIdentityKey, encode_record(ArchiveIdentity{copies.ids, probe.random_value}));
   } else if (probe.creation == IdentityCreation::kAlways ||
@@ -73,7 +60,8 @@ void ArchiveMemory::merge_memory(const ArchiveMemory& other) {
 }
 
 ArchiveIdentity read_archive_identity(ObjectStore& store) {
-  return load_intact_record<ArchiveIdentity>(store, kIdentityKey);
+  // A probe writes a missing or damaged record again.
+  return load_intact_record<ArchiveIdentity>(store, kIdentityKey).value_or(ArchiveIdentity());
 }
 
 StoreProbeResult probe_store(ObjectStore& store, const StoreProbe& probe) {
@@ -93,7 +81,8 @@ StoreProbeResult probe_store(ObjectStore& store, const StoreProbe& probe) {
   bool has_current_ids = false;
   result.was_behind = probe.is_rollback_known;
   for (auto& [gateway, position] : result.positions) {
-    const auto record = load_intact_record<PositionRecord>(store, format_position_key(gateway));
+    const auto record =
+        load_intact_record<PositionRecord>(store, format_position_key(gateway)).value_or(PositionRecord());
     if (gateway == probe.gateway) has_current_ids = record.ids == stored.ids;
     stored.positions[gateway] = record.position;
     if (stored.positions[gateway] < position) result.was_behind = true;

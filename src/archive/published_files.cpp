@@ -26,6 +26,12 @@ struct DeletionRecord {
 
 std::string format_deletion_key(std::uint64_t index) { return fmt::format("deletions/{:012}", index); }
 
+// A damaged record is skipped, because listings also omit the files that the store lacks.
+std::optional<DeletionRecord> read_deletion(ObjectStore& store, std::uint64_t index) {
+  return load_intact_record<DeletionRecord>(store, format_deletion_key(index),
+                                            DeletionRecord{.is_finished = true});
+}
+
 bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
   return file.direction == Direction::kPush && !file.is_missing &&
          pulled_files.contains(file.content->sha256);
@@ -182,7 +188,7 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
 
 std::uint64_t PublishedFiles::apply_new_deletions() const {
   std::uint64_t index = catalog_.read_position(kAppliedSource);
-  while (const auto record = load_record<DeletionRecord>(*store_, format_deletion_key(index)))
+  while (const auto record = read_deletion(*store_, index))
     catalog_.apply_change({.deleted_ids = record->ids, .positions = {{kAppliedSource, ++index}}});
   return index;
 }
@@ -190,7 +196,7 @@ std::uint64_t PublishedFiles::apply_new_deletions() const {
 void PublishedFiles::finish_deletions() const {
   const std::uint64_t record_count = apply_new_deletions();
   for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
-    const auto record = load_record<DeletionRecord>(*store_, format_deletion_key(index));
+    const auto record = read_deletion(*store_, index);
     if (record && !record->is_finished) finish_deletion(*store_, index, *record);
     catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
   }

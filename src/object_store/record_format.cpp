@@ -1,6 +1,7 @@
 #include "object_store/record_format.h"
 
 #include <endian.h>
+#include <spdlog/spdlog.h>
 
 #include <bit>
 
@@ -39,6 +40,10 @@ UnwrappedRecord unwrap_record(const std::string& key, ByteView record) {
     throw Error(ErrorCode::kMalformedData, "record {} fails its checksum", key);
   }
   return {version, checked_bytes.subspan(kHeaderBytes)};
+}
+
+void log_damaged_record(const std::string& key, const Error& error) {
+  spdlog::warn("event=record_damaged key={} cause={}", key, error.what());
 }
 
 }  // namespace obt

@@ -31,4 +31,19 @@ std::optional<T> load_record(ObjectStore& store, const std::string& key) {
   return decode_record<T>(key, *record);
 }
 
+void log_damaged_record(const std::string& key, const Error& error);
+
+// Like load_record(), but returns value_if_damaged instead of throwing kMalformedData.
+template <typename T>
+std::optional<T> load_intact_record(ObjectStore& store, const std::string& key,
+                                    std::optional<T> value_if_damaged = std::nullopt) {
+  try {
+    return load_record<T>(store, key);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    log_damaged_record(key, error);
+    return value_if_damaged;
+  }
+}
+
 }  // namespace obt

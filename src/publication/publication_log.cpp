@@ -140,13 +140,7 @@ bool PublicationLog::has_position(const PublicationLogPosition& position) const 
 }
 
 std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index) const {
-  try {
-    return load_record<SnapshotRecord>(store_, format_key(index, kSnapshot));
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kMalformedData) throw;
-    spdlog::warn("ignoring a snapshot: {}", error.what());
-    return std::nullopt;
-  }
+  return load_intact_record<SnapshotRecord>(store_, format_key(index, kSnapshot));
 }
 
 void PublicationLog::write_snapshot(const SnapshotRecord& snapshot) const {

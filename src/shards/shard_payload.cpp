@@ -91,13 +91,7 @@ class PayloadUpload {
   // The new copy replaces an equal one, so putting a shard again repairs it.
   void replace_location(const Content& content, const LocationRecord& location) {
     const std::string key = format_location_key(content);
-    std::optional<LocationRecord> previous_location;
-    try {
-      previous_location = load_record<LocationRecord>(store_, key);
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kMalformedData) throw;
-      spdlog::warn("replacing a damaged record: {}", error.what());
-    }
+    const auto previous_location = load_intact_record<LocationRecord>(store_, key);
     store_.replace_record(key, encode_record(location));
     if (!previous_location) return;
     store_.remove_object(previous_location->payload_key);

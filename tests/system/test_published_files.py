@@ -221,3 +221,18 @@ def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(clust
         cluster.start_nodes("archive-1")
         assert first_bytes + process.stdout.read() == source.read_bytes()
     assert process.returncode == 0
+
+
+@on_directory_store
+def test_new_gateway_lists_and_deletes_files_despite_a_damaged_deletion_record(cluster):
+    for name in "abc":
+        cluster.publish_file(name)
+    cluster.run_command("archive-1", "rm", "sat-01/s/1")
+    cluster.wipe_node("archive-1")
+    record_path = cluster.store / "deletions/000000000000"
+    record_path.write_bytes(bytes(record_path.stat().st_size))
+    cluster.start_nodes("archive-1")
+
+    cluster.run_command("archive-1", "rm", "sat-01/s/2")
+
+    assert cluster.list_files() == {3: "c"}

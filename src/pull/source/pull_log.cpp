@@ -1,7 +1,5 @@
 #include "pull/source/pull_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <charconv>
 
 #include "object_store/record_format.h"
@@ -52,13 +50,7 @@ PullLogSegment PullLog::append_record(const PullLogPosition& position, PullRecor
 }
 
 std::optional<PullRecord> PullLog::read_record(std::uint64_t index) const {
-  try {
-    return load_record<PullRecord>(store_, format_key(index));
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kMalformedData) throw;
-    spdlog::warn("event=pull_record_corrupt error={}", error.what());
-    return PullRecord{};
-  }
+  return load_intact_record<PullRecord>(store_, format_key(index), PullRecord());
 }
 
 std::string PullLog::format_key(std::uint64_t index) const { return fmt::format("{}/{:012}", key_, index); }
