@@ -2,6 +2,7 @@
 #include "api/handlers.h"
 #include "api/prometheus_metrics.h"
 #include "api/web_pages.h"
+#include "config/removed_node.h"
 
 namespace obt {
 namespace {
@@ -33,6 +34,7 @@ Json describe_nodes(const ApiCall& call, const NodeSnapshot& snapshot) {
   });
   Json nodes = Json::array();
   for (const NodeConfig& config : configs) {
+    if (is_removed_node(config)) continue;
     Json& node = nodes.emplace_back(Json{{"name", config.name}, {"role", to_string(config.role)}});
     if (const NodeSummary* summary = summaries[config.id]) {
       node.update({{"report_time", summary->update_time},

@@ -1,5 +1,7 @@
 #include "messaging/peer_table.h"
 
+#include "config/removed_node.h"
+
 namespace obt {
 namespace {
 
@@ -70,7 +72,10 @@ const PeerStatus* PeerTable::find_status(NodeId peer) const {
 const std::vector<NodeId>& PeerTable::get_gateway_ranking(NodeId orbital_node) const {
   const ClusterConfig& cluster = context_.cluster;
   if (std::exchange(ranked_node_count_, cluster.nodes.size()) != cluster.nodes.size()) {
-    gateway_rankings_ = rank_gateways(cluster.list_nodes(Role::kOrbital), cluster.list_nodes(Role::kArchive));
+    // Ground nodes may remember different removed nodes, but must agree on the rankings.
+    std::vector<NodeId> orbital_nodes = cluster.list_nodes(Role::kOrbital);
+    std::erase_if(orbital_nodes, [&](NodeId node) { return is_removed_node(cluster.get_node(node)); });
+    gateway_rankings_ = rank_gateways(orbital_nodes, cluster.list_nodes(Role::kArchive));
     gateway_rankings_[kNoNode] = cluster.list_nodes(Role::kArchive);  // For every other id.
   }
   const auto ranking = gateway_rankings_.find(orbital_node);

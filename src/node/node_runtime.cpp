@@ -6,6 +6,7 @@
 #include "config/text_file.h"
 #include "config/text_values.h"
 #include "core/file_operations.h"
+#include "node/known_nodes.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
 #include "store/directory_owner.h"
@@ -18,6 +19,13 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const NodeConfig& no
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
   claim_data_directory(file_system, node.data_directory, node.id, node.name);
   return lock;
+}
+
+// Adds the removed nodes to `cluster`.
+KeySet load_keys_and_removed_nodes(FileSystem& file_system, ClusterConfig& cluster, const NodeConfig& self) {
+  const KnownNodes known_nodes(file_system, cluster, self);
+  cluster = known_nodes.add_removed_nodes(std::move(cluster));
+  return known_nodes.retire_removed_keys(load_key_set(cluster, self));
 }
 
 void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& updated) {
@@ -52,7 +60,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
       directory_lock_(lock_data_directory(file_system_, self_)),
       cluster_(std::move(cluster)),
       api_token_(load_api_token(cluster_, self_)),
-      keys_(load_key_set(cluster_, self_)),
+      keys_(load_keys_and_removed_nodes(file_system_, cluster_, self_)),
       trace_(options_.trace_path.empty() ? nullptr : std::make_unique<TraceFileWriter>(options_.trace_path)),
       link_threads_(cluster_, self, loop_, [this] {
         if (trace_) trace_->flush_events();
@@ -135,12 +143,13 @@ void NodeRuntime::reload_configuration() {
       WorkLane::kArchive,
       [this, cluster, api_token] {
         *cluster = load_cluster_config(options_.cluster_path);
+        KeySet keys = load_keys_and_removed_nodes(file_system_, *cluster, self_);
         read_cluster([&](const ClusterConfig& current) {
           check_nodes_retained(current, *cluster);
           check_transports_retained(current, *cluster, self_.id);
         });
         *api_token = load_api_token(*cluster, self_);
-        keys_.replace_keys(load_key_set(*cluster, self_));
+        keys_.replace_keys(std::move(keys));
       },
       [this, cluster, api_token](const std::optional<Error>& error) {
         if (error) return spdlog::error("configuration not reloaded: {}", error->what());

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "config/removed_node.h"
+
 namespace obt {
 namespace {
 
@@ -144,7 +146,13 @@ StreamProgress StreamPublisher::advance_stream() {
 }
 
 void StreamPublisher::supersede_transfers() {
-  for (const TransferId& id : order_.take_superseded_transfers()) {
+  std::vector<TransferId> ids = order_.take_superseded_transfers();
+  // A replacement may have continued a removed node's streams.
+  if (is_removed_node(context_.environment.cluster.get_node(node_.id))) {
+    while (const StreamEntry* first = order_.find_first())
+      order_.remove_transfer(ids.emplace_back(first->id));
+  }
+  for (const TransferId& id : ids) {
     if (logged_abandonments_.contains(id)) {
       remove_manifest(id);
       continue;

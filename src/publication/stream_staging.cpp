@@ -1,6 +1,7 @@
 // The part of StreamPublisher that turns payloads into staged objects.
 #include <spdlog/spdlog.h>
 
+#include "config/removed_node.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -54,8 +55,11 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   const Manifest& manifest = transfer.manifest;
   if (!transfer.task) {
     transfer.staged_sequence = sequence;
-    const StagingTarget target{format_decided_key(node_.name, manifest, sequence),
-                               context_.is_inbox ? "inbox" : "objects/" + node_.name, sequence};
+    const StagingTarget target{
+        format_decided_key(node_.name, manifest, sequence),
+        context_.is_inbox ? "inbox"
+                          : "objects/" + get_configured_name(context_.environment.cluster.get_node(node_.id)),
+        sequence};
     transfer.task = std::make_shared<StagingTask>(
         context_, target, manifest, transfer.source,
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));

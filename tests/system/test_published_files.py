@@ -78,14 +78,32 @@ def test_put_repairs_a_damaged_shard_record(cluster, tmp_path):
     cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
 
 
+def test_pending_push_of_a_replaced_id_is_recovered(cluster):
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    transfer = cluster.submit_file("b")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.wipe_node("sat-01")
+    remove_path(cluster.directory / "keys")
+    cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes(*cluster.nodes)
+    cluster.publish_file("c")
+    wait_until(lambda: cluster.get_status(transfer).get("state") == "recovered")
+    assert cluster.run_command("archive-1", "get", transfer["id"], "-").stdout == "b"
+    assert cluster.list_files() == {1: "a", 2: "c"}
+    wait_until(lambda: "file_recovered" in cluster.list_problem_kinds())
+
+
 @on_directory_store
-def test_pending_push_of_a_replaced_id_is_reported_and_kept(cluster):
+def test_pending_push_of_an_id_that_no_node_remembers_is_reported_and_kept(cluster):
     cluster.publish_file("a")
     cluster.kill_nodes("archive-1")
     transfer = cluster.submit_file("b")
     wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
     (cluster.directory / "keys").rename(cluster.directory / "previous-keys")
     cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
+    for node in ("gs-01", "archive-1"):
+        (cluster.get_data_directory(node) / "known_nodes").write_bytes(bytes(100))
     cluster.start_nodes("gs-01", "archive-1")
     wait_until(lambda: "transfers_stranded" in cluster.list_problem_kinds())
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/removed_node.h"
 #include "object_store/record_format.h"
 
 namespace obt {
@@ -53,6 +54,12 @@ void DecommissionList::handle_node_heard(NodeId node) {
   returned_names_.insert(name);
   read_timer_.arm_after(0s);
   change_observers.notify_observers();
+}
+
+bool DecommissionList::is_gone(NodeId node) const {
+  const NodeConfig* config = context_.cluster.find_node(node);
+  return config != nullptr &&
+         (is_removed_node(*config) || (names_.contains(config->name) && !peers_.is_open(node)));
 }
 
 void DecommissionList::schedule_refresh() { read_timer_.arm_after(kRefreshDelay); }

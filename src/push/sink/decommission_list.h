@@ -13,9 +13,7 @@ class DecommissionList {
   void add_node(NodeId node, EventLoop::Completion completion);  // Completes once that is durable.
   void handle_node_heard(NodeId node);                           // A node that returns is in service again.
   void schedule_refresh();  // Call it while waiting for a node, which another gateway may decommission.
-  bool is_gone(NodeId node) const {
-    return names_.contains(context_.get_name(node)) && !peers_.is_open(node);
-  }
+  bool is_gone(NodeId node) const;
 
   ObserverList<> change_observers;
 
