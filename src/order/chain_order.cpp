@@ -4,7 +4,7 @@ namespace obt {
 
 void ChainOrder::apply_decision(const ChainDecision& decision) {
   decisions_[decision.chain] = decision;
-  if (decision.verdict != ChainVerdict::kExclude) head_ = decision;
+  if (decision.verdict != ChainVerdict::kExclude && decision.epoch >= head_.epoch) head_ = decision;
 }
 
 void ChainOrder::apply_survey(SurveyOutcome outcome) {
@@ -23,6 +23,14 @@ std::optional<std::uint64_t> ChainOrder::find_epoch(const ChainId& chain) const 
   const auto entry = decisions_.find(chain);
   if (entry == decisions_.end() || entry->second.verdict == ChainVerdict::kExclude) return std::nullopt;
   return entry->second.epoch;
+}
+
+std::set<std::uint64_t> ChainOrder::list_epochs() const {
+  std::set<std::uint64_t> epochs;
+  for (const auto& [chain, decision] : decisions_) {
+    if (decision.verdict != ChainVerdict::kExclude) epochs.insert(decision.epoch);
+  }
+  return epochs;
 }
 
 bool ChainOrder::has_verdict(const ChainId& chain, ChainVerdict verdict) const {

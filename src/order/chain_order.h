@@ -1,6 +1,8 @@
 // The order of one orbital node's chains, as its publication log has decided it.
 #pragma once
 
+#include <set>
+
 #include "manifest/chain.h"
 
 namespace obt {
@@ -37,6 +39,7 @@ class ChainOrder {
 
   const ChainDecision& get_head() const { return head_; }
   std::optional<std::uint64_t> find_epoch(const ChainId& chain) const;
+  std::set<std::uint64_t> list_epochs() const;  // 1 to the head's, unless the log has lost records.
   bool is_decided(const ChainId& chain) const { return chain == kInitialChain || decisions_.contains(chain); }
   bool has_verdict(const ChainId& chain, ChainVerdict verdict) const;
   bool is_loss_suspected() const { return suspected_epoch_.has_value(); }

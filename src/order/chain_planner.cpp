@@ -1,5 +1,7 @@
 #include "order/chain_planner.h"
 
+#include <ranges>
+
 namespace obt {
 namespace {
 
@@ -34,6 +36,35 @@ bool ChainPlanner::add_lineage(const Lineage& lineage, LineageSource source) {
     after.insert(header.chain);
   }
   return has_new_chain;
+}
+
+void ChainPlanner::set_disk_history(const ClosedChains& closed, const Lineage& lineage) {
+  closed_chains_ = closed;
+  disk_history_.clear();
+  for (const ChainId& chain : closed.chains) disk_history_.push_back({chain});
+  disk_history_.insert(disk_history_.end(), lineage.begin(), lineage.end());
+}
+
+bool ChainPlanner::add_forgotten_ancestors() {
+  std::size_t index = disk_history_.size();  // Of the first chain after the last decided one.
+  while (index > 0 && !order_.is_decided(disk_history_[index - 1].chain)) --index;
+  if (index >= closed_chains_.chains.size() || (index == 0 && closed_chains_.is_truncated)) return false;
+  return add_lineage(disk_history_, LineageSource::kReport);
+}
+
+// If older records have expired, the disk's undecided chains before a linked one get the epochs that no chain
+// has.
+std::vector<ChainDecision> ChainPlanner::restore_lost_epochs() const {
+  std::vector<ChainDecision> decisions;
+  std::uint64_t epoch = 0;
+  for (const ChainHeader& header : std::views::reverse(disk_history_)) {
+    if (order_.is_decided(header.chain)) {
+      epoch = order_.find_epoch(header.chain).value_or(epoch);
+    } else if (epoch > 1 && !order_.list_epochs().contains(epoch - 1)) {
+      decisions.push_back({.chain = header.chain, .epoch = --epoch});
+    }
+  }
+  return decisions;
 }
 
 void ChainPlanner::erase_decided_chains() {
@@ -71,6 +102,7 @@ bool ChainPlanner::has_sign_of_loss() const {
 }
 
 std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) const {
+  if (std::vector<ChainDecision> restored = restore_lost_epochs(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
   if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
   ChainOrder order = order_;
@@ -90,6 +122,9 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
       decide_chain(**ancestor, ancestor < last_vetoed.base() ? ChainVerdict::kExclude : ChainVerdict::kAdopt);
     decide_chain(*next, ChainVerdict::kLink);
   }
+  // A remaining chain may have had a lost epoch, which only the node's report can tell.
+  if (disk_history_.empty() && !has_node_ended && order.list_epochs().size() < order.get_head().epoch)
+    return decisions;
   for (const Statement* statement : list_undecided(order)) decide_chain(*statement, ChainVerdict::kExclude);
   return decisions;
 }

@@ -16,6 +16,10 @@ class ChainPlanner {
 
   // Returns whether it names an undecided chain that was unknown.
   bool add_lineage(const Lineage& lineage, LineageSource source);
+  void set_disk_history(const ClosedChains& closed, const Lineage& lineage);  // From the node's last report.
+  // Adds the disk's closed chains if the log has lost every decision from theirs on. The order must be
+  // current. Returns whether one was unknown.
+  bool add_forgotten_ancestors();
   void erase_decided_chains();  // Call it when the order has changed.
 
   ChainSummary compose_summary(const Lineage& lineage) const;
@@ -41,10 +45,13 @@ class ChainPlanner {
 
   Statements list_undecided(const ChainOrder& order) const;
   Statements list_undecided_ancestors(const ChainOrder& order, const Statement& statement) const;
+  std::vector<ChainDecision> restore_lost_epochs() const;
   const Statement* find_newest() const;
   const Statement* select_next_link(const ChainOrder& order, const Statement* newest) const;
 
   const ChainOrder& order_;
+  ClosedChains closed_chains_;
+  Lineage disk_history_;  // closed_chains_, then the reported lineage. Empty before a report.
   std::map<ChainId, Statement> statements_;          // Of the undecided chains and the head.
   std::pair<Lineage, LineageSource> last_addition_;  // Consecutive manifests usually repeat it.
 };

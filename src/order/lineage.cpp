@@ -3,11 +3,22 @@
 namespace obt {
 namespace {
 
+constexpr std::size_t kMaximumClosedChainCount = 16;
+
 bool contains_chain(const std::vector<ChainId>& chains, const ChainId& chain) {
   return std::ranges::find(chains, chain) != chains.end();
 }
 
 }  // namespace
+
+void ClosedChains::add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage) {
+  for (const ChainHeader& header : previous_lineage) {
+    if (std::ranges::count(lineage, header.chain, &ChainHeader::chain) == 0) chains.push_back(header.chain);
+  }
+  if (chains.size() <= kMaximumClosedChainCount) return;
+  chains.erase(chains.begin(), chains.end() - kMaximumClosedChainCount);
+  is_truncated = true;
+}
 
 std::vector<ChainId> list_named_chains(const Lineage& lineage) {
   std::vector<ChainId> chains;

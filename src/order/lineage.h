@@ -14,6 +14,16 @@ struct ChainSummary {
   OBT_FIELDS(head, decided, undecided)
 };
 
+// The last chains that a disk's lineage has dropped because they were decided. They order the chains again if
+// the store loses those decisions.
+struct ClosedChains {
+  std::vector<ChainId> chains;  // Oldest first.
+  bool is_truncated = false;
+
+  void add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage);
+  OBT_FIELDS(chains, is_truncated)
+};
+
 // Every chain that has a header in the lineage or that a header comes after.
 std::vector<ChainId> list_named_chains(const Lineage& lineage);
 // Adds what the last header's process has now heard of, and drops what no decision needs any more.

@@ -9,12 +9,18 @@ bool ChainPublisher::add_lineage(const Lineage& lineage, LineageSource source) {
   return has_new_chain;
 }
 
+void ChainPublisher::set_disk_history(const ClosedChains& closed, const Lineage& lineage) {
+  planner_.set_disk_history(closed, lineage);
+  if (is_waiting()) request_update_();
+}
+
 void ChainPublisher::force_link(const ChainId& chain) {
   if (!chains_.is_decided(chain)) forced_chain_ = chain;
   request_update_();
 }
 
 std::optional<ChainUpdate> ChainPublisher::propose_update() {
+  is_survey_outdated_ |= planner_.add_forgotten_ancestors();
   if (planner_.list_undecided_headers().empty() && !chains_.is_loss_suspected()) {
     if (std::exchange(survey_, nullptr)) client_.cancel_survey(orbital_node_);
     return std::nullopt;

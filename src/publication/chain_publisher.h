@@ -17,6 +17,7 @@ class ChainPublisher {
         request_update_(std::move(request_update)) {}
 
   bool add_lineage(const Lineage& lineage, LineageSource source);  // Returns whether it has a new chain.
+  void set_disk_history(const ClosedChains& closed, const Lineage& lineage);
   ChainSummary compose_summary(const Lineage& lineage) const { return planner_.compose_summary(lineage); }
   // An operator has released a stream of this undecided chain, so its link waits for no silent node.
   void force_link(const ChainId& chain);

@@ -21,6 +21,9 @@ class NodePublisher {
   void restate_outcomes(const std::vector<PublicationOutcome>& outcomes, std::function<void()> callback);
   void restart_log();
   void resume_log();
+  void set_disk_history(const ClosedChains& closed, const Lineage& lineage) {
+    chain_publisher_.set_disk_history(closed, lineage);
+  }
   std::optional<ChainSummary> exchange_lineage(const Lineage& lineage);
   // Replaces everything that was derived from the log, and reads on from there. Pending transfers stay.
   // No log operation may be running.

@@ -83,6 +83,10 @@ class LogPublisher final : public Publisher {
   void restart_log(NodeId orbital_node) override { find_node(orbital_node)->restart_log(); }
   void resume_log(NodeId orbital_node) override { find_node(orbital_node)->resume_log(); }
 
+  void set_disk_history(NodeId orbital_node, const ClosedChains& closed, const Lineage& lineage) override {
+    find_node(orbital_node)->set_disk_history(closed, lineage);
+  }
+
   std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) override {
     NodePublisher* node = find_node(orbital_node);
     return node ? node->exchange_lineage(lineage) : std::nullopt;

@@ -111,6 +111,8 @@ class Publisher {
   virtual void restart_log(NodeId orbital_node) = 0;
   virtual void resume_log(NodeId orbital_node) = 0;
 
+  // Takes the chains of the node's disk, which restore their order if the log has lost it.
+  virtual void set_disk_history(NodeId orbital_node, const ClosedChains& closed, const Lineage& lineage) = 0;
   // Takes the lineage of the node's running process. Returns nullopt while the log is being read.
   virtual std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) = 0;
   // Whether the chain is linked, and waits for no survey.

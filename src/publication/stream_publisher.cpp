@@ -39,6 +39,8 @@ void StreamPublisher::reopen_transfers(const std::function<void(const Manifest&)
   recoverable_ids_.clear();
   for (auto& [id, transfer] : transfers_) {
     if (std::exchange(transfer.is_superseded, false)) order_.add_transfer(transfer.manifest);
+    transfer.compared_sequence = 0;
+    transfer.is_reserved_file.reset();
     visitor(transfer.manifest);
   }
   request_update_();
@@ -234,6 +236,14 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
   order_.visit_in_order([&](const OrderedTransfer& ordered) {
     Transfer& transfer = transfers_.at(ordered.id);
     const bool is_abandoned = is_to_be_abandoned(ordered.id);
+    // The first file without a record may be this push's, if its node has not heard of the publication.
+    if (visited_count == 0 && cursor_.reserved_count > 0 && !transfer.may_be_in_log && !is_abandoned &&
+        transfer.manifest.content) {
+      const std::uint64_t sequence = ordered.sequence - cursor_.reserved_count;
+      const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, sequence);
+      if (is_same_file == true) candidates.push_back({{ordered.id, sequence, ordered.is_order_unproven}});
+      if (is_same_file != false) return false;
+    }
     if (transfer.may_be_in_log || !(is_abandoned || advance_staging(transfer, ordered.sequence, load)))
       return false;
     if (load.task_count == 0)
@@ -271,6 +281,9 @@ std::size_t StreamPublisher::get_batch_size() const {
 
 Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   const Transfer& transfer = transfers_.at(candidate.id);
+  if (candidate.sequence == transfer.compared_sequence && transfer.is_reserved_file == true)
+    return {{transfer.manifest, DecisionKind::kPublish, candidate.sequence,
+             context_.environment.loop.get_wall_time(), candidate.is_order_unproven}};
   const bool has_object =
       candidate.kind == DecisionKind::kPublish || candidate.kind == DecisionKind::kRecover;
   OBT_CHECK(!has_object || (transfer.object && transfer.staged_sequence == candidate.sequence));
@@ -295,8 +308,11 @@ std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision
     restore_abandonment(manifest);
   } else {
     if (transfers_.contains(manifest.id)) remove_manifest(manifest.id);
-    if (decision.sequence > cursor_.last_sequence - cursor_.reserved_count)
+    if (node_.chains.has_verdict(manifest.position.chain, ChainVerdict::kExclude)) {
+      cursor_.reserve_sequences(decision.sequence);  // A restated outcome must not move the cursor back.
+    } else if (decision.sequence > cursor_.last_sequence - cursor_.reserved_count) {
       cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
+    }
   }
   node_.writer.put_cursor(manifest.stream, cursor_);
   request_update_();

@@ -76,6 +76,8 @@ class StreamPublisher {
     std::optional<std::string> staging_error;
     RetryDelay retry_delay;
     std::optional<MonotonicTime> retry_time;
+    std::uint64_t compared_sequence = 0;   // The reserved sequence number whose file it is compared with.
+    std::optional<bool> is_reserved_file;  // Unset while the comparison runs.
   };
 
   // What one pass over the stream has found in progress.
@@ -100,6 +102,7 @@ class StreamPublisher {
   bool is_source_complete(const Transfer& transfer) const;
   bool can_stage(const Transfer& transfer) const;
   bool advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load);
+  std::optional<bool> compare_with_reserved_file(Transfer& transfer, std::uint64_t sequence);
   void handle_staging_result(TransferId id, const StagingResult& result);
   static void reset_staging(Transfer& transfer);
   void set_staging_error(Transfer& transfer, const std::optional<Error>& error);

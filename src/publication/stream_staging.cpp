@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/removed_node.h"
+#include "manifest/hash_chain.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -10,6 +11,13 @@ namespace {
 // Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
 constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
+
+bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
+  if (!store.find_absent_objects({descriptor.key}).empty()) return false;
+  Sha256Hasher hasher;
+  store.read_object(descriptor, [&](ByteView bytes) { hasher.append_bytes(bytes); });
+  return hasher.get_digest() == descriptor.sha256;
+}
 
 }  // namespace
 
@@ -70,6 +78,41 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   load.size_bytes += manifest.content->size_bytes;
   return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
          load.size_bytes < kMaximumStagingBytes;
+}
+
+// Returns nullopt until the comparison ends. Its callback may outlive this stream.
+std::optional<bool> StreamPublisher::compare_with_reserved_file(Transfer& transfer, std::uint64_t sequence) {
+  if (transfer.compared_sequence == sequence) return transfer.is_reserved_file;
+  if (transfer.retry_time > context_.environment.loop.get_time()) {
+    retry_timer_.arm_at(*transfer.retry_time);
+    return std::nullopt;
+  }
+  transfer.compared_sequence = sequence;
+  transfer.is_reserved_file.reset();
+  const Manifest& manifest = transfer.manifest;
+  const ObjectDescriptor descriptor{format_decided_key(node_.name, manifest, sequence),
+                                    manifest.content->sha256, manifest.content->is_directory};
+  const auto is_same_file = std::make_shared<bool>();
+  context_.environment.loop.submit_work(
+      WorkLane::kArchive,
+      [&store = context_.object_store, descriptor, is_same_file] {
+        *is_same_file = has_object(store, descriptor);
+      },
+      [&context = context_, id = manifest.id, sequence, is_same_file](const std::optional<Error>& error) {
+        if (!context.pending_streams.contains(id)) return;
+        StreamPublisher& stream = *context.pending_streams.at(id);
+        Transfer& compared = stream.transfers_.at(id);
+        if (compared.compared_sequence != sequence) return;
+        // After any other error the file is unreadable, so the push is published again.
+        if (error && error->get_code() == ErrorCode::kUnavailable) {
+          compared.compared_sequence = 0;
+          stream.retry_staging(compared);
+        } else {
+          compared.is_reserved_file = *is_same_file;
+        }
+        stream.request_update_();
+      });
+  return std::nullopt;
 }
 
 void StreamPublisher::set_staging_error(Transfer& transfer, const std::optional<Error>& error) {

@@ -11,8 +11,9 @@ namespace obt {
 struct ChainReport {
   static constexpr MessageType kType = MessageType::kChainReport;
   Lineage lineage;
+  ClosedChains closed_chains;
 
-  OBT_FIELDS(lineage)
+  OBT_FIELDS(lineage, closed_chains)
 };
 
 // The answer, if it tells the node anything.

@@ -1,4 +1,4 @@
-// Restores of the store that undo a publication just after it was logged.
+// Restores of the store, and expired records, at exact points of a push's history.
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -29,6 +29,22 @@ TEST_P(SimulatedStoreFaultTest, NodeLearnsThatARestoredArchiveAbandonedItsPublis
   scenario.events[0].snapshot_time = 5s;
   simulation_case.stream_releases = {{kArchive, 20s, 2}};
   EXPECT_EQ(run_fleet().rows[2].state, RowState::kVisible);
+}
+
+TEST_P(SimulatedStoreFaultTest, PushOfAnEarlierChainKeepsItsOrderWhenTheLinkRecordIsLost) {
+  add_pass(kStation, 1s, 5s);
+  add_pass(kStation, 10s, 13s);
+  add_pass(kStation, 40s, 70s);
+  add_push(1000);
+  add_push(8 * kBytesPerSecond, 6s);
+  add_push(1000, 30s);
+  scenario.events = {{8s, kKill, kSatellite, 1s}, {20s, kWipe, kArchive, 1s}};
+  for (const StoreFaultType type : {StoreFaultType::kRestore, StoreFaultType::kExpiry}) {
+    simulation_case.store_fault = {type, 20s, type == StoreFaultType::kRestore ? 900ms : 7000ms};
+    const Report report = run_fleet();
+    EXPECT_THAT(report.rows[1].path, testing::EndsWith("/00000002/row-2.bin"));
+    EXPECT_THAT(report.rows[2].path, testing::EndsWith("/00000003/row-3.bin"));
+  }
 }
 
 }  // namespace

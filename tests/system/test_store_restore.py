@@ -126,3 +126,26 @@ def test_streams_continue_after_records_expire(cluster, pattern, wiped_nodes):
     if "sat-01" not in wiped_nodes:
         wait_until(lambda: cluster.list_files() == dict(enumerate("abcde", 1)))
     assert list_transfers(cluster, "archive-1", "--state", "failed") == []
+
+
+def publish_without_telling_the_node(cluster, name):
+    """Leaves sat-01 stopped, with its copy of the push."""
+    cluster.kill_nodes("archive-1")
+    transfer = cluster.submit_file(name)
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: cluster.get_status(transfer).get("state") == "visible")
+    cluster.run_command("archive-1", "events")  # Waits until the outcome is durable.
+    return transfer
+
+
+def test_push_is_published_once_if_its_log_expires_before_its_node_hears(cluster):
+    cluster.publish_file("a")
+    transfer = publish_without_telling_the_node(cluster, "b")
+    cluster.wipe_node("archive-1")
+    remove_path(cluster.store / "records")
+    cluster.start_nodes("archive-1", "sat-01")
+    assert cluster.wait_for_file(transfer)["sequence"] == 2
+    cluster.publish_file("c")
+    assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}

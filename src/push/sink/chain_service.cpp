@@ -60,6 +60,7 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   decommissions_.handle_node_heard(origin.node);
   NodeState& node = nodes_[origin.node];
   node.lineage = report.lineage;
+  publisher_.set_disk_history(origin.node, report.closed_chains, report.lineage);
   const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
   node.was_told_to_wait |= is_new_boot;  // Perhaps by another gateway or an earlier process.
   send_notice(origin.node);

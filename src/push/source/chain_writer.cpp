@@ -93,7 +93,8 @@ void ChainWriter::send_report() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   if (gateway == kNoNode) return;
   if (durability_ == Durability::kUnwritten) store_lineage();
-  if (durability_ == Durability::kDurable) router_.send_message(gateway, ChainReport{lineage_});
+  if (durability_ == Durability::kDurable)
+    router_.send_message(gateway, ChainReport{lineage_, record_.closed_chains});
   report_timer_.arm_after(kReportInterval);
 }
 
@@ -104,6 +105,7 @@ void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& 
   lineage_ = apply_summary(lineage_, notice.summary);
   if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
   if (lineage_ == record_.lineage) return;
+  record_.closed_chains.add_dropped_chains(record_.lineage, lineage_);
   store_lineage();
   report_timer_.arm_after(0s);
 }

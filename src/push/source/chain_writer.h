@@ -20,8 +20,9 @@ class ChainWriter {
   struct ChainRecord {
     Lineage lineage;
     WallTime recorded_time;  // The disk knows of every pass that began before this.
+    ClosedChains closed_chains;
 
-    OBT_FIELDS(lineage, recorded_time)
+    OBT_FIELDS(lineage, recorded_time, closed_chains)
   };
   struct StreamTail {
     TransferId id;
