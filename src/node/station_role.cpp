@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMaximumReleasedIds = 50'000;
 constexpr Duration kReleasedIdLifetime = 12h;  // Later, the source learns the outcome from a gateway.
 constexpr Duration kReportInterval = 1s;
+constexpr Duration kIdleReportInterval = 10s;  // Problems also appear and clear without any transfer.
 constexpr Duration kBacklogStatusInterval = 200ms;
 // With less backlog than this, the rate to the gateway shows the demand and not the backhaul.
 constexpr Duration kSaturatedBacklogTime = 300ms;
@@ -162,6 +163,7 @@ void StationRole::send_report() {
   if (!forwarder_.has_gateway()) return;
   const NodeReport report{list_summaries().front(), passes_.take_updates()};
   for (const NodeId gateway : agent_.peers.get_open_gateways()) agent_.router.send_message(gateway, report);
+  report_timer_.arm_after(kIdleReportInterval);
 }
 
 }  // namespace obt

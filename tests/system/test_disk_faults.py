@@ -145,6 +145,15 @@ def test_payload_without_a_record_is_quarantined_and_reported(fleet, tmp_path):
     wait_until(lambda: "quarantined_files" in list_problem_kinds(fleet, "sat-01"))
 
 
+def test_gateway_learns_that_an_idle_stations_problem_has_cleared(fleet):
+    quarantine = get_data_directory(fleet, "gs-01") / "quarantine"
+    write_random_file(quarantine / "1" / "000000000001.data")
+    start_nodes(fleet, "archive-1", "gs-01")
+    wait_until(lambda: "quarantined_files" in list_problem_kinds(fleet, "archive-1"))
+    shutil.rmtree(quarantine)
+    wait_until(lambda: "quarantined_files" not in list_problem_kinds(fleet, "archive-1"))
+
+
 def start_new_fleet(fleet):
     start_nodes(fleet, *NODES)
     wait_until(lambda: not any("disk" in kind for node in NODES for kind in list_problem_kinds(fleet, node)))
