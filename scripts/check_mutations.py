@@ -54,9 +54,16 @@ MUTATIONS = [
     Mutation(
         "publish_out_of_order",
         "stream_order",
-        "src/order/stream_order.cpp",
-        "const bool is_ready = !predecessor ||",
-        "const bool is_ready = true ||",
+        "src/order/stream_cursor.cpp",
+        "if (position == entry.get_previous_index()) return {};",
+        "if (entry.has_content) return {};",
+    ),
+    Mutation(
+        "ignore_silent_stations",
+        "stream_order",
+        "src/push/sink/ground_survey.cpp",
+        "if (decommissions_.is_gone(node)) continue;",
+        "if (!peers_.is_open(node)) continue;",
     ),
     Mutation(
         "resend_acknowledged_ranges",

@@ -232,7 +232,7 @@ def may_fail(history: History, transfer: Record, failure_time: float) -> bool:
 
 
 def check_states(history: History) -> Iterator[str]:
-    """States have a reason, `abandoned` follows a request, and `failed` has a cause."""
+    """States have a reason, `abandoned` follows a request, and `failed` and `recovered` have a cause."""
     for name, transfer in history.transfers.items():
         for status in history.statuses[transfer["id"]]:
             state = status["state"]
@@ -246,6 +246,8 @@ def check_states(history: History) -> Iterator[str]:
                 and history.abandonment_times.get(transfer["id"], math.inf) > status["time"]
             ):
                 yield f"{description} without a request"
+            if state == "recovered" and not history.count_disk_losses(transfer["node"]):
+                yield f"{description} although its node lost no disk"
             if state == "failed" and not may_fail(history, transfer, status["time"]):
                 yield f"{description}: {status['reason']}"
 

@@ -6,7 +6,7 @@ import time
 from fleet_api import Fleet, UnavailableError
 from fleet_records import Record, Recorder
 
-FINAL_STATES = ("visible", "refused", "abandoned")
+FINAL_STATES = ("visible", "refused", "abandoned", "recovered")
 POLL_INTERVAL_SECONDS = 0.5
 STATUS_FIELDS = ("id", "state", "deadline_status", "sequence")
 

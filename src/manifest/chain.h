@@ -34,9 +34,10 @@ struct ChainHeader {
   // On the node's clock. The disk knows nothing of passes that began between these two times.
   WallTime recorded_time;
   WallTime start_time;
+  std::uint64_t parent_push_count = 0;  // How many pushes of the disk's previous chain it knows.
 
   bool operator==(const ChainHeader&) const = default;
-  OBT_FIELDS(chain, after, recorded_time, start_time)
+  OBT_FIELDS(chain, after, recorded_time, start_time, parent_push_count)
 };
 
 // The headers of one disk's chains, oldest first. Each comes after the earlier ones, which are its ancestors,

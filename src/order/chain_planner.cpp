@@ -92,12 +92,16 @@ std::vector<ChainHeader> ChainPlanner::list_undecided_headers() const {
   return headers;
 }
 
-bool ChainPlanner::has_sign_of_loss() const {
+bool ChainPlanner::has_sign_of_loss(std::uint64_t head_push_count) const {
   const Statements undecided = list_undecided(order_);
   if (undecided.empty()) return false;
   const Statement* newest = find_newest();
   const ChainId& head = order_.get_head().chain;
-  return newest == nullptr || (head != kInitialChain && !newest->has_ancestor(head)) ||
+  const bool lacks_pushes = std::ranges::any_of(undecided, [&](const Statement* statement) {
+    return !statement->ancestors.empty() && statement->ancestors.back() == head &&
+           statement->header.parent_push_count < head_push_count;
+  });
+  return lacks_pushes || newest == nullptr || (head != kInitialChain && !newest->has_ancestor(head)) ||
          list_undecided_ancestors(order_, *newest).size() + 1 < undecided.size();
 }
 

@@ -24,8 +24,8 @@ class ChainPlanner {
 
   ChainSummary compose_summary(const Lineage& lineage) const;
   std::vector<ChainHeader> list_undecided_headers() const;
-  // Whether no single disk has both the head and every undecided chain.
-  bool has_sign_of_loss() const;
+  // Whether no single disk has both the head, with head_push_count pushes, and every undecided chain.
+  bool has_sign_of_loss(std::uint64_t head_push_count = 0) const;
   // Decides every undecided chain, or none: the running process is unknown until a header comes after all the
   // others and the head. has_node_ended: an operator has declared that no process is running.
   std::vector<ChainDecision> plan_decisions(bool has_node_ended) const;

@@ -42,7 +42,7 @@ Lineage apply_summary(Lineage lineage, const ChainSummary& summary) {
   const auto is_closed = [&](const ChainId& chain) { return is_chain_closed(chain, summary); };
   for (ChainHeader& header : lineage) {
     std::erase_if(header.after, is_closed);
-    if (header.chain == summary.head) header.recorded_time = header.start_time = {};
+    if (header.chain == summary.head) header = {header.chain, header.after};
   }
   std::erase_if(lineage, [&](const ChainHeader& header) {
     return header.chain != own_chain && is_closed(header.chain) && header.after.empty();

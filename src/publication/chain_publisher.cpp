@@ -29,7 +29,8 @@ std::optional<ChainUpdate> ChainPublisher::propose_update() {
   const bool has_link = std::ranges::any_of(update.decisions, &ChainDecision::epoch);
   if (!has_link && !update.decisions.empty()) return update;  // No survey can change these exclusions.
 
-  const bool is_loss_suspected = chains_.is_loss_suspected() || planner_.has_sign_of_loss();
+  if (!survey_ || is_survey_outdated_) head_push_count_ = count_head_pushes();
+  const bool is_loss_suspected = chains_.is_loss_suspected() || planner_.has_sign_of_loss(head_push_count_);
   SurveyScope scope = is_loss_suspected ? SurveyScope::kAllNodes : SurveyScope::kUnrecordedPasses;
   if (has_link && forced_chain_ && !chains_.is_decided(*forced_chain_)) scope = SurveyScope::kReachableNodes;
   if (!survey_ || is_survey_outdated_ || (survey_->scope != scope && survey_->have_all_answered != true))
@@ -48,6 +49,14 @@ std::optional<ChainUpdate> ChainPublisher::propose_update() {
 void ChainPublisher::restart_planning() {
   planner_.erase_decided_chains();
   is_survey_outdated_ = true;
+}
+
+std::uint64_t ChainPublisher::count_head_pushes() const {
+  std::uint64_t count = 0;
+  for (const auto& [stream, cursor] : cursors_) {
+    if (cursor.position.chain == chains_.get_head().chain) count += cursor.position.index;
+  }
+  return count;
 }
 
 void ChainPublisher::start_survey(SurveyScope scope) {

@@ -9,9 +9,10 @@ namespace obt {
 class ChainPublisher {
  public:
   // request_update asks the owner to call propose_update() from a later callback.
-  ChainPublisher(const ChainOrder& chains, NodeId orbital_node, PublisherClient& client,
-                 std::function<void()> request_update)
+  ChainPublisher(const ChainOrder& chains, const std::map<std::string, StreamCursor>& cursors,
+                 NodeId orbital_node, PublisherClient& client, std::function<void()> request_update)
       : chains_(chains),
+        cursors_(cursors),
         orbital_node_(orbital_node),
         client_(client),
         request_update_(std::move(request_update)) {}
@@ -32,15 +33,18 @@ class ChainPublisher {
     std::optional<bool> have_all_answered;  // Unset while it runs.
   };
 
+  std::uint64_t count_head_pushes() const;
   void start_survey(SurveyScope scope);
 
   const ChainOrder& chains_;
+  const std::map<std::string, StreamCursor>& cursors_;
   NodeId orbital_node_;
   PublisherClient& client_;
   std::function<void()> request_update_;
   ChainPlanner planner_{chains_};
   std::shared_ptr<Survey> survey_;
-  bool is_survey_outdated_ = false;  // A chain may have started since it began.
+  bool is_survey_outdated_ = false;    // A chain may have started since it began.
+  std::uint64_t head_push_count_ = 0;  // When the survey began.
   std::optional<ChainId> forced_chain_;
 };
 

@@ -29,7 +29,7 @@ NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbita
     : context_(context),
       node_{orbital_node.id, orbital_node.name, {context.environment.store, orbital_node.name}},
       log_(context.object_store, orbital_node.name, context.environment.self),
-      chain_publisher_(node_.chains, node_.id, context.client, [this] { request_update(); }),
+      chain_publisher_(node_.chains, cursors_, node_.id, context.client, [this] { request_update(); }),
       update_timer_(context.environment.loop, [this] { update_node(); }),
       poll_timer_(context.environment.loop, [this] { poll_log(); }) {
   restore_state(stored_state);

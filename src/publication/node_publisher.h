@@ -73,8 +73,8 @@ class NodePublisher {
   PublicationLog log_;
   PublicationLogPosition position_;
   std::uint64_t trimmed_index_ = 0;
-  ChainPublisher chain_publisher_;
   std::map<std::string, StreamCursor> cursors_;
+  ChainPublisher chain_publisher_;
   std::map<std::string, StreamPublisher> streams_;  // Those with pending transfers.
   // A bounded number of streams are active: they stage complete files, or have decisions to log. Other
   // streams that have changed wait in the queue.

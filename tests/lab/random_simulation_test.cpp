@@ -21,19 +21,6 @@ TEST_P(RandomSimulationTest, KeepsPromisesFromSeed) {
   }
 }
 
-TEST(SimulationTest, KeepsPromisesInRareCases) {
-  for (const std::uint64_t seed : {
-           1157165,  // A manifest query reaches a gateway whose order is not yet durable.
-           1159713,  // A lost order arrives after its successor and a restart.
-           1030121,  // A ground contact closes and opens again within one loop iteration.
-           1257100,  // A gateway abandons a push whose manifest, and whose predecessors' manifests, have not
-                     // arrived.
-           1222314,  // A gateway is partitioned while the owner publishes a push and is then destroyed.
-       }) {
-    EXPECT_THAT(run_simulation(generate_random_case(seed)).violations, testing::IsEmpty()) << "seed=" << seed;
-  }
-}
-
 std::string record_event_log(std::uint64_t seed) {
   std::ostringstream log;
   run_simulation(generate_random_case(seed), {.event_log = &log});

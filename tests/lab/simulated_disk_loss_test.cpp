@@ -120,6 +120,43 @@ TEST_P(SimulatedDiskLossTest, FileWhoseCopiesAreUnreachableWaitsInsteadOfFailing
   EXPECT_THAT(reasons, testing::Contains(HasSubstr("waiting for gs-1, gs-2, which may hold the only copy")));
 }
 
+// Row 2 is the first of its process, so the manifest of row 3 does not show that row 1 exists.
+TEST_P(SimulatedDiskLossTest, AbandoningAPushWithoutItsManifestLetsNoSuccessorOvertake) {
+  for (const Duration time : {0s, 2s, 8s}) add_push(1000, time);
+  add_pass(kStation, 3s, 5s);
+  add_pass(kOtherStation, 8s, 9s);
+  add_pass(kOtherStation, 40s, 45s);
+  scenario.events = {{0s, kPartition, kStation, 30s},
+                     {1s, kKill, kSatellite, 100ms},
+                     {6s, kKill, kSatellite, 100ms},
+                     {12s, kAbandon, kArchive}};
+  scenario.events.back().transfer_index = 1;
+  const Report report = run_fleet();
+  EXPECT_THAT(report.rows[0].path, EndsWith("/00000001/row-1.bin"));
+  EXPECT_EQ(report.rows[1].state, RowState::kAbandoned);
+  EXPECT_THAT(report.rows[2].path, EndsWith("/00000003/row-3.bin"));
+}
+
+TEST_P(SimulatedDiskLossTest, PartitionedGatewayLearnsWhatTheDestroyedOwnerPublished) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  for (const Duration time : {4s, 30s}) add_push(1000, time);
+  for (const Duration start : {4s, 30s}) add_pass(kStation, start, start + 5s);
+  for (const auto& [first, second] : {NodePair(kArchive, kArchive + 1), NodePair(kArchive + 1, kArchive)}) {
+    scenario.events = {{3s, kPartition, first, 20s}, {20s, kKill, second}};
+    expect_rows_in_order(run_fleet());
+  }
+}
+
+// After the pause, the contact's timeout and the peer's next packet are handled in one loop iteration.
+TEST_P(SimulatedDiskLossTest, GroundContactThatClosesAndOpensAtOnceLosesNothing) {
+  add_push(2 * kBytesPerSecond);
+  add_pass(kStation, 1s, 30s);
+  for (const NodeId node : {kStation, kArchive}) {
+    scenario.events = {{2s, kPause, node, 15s}};
+    expect_all_visible();
+  }
+}
+
 TEST_P(SimulatedDiskLossTest, PlainRestartAwaitsNoStationThatMissedItsPasses) {
   add_push(1000, 32s);
   for (const Duration start : {1s, 10s, 20s}) add_pass(kStation, start, start + 2s);

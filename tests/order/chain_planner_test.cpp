@@ -56,6 +56,13 @@ TEST_F(ChainPlannerTest, RestartsNeedNoRoundTrip) {
   EXPECT_EQ(order.find_epoch({3}), 3);
 }
 
+TEST_F(ChainPlannerTest, DiskThatLacksPushesOfTheHeadIsASignOfLoss) {
+  link_first_chain();
+  add_push({make_header(1), {.chain = {2}, .parent_push_count = 3}});
+  EXPECT_FALSE(planner.has_sign_of_loss(/*head_push_count=*/3));
+  EXPECT_TRUE(planner.has_sign_of_loss(/*head_push_count=*/4));
+}
+
 TEST_F(ChainPlannerTest, WipedNodeIsLinkedOnceItHasHeardOfTheHead) {
   link_first_chain();
   add_push({make_header(2)});

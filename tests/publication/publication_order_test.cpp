@@ -31,7 +31,7 @@ class PublicationOrderTest : public testing::Test, protected SimulatedMachine {
     TestTransfer transfer = make_transfer(number, base_number);
     transfer.manifest.position = {{2}, 1};
     transfer.manifest.base = {kFirstChain, base_number};
-    transfer.manifest.lineage = {{kFirstChain}, {{2}}};
+    transfer.manifest.lineage = {{kFirstChain}, {.chain = {2}, .parent_push_count = base_number}};
     return transfer;
   }
 

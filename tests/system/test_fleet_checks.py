@@ -106,6 +106,7 @@ MUTATIONS = [
     ("check_ground_orders", "listing order-1", {"keys": []}),
     ("check_listing", "unlisted", {"time": 4, "known_time": 3, "observer": "sat", "id": "first"}),
     ("check_states", "status first", {"state": "abandoned"}),
+    ("check_states", "status first", {"state": "recovered"}),
     ("check_states", "status first", {"state": "queued"}),
     ("check_states", "status first", {"state": "failed", "reason": "no copy"}),
     ("check_refusals", "status second", {"state": "refused", "reason": "no storage"}),

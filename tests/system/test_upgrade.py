@@ -84,3 +84,38 @@ def test_station_forwards_its_stored_ranges_without_the_source(released_cluster,
     assert wait_until(count_gateway_bytes) < stored["custody_bytes"]
     released_cluster.start_node("gs-01")
     wait_until(lambda: count_gateway_bytes() >= stored["custody_bytes"])
+
+
+def test_rollback_to_a_disk_from_before_the_upgrade_publishes_nothing_twice(released_cluster, tmp_path):
+    cluster, sources, data_directory = released_cluster, tmp_path / "sources", tmp_path / "data/sat-01"
+    shutil.copytree(data_directory, tmp_path / "old-disk")
+    for node in (*ENDPOINTS, "gs-01"):
+        cluster.start_node(node)
+    assert push_path(cluster, sources / "small", "--wait")["sequence"] == 9
+    cluster.kill_node("sat-01")
+    shutil.rmtree(data_directory)
+    (tmp_path / "old-disk").rename(data_directory)
+    cluster.start_node("sat-01")
+
+    assert push_path(cluster, sources / "large", "--wait")["sequence"] == 10
+
+    wait_until(
+        lambda: (
+            not list_transfers(
+                cluster, "sat-01", "--stream", "checkpoints", "--state", "queued,active,failed"
+            )
+        )
+    )
+    expected_pushes = EXPECTED_PUSHES | {9: "small", 10: "large"}
+    check_stream(tmp_path / "archive/objects/sat-01/checkpoints", expected_pushes, sources)
+    assert not (tmp_path / "archive/recovered").exists()
+
+
+def test_new_gateway_continues_the_log_of_the_release(released_cluster, tmp_path):
+    shutil.rmtree(tmp_path / "data/archive-1")
+    for node in (*ENDPOINTS, "gs-01"):
+        released_cluster.start_node(node)
+    push_path(released_cluster, tmp_path / "sources/small", "--wait")
+    check_stream(
+        tmp_path / "archive/objects/sat-01/checkpoints", EXPECTED_PUSHES | {9: "small"}, tmp_path / "sources"
+    )

@@ -86,6 +86,7 @@ struct Observation {
   // Simulator only: the orbital nodes whose logs show that every ground node answered every survey.
   std::set<NodeId> fully_surveyed_nodes;
   bool has_store_loss = false;         // Simulator only: the store was restored, or records expired.
+  std::set<ChainId> excluded_chains;   // Simulator only.
   bool has_operator_override = false;  // A node was decommissioned, or predecessors were abandoned.
   std::map<NodePair, ChannelCounters> space_channels;
   std::map<NodePair, ReportedTraffic>

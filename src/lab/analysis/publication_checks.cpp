@@ -84,10 +84,20 @@ bool may_be_passed(const RunIndex& run, std::size_t row_index) {
          (has_ground_fault && !run.observation.fully_surveyed_nodes.contains(transfer.node));
 }
 
+// After a loss, a restart with a wrong clock looks exactly like the return of an older disk.
+bool may_look_like_returned_disk(const RunIndex& run, std::size_t row_index) {
+  const NodeId node = run.scenario.transfers[row_index].node;
+  const std::optional<TransferStatus>& reply = run.observation.transfers[row_index].reply;
+  return reply && run.observation.excluded_chains.contains(reply->position.chain) &&
+         run.count_faults(node, FaultType::kDiskLoss) >
+             (has_event(run, node, EventAction::kClockSkew) ? 0 : 1);
+}
+
 // Whether the later row may be visible although the earlier one was neither visible nor abandoned.
 bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t later_index) {
   const std::optional<Duration>& overlap_time = run.observation.transfers[later_index].overlap_time;
   if (overlap_time && *overlap_time <= run.observation.transfers[earlier_index].reply_time) return true;
+  if (may_look_like_returned_disk(run, earlier_index)) return run.rows[earlier_index].files.empty();
   const ScenarioTransfer& earlier = run.scenario.transfers[earlier_index];
   const ScenarioTransfer& later = run.scenario.transfers[later_index];
   // The log has a ground request before its reply, so only a concurrent submission can precede it.

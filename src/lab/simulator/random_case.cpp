@@ -2,6 +2,7 @@
 #include "lab/simulator/simulation_case.h"
 #include "lab/simulator/store_faults.h"
 #include "simulation/seeded_random.h"
+#include "simulation/simulated_event_loop.h"
 
 namespace obt {
 namespace {
@@ -10,7 +11,11 @@ constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
 constexpr double kStoreFaultProbability = 0.2;
 constexpr double kDatagramGroundProbability = 0.4;
-constexpr double kForkCaseProbability = 0.1;
+constexpr double kFastLinkProbability = 0.06;
+constexpr double kLongQueueProbability = 0.01;
+constexpr double kDiskLossProbability = 0.15;
+constexpr double kCheckpointProbability = 0.04;
+constexpr double kOverlapProbability = 0.15;
 constexpr Duration kDrainTimeout = 1800s;
 constexpr Duration kDrainPassLength = 4s;
 constexpr Duration kDrainPassPeriod = 20s;
@@ -32,15 +37,23 @@ class CaseGenerator {
     passes_ = scenario_.contacts;
     for (const NodeId node : orbital_nodes_) add_drain_passes(node);
     for (std::uint64_t count = random_.draw_integer(1, 14); count > 0; --count) add_transfer();
-    if (scenario_.seed >= kFirstCheckpointSeed) add_checkpoint_series();
+    if (scenario_.seed >= kFirstCheckpointSeed || random_.draw_bool(kCheckpointProbability))
+      add_checkpoint_series();
+    if (random_.draw_bool(kLongQueueProbability)) add_long_queue();
+    if (random_.draw_bool(kOverlapProbability)) overlap_submissions();
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
     for (int count = draw_choice<int>({0, 1, 3, 6, 12}); count > 0; --count) add_event();
     if (random_.draw_bool(0.3)) add_archive_outage();
     std::ranges::stable_sort(scenario_.events, {}, &ScenarioEvent::time);
     for (int count = draw_choice<int>({0, 1, 3, 6, 12}); count > 0; --count) add_device_fault();
     add_operator_actions();
-    if (random_.draw_bool(kLargeCaseProbability)) scale_sizes_and_rates();
-    if (random_.draw_bool(kForkCaseProbability)) add_stream_forks();
+    if (random_.draw_bool(kLargeCaseProbability)) {
+      scale_sizes(kLargeCaseScale);
+      scale_rates(kLargeCaseScale);
+    } else if (random_.draw_bool(kFastLinkProbability)) {
+      scale_rates(draw_choice<std::uint64_t>({100, 400}));
+    }
+    if (random_.draw_bool(kDiskLossProbability)) add_orbital_disk_losses();
     add_lost_blocks();
     if (random_.draw_bool(kStoreFaultProbability)) add_store_fault(result_, draw_time(), random_);
     if (random_.draw_bool(kDatagramGroundProbability)) scenario_.ground_protocol = *scenario_.protocol;
@@ -199,6 +212,24 @@ class CaseGenerator {
     }
   }
 
+  void add_long_queue() {
+    const auto stream_count = draw_choice<std::uint64_t>({1, 3, 300});
+    for (std::uint64_t count = random_.draw_integer(100, 400); count > 0; --count) {
+      add_transfer();
+      scenario_.transfers.back().stream = fmt::format("q{}", random_.draw_integer(1, stream_count));
+      scenario_.transfers.back().size_bytes %= 2000;
+    }
+  }
+
+  // Several pushes start together, so that a small one can finish before a large one with a lower id.
+  void overlap_submissions() {
+    result_.overlaps_submissions = true;
+    for (ScenarioTransfer& transfer : scenario_.transfers) {
+      const Duration other_time = draw_choice(scenario_.transfers).time;
+      if (!transfer.deadline && random_.draw_bool(0.5)) transfer.time = other_time;
+    }
+  }
+
   void add_event() {
     using enum EventAction;
     ScenarioEvent event{draw_time(),
@@ -226,19 +257,26 @@ class CaseGenerator {
       scenario_.events.push_back({time, action, gateway, random_.draw_duration(5s, 40s)});
   }
 
-  // An orbital node loses its disk, perhaps twice and with a clock step, while a ground node is partitioned.
-  void add_stream_forks() {
+  // An orbital node loses its disk, perhaps twice and with a wrong clock, while a ground node is partitioned.
+  void add_orbital_disk_losses() {
     using enum EventAction;
     const NodeId node = draw_choice(orbital_nodes_);
     for (int count = draw_choice<int>({1, 1, 2}); count > 0; --count) {
       ScenarioEvent loss{draw_time(), draw_choice<EventAction>({kWipe, kRollback}), node, 100ms};
       loss.snapshot_time = random_.draw_duration(0s, loss.time);
       scenario_.events.push_back(loss);
-      if (random_.draw_bool(0.7)) continue;
-      scenario_.events.push_back({.time = loss.time,
-                                  .action = kClockSkew,
-                                  .target = node,
-                                  .clock_offset = random_.draw_duration(-30s, 0s)});
+      const Duration restart_time = loss.time + random_.draw_duration(200ms, 5s);
+      const bool restarts = random_.draw_bool(0.4);
+      if (restarts) scenario_.events.push_back({restart_time, kKill, node, 100ms});
+      if (random_.draw_bool(0.6)) continue;
+      if (restarts) scenario_.events.push_back({.time = restart_time, .action = kClockSkew, .target = node});
+      scenario_.events.push_back(
+          {.time = loss.time,
+           .action = kClockSkew,
+           .target = node,
+           .clock_offset = restarts
+                               ? draw_choice<Duration>({-kSimulationEpoch.time_since_epoch(), -1h, 365 * 24h})
+                               : random_.draw_duration(-30s, 0s)});
     }
     scenario_.events.push_back(
         {draw_time() / 2, kPartition, draw_ground_node(), draw_choice<Duration>({1s, 20s, 100s})});
@@ -290,6 +328,18 @@ class CaseGenerator {
   }
 
   void add_operator_actions() {
+    if (random_.draw_bool(0.1)) {
+      result_.key_rotation_times = {draw_time(), draw_time(), draw_time()};
+      std::ranges::sort(result_.key_rotation_times);
+    }
+    if (random_.draw_bool(0.03))
+      result_.decommissions.push_back({draw_choice(gateways_), draw_time(), draw_choice(stations_)});
+    if (random_.draw_bool(0.05)) {
+      const std::size_t index = random_.draw_integer(0, scenario_.transfers.size() - 1);
+      const ScenarioTransfer& transfer = scenario_.transfers[index];
+      result_.stream_releases.push_back({random_.draw_bool(0.5) ? transfer.node : draw_choice(gateways_),
+                                         transfer.time + random_.draw_duration(0s, 8s), index});
+    }
     if (random_.draw_bool(0.15)) {
       const Duration start = draw_time();
       result_.station_drain = {draw_choice(stations_), start, start + draw_outage() + 1s};
@@ -303,17 +353,23 @@ class CaseGenerator {
     }
   }
 
-  // Reaches the code for large segments, fragments of many segments and payloads of several parts.
-  void scale_sizes_and_rates() {
-    for (ScenarioTransfer& transfer : scenario_.transfers) transfer.size_bytes *= kLargeCaseScale;
+  // Reaches the code for fragments of many segments and payloads of several parts.
+  void scale_sizes(std::uint64_t factor) {
+    for (ScenarioTransfer& transfer : scenario_.transfers) transfer.size_bytes *= factor;
     for (ScenarioNode& node : scenario_.nodes) {
-      if (node.storage_bytes) *node.storage_bytes *= kLargeCaseScale;
-      if (node.backhaul) node.backhaul->bits_per_second *= kLargeCaseScale;
+      if (node.storage_bytes) *node.storage_bytes *= factor;
+    }
+  }
+
+  // The planned rate selects the segment size.
+  void scale_rates(std::uint64_t factor) {
+    for (ScenarioNode& node : scenario_.nodes) {
+      if (node.backhaul) node.backhaul->bits_per_second *= factor;
     }
     for (auto* contacts : {&scenario_.plan, &scenario_.contacts}) {
       for (ScenarioContact& contact : *contacts) {
-        contact.downlink.bits_per_second *= kLargeCaseScale;
-        contact.uplink.bits_per_second *= kLargeCaseScale;
+        contact.downlink.bits_per_second *= factor;
+        contact.uplink.bits_per_second *= factor;
       }
     }
   }

@@ -161,9 +161,12 @@ class Simulation final : private NodeObserver {
       for (std::uint64_t index = 0; !segment.is_at_end; index += segment.commits.size()) {
         segment = log.read_batches(index);
         for (const CommitRecord& commit : segment.commits) {
-          const std::optional<ChainUpdate>& update = commit.chain_update;
-          if (update && std::ranges::any_of(update->decisions, &ChainDecision::epoch))
-            is_fully_surveyed &= update->survey == SurveyOutcome::kComplete;
+          const ChainUpdate update = commit.chain_update.value_or(ChainUpdate());
+          for (const ChainDecision& decision : update.decisions) {
+            const bool is_excluded = decision.verdict == ChainVerdict::kExclude;
+            if (is_excluded) context_.observation.excluded_chains.insert(decision.chain);
+            is_fully_surveyed &= is_excluded || update.survey == SurveyOutcome::kComplete;
+          }
         }
       }
       if (is_fully_surveyed) context_.observation.fully_surveyed_nodes.insert(node);

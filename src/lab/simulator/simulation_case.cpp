@@ -45,12 +45,12 @@ std::string format_case(const SimulationCase& simulation_case) {
   std::string text = fmt::format(
       "seed={} duration={:.3f} protocol={} ground_protocol={} mtu={} reorder={:.2f} duplicate={:.2f} "
       "ground_loss={:.2f} "
-      "work_delay={:.4f} store_on_gateway_disk={}\n",
+      "work_delay={:.4f} store_on_gateway_disk={} overlap={}\n",
       scenario.seed, to_seconds(scenario.duration),
       scenario.protocol ? to_string(*scenario.protocol) : "default", to_string(scenario.ground_protocol),
       scenario.mtu, simulation_case.reorder_fraction, simulation_case.duplicate_fraction,
       simulation_case.ground_loss_fraction, to_seconds(simulation_case.maximum_work_delay),
-      simulation_case.is_store_on_gateway_disk);
+      simulation_case.is_store_on_gateway_disk, simulation_case.overlaps_submissions);
   for (const ScenarioNode& node : scenario.nodes) {
     text += fmt::format("node {} id={}", node.name, &node - scenario.nodes.data() + 1);
     if (node.storage_bytes) text += fmt::format(" storage_bytes={}", *node.storage_bytes);

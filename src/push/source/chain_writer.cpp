@@ -36,9 +36,15 @@ ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& 
 }
 
 void ChainWriter::start_chain() {
+  std::uint64_t parent_push_count = 0;
+  for (const auto& [stream, tail] : tails_) {
+    if (!lineage_.empty() && tail.position.chain == lineage_.back().chain)
+      parent_push_count += tail.position.index;
+  }
   lineage_.push_back({.chain = context_.random.draw_value<ChainId>(),
                       .recorded_time = record_.recorded_time,
-                      .start_time = context_.get_wall_time()});
+                      .start_time = context_.get_wall_time(),
+                      .parent_push_count = parent_push_count});
   durability_ = Durability::kUnwritten;
 }
 
