@@ -124,7 +124,8 @@ TEST_P(SimulatedDiskLossTest, FileWhoseCopiesAreUnreachableWaitsInsteadOfFailing
 TEST_P(SimulatedDiskLossTest, AbandoningAPushWithoutItsManifestLetsNoSuccessorOvertake) {
   for (const Duration time : {0s, 2s, 8s}) add_push(1000, time);
   add_pass(kStation, 3s, 5s);
-  add_pass(kOtherStation, 8s, 9s);
+  add_pass(kOtherStation, 8s, 10s);
+  scenario.contacts.back().uplink = {};
   add_pass(kOtherStation, 40s, 45s);
   scenario.events = {{0s, kPartition, kStation, 30s},
                      {1s, kKill, kSatellite, 100ms},
