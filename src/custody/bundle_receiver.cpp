@@ -152,6 +152,8 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
     return !is_authorized_manifest(manifest) ||
            !is_valid_hop(peer, manifest.orbital_node, is_pull_reply(manifest));
   });
+  std::vector<TransferId> ids;
+  std::ranges::transform(manifests, std::back_inserter(ids), &Manifest::id);
   const auto valid = std::make_shared<std::vector<Manifest>>(std::move(manifests));
   context_.loop.submit_work(
       WorkLane::kWrite,
@@ -163,11 +165,17 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
                                             may_be_old ? RetiredKeys::kAccepted : RetiredKeys::kRejected);
         });
       },
-      [this, peer, valid, manifest_count, callback = std::move(callback)](const std::optional<Error>& error) {
+      [this, peer, valid, manifest_count, ids = std::move(ids),
+       callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) valid->clear();
         unverified_manifest_counts_[peer] -= manifest_count;
         context_.counters.invalid_messages += manifest_count - valid->size();
         for (const Manifest& manifest : *valid) accept_manifest(peer, manifest);
+        for (const TransferId& id : valid->size() < ids.size() ? ids : std::vector<TransferId>()) {
+          CustodyEntry* entry = ledger_.find_entry(id);
+          if (entry != nullptr && !entry->manifest)
+            invalid_signature_observers.notify_observers(peer, *entry);
+        }
         confirm_work(peer);
         callback();
       });

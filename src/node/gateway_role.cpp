@@ -55,6 +55,8 @@ void GatewayRole::connect_pushes() {
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   sources_.knowledge_observers.add_observer(
       [this](const CustodyEntry& entry) { statuses_.schedule_update(entry.id); });
+  agent_.receiver.invalid_signature_observers.add_observer(
+      std::bind_front(&FailureDetector::record_invalid_signature, &failures_));
   failures_.change_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, &commands_));
   publication_.corruption_observers.add_observer([this](const CustodyEntry& entry) {
     for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);

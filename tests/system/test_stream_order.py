@@ -77,6 +77,20 @@ def test_stream_waits_for_the_station_that_holds_a_lost_file_across_a_key_rotati
     assert "streams_await_node" not in fleet.list_problem_kinds()
 
 
+def test_file_signed_with_a_replaced_key_fails_with_that_reason(fleet, tmp_path):
+    transfer = hide_file(fleet, "b")
+    for path in (fleet.get_data_directory("sat-01"), tmp_path / "keys/sat-01"):
+        remove_path(path)
+    run_obt("keygen", "--cluster", fleet.cluster_file)
+    fleet.start_nodes(*NODE_IDS)
+
+    status = fleet.run_json("archive-1", "wait", transfer["id"], "--timeout", 60, expected_status=5)
+
+    assert "key that was replaced" in status["reason"]
+    fleet.run_command("archive-1", "abandon", transfer["id"])
+    wait_until(lambda: not fleet.get_status(transfer, "gs-01"))
+
+
 def test_rollback_that_only_another_stream_shows_makes_every_stream_wait(fleet, tmp_path):
     data_directory = fleet.get_data_directory("sat-01")
     fleet.processes["sat-01"].send_signal(signal.SIGSTOP)

@@ -9,6 +9,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kOperatorDelay = 200s;  // A failed transfer may still be supplied again before that.
+constexpr Duration kKnownGapDelay = 20s;
 constexpr Duration kDecommissionDelay = 60s;
 
 void visit_pending_statuses(const SimulatedNodes& nodes,
@@ -48,10 +49,13 @@ void DrainMonitor::abandon_failed_transfers() {
       return;
     const auto previous = previous_times.find({node.id, status.id});
     const Duration failure_time = previous == previous_times.end() ? context_.get_time() : previous->second;
-    if (context_.get_time() < failure_time + kOperatorDelay) {
+    // Such gaps show one at a time, and the operator knows their cause after the first.
+    const bool is_known_gap = awaits_unknown_pushes(status) && nodes_with_gaps_.contains(status.orbital_node);
+    if (context_.get_time() < failure_time + (is_known_gap ? kKnownGapDelay : kOperatorDelay)) {
       failure_times_[{node.id, status.id}] = failure_time;
     } else {
       overdue.emplace_back(node.id, status);
+      if (awaits_unknown_pushes(status)) nodes_with_gaps_.insert(status.orbital_node);
     }
   });
   for (const auto& [node, status] : overdue) audit_failure(status);

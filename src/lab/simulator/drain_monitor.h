@@ -24,6 +24,7 @@ class DrainMonitor {
   SimulatedNodes& nodes_;
   SimulatedClient& client_;
   std::map<std::pair<NodeId, TransferId>, Duration> failure_times_;
+  std::set<NodeId> nodes_with_gaps_;
   std::set<NodeId> decommissioned_nodes_;
 };
 

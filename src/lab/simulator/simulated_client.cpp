@@ -114,9 +114,10 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
     const ScenarioTransfer& row = context_.scenario.transfers[index];
     ObservedTransfer& observed = context_.observation.transfers[index];
-    // The row itself may have an earlier attempt, whose reply was lost.
-    const bool may_precede =
-        index <= row_index || observed.overlap_time.value_or(kUnlimitedDuration) <= reply_time;
+    // The row itself may have an earlier attempt, whose reply was lost. A later ground request may reach the
+    // archive first.
+    const bool may_precede = index <= row_index || row.ordered_by != kNoNode ||
+                             observed.overlap_time.value_or(kUnlimitedDuration) <= reply_time;
     if (may_precede && row.node == status.orbital_node && row.direction == status.direction &&
         row.stream == status.stream)
       observed.abandon_request_time = observed.abandon_request_time.value_or(context_.get_time());

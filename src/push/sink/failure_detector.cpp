@@ -57,6 +57,10 @@ void FailureDetector::record_permanent_failure(CustodyEntry& entry, const Reason
   change_observers.notify_observers(entry);
 }
 
+void FailureDetector::record_invalid_signature(NodeId custodian, CustodyEntry& entry) {
+  if (invalid_manifest_holders_.edit(entry).insert(custodian).second) evaluate_entry(entry);
+}
+
 void FailureDetector::evaluate_entry(CustodyEntry& entry) {
   if (entry.direction != Direction::kPush) return;
   const std::optional<SourceStatus>& source_status = sources_.get_knowledge(entry.id).source_status;
@@ -90,7 +94,8 @@ std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry
     if (peers_.is_open(node)) {
       if (progress.is_audit_due) return std::nullopt;
       missing -= progress.claim.ranges;
-      has_manifest = has_manifest || progress.claim.manifest_revision != 0;
+      has_manifest |=
+          progress.claim.manifest_revision != 0 && !invalid_manifest_holders_.get(entry.id).contains(node);
     } else if (!decommissions_.is_gone(node)) {
       silent_nodes.push_back(node);
     }
@@ -107,6 +112,12 @@ std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry
     return Reason{ReasonCode::kWaitingForSilentNode,
                   fmt::format("waiting for {}, which may hold the only copy of {}",
                               format_node_names(context_, silent_nodes), lost_part)};
+  }
+  if (!has_manifest && invalid_manifest_holders_.contains(entry.id)) {
+    return Reason{ReasonCode::kDataLost,
+                  fmt::format("{0} has lost the file, and its manifest is signed with a key that was "
+                              "replaced; restore the earlier keys of {0} on every node, or abandon it",
+                              context_.get_name(entry.orbital_node))};
   }
   const std::optional<SourceStatus>& source = sources_.get_knowledge(entry.id).source_status;
   const std::string cause =

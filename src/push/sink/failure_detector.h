@@ -17,6 +17,7 @@ class FailureDetector {
   std::optional<Reason> find_failure(const TransferId& id) const;  // It is withdrawn if a copy is found.
   // Set while only silent nodes can have the missing ranges.
   std::optional<Reason> find_wait_reason(const TransferId& id) const;
+  void record_invalid_signature(NodeId custodian, CustodyEntry& entry);  // Its manifest is no copy.
   void record_permanent_failure(CustodyEntry& entry, const Reason& reason);
 
   ObserverList<CustodyEntry&> change_observers;  // One of those results has changed.
@@ -45,6 +46,7 @@ class FailureDetector {
   std::map<TransferId, CopySearch> searches_;
   std::set<TransferId> waiting_ids_;
   EntryTable<std::optional<Reason>> permanent_failures_{ledger_};
+  EntryTable<std::set<NodeId>> invalid_manifest_holders_{ledger_};
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&FailureDetector::evaluate_entry, this)};
   Timer refresh_timer_{context_.loop, [this] { refresh_decommissions(); }};
 };

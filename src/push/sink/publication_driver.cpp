@@ -82,6 +82,20 @@ void PublicationDriver::track_missing_push(const TransferId& id) {
   }
 }
 
+// The operator sees every lost predecessor at once, and not each only when it is first in its stream.
+void PublicationDriver::track_lost_predecessor(const CustodyEntry& entry) {
+  if (!failures_.has_source_lost(entry)) return;
+  const Obstacle obstacle = publisher_->find_obstacle(entry.id);
+  if (obstacle.kind == ObstacleKind::kMissingManifest && obstacle.id && !has_outcome(*obstacle.id) &&
+      is_owner(entry.orbital_node))
+    ledger_.ensure_entry(*obstacle.id, entry.orbital_node, Direction::kPush);
+}
+
+void PublicationDriver::handle_chain_decisions(NodeId orbital_node) {
+  loss_scan_.start(orbital_node);
+  chain_observers.notify_observers(orbital_node);
+}
+
 void PublicationDriver::handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) {
   if (obstacle.id) track_missing_push(*obstacle.id);
   if (const CustodyEntry* entry = ledger_.find_entry(id)) {
@@ -98,6 +112,7 @@ void PublicationDriver::handle_failure_change(CustodyEntry& entry) {
     if (entry.is_abandonment_requested) ledger_.raise_event(entry, EntryEvent::kRequestChanged);
     return;
   }
+  track_lost_predecessor(entry);
   const std::pair key(entry.manifest->content->sha256, entry.id);
   if (!failures_.find_failure(entry.id)) {
     failed_pushes_.erase(key);

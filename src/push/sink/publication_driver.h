@@ -48,14 +48,13 @@ class PublicationDriver final : private PublisherClient {
   bool is_decommissioned(NodeId orbital_node) const override { return decommissions_.is_gone(orbital_node); }
   void start_survey(const SurveyRequest& request) override { survey_.start_survey(request); }
   void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
-  void handle_chain_decisions(NodeId orbital_node) override {
-    chain_observers.notify_observers(orbital_node);
-  }
+  void handle_chain_decisions(NodeId orbital_node) override;
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
   void update_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
+  void track_lost_predecessor(const CustodyEntry& entry);
   void handle_failure_change(CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
   void release_transfer(const TransferId& id);
@@ -77,6 +76,8 @@ class PublicationDriver final : private PublisherClient {
                           std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
   LedgerScan ownership_scan_{context_.loop, ledger_,
                              std::bind_front(&PublicationDriver::update_publisher, this)};
+  LedgerScan loss_scan_{context_.loop, ledger_,
+                        std::bind_front(&PublicationDriver::track_lost_predecessor, this)};
   LedgerScan status_scan_{context_.loop, ledger_,
                           [this](CustodyEntry& entry) { statuses_.schedule_update(entry.id); }};
 };
