@@ -319,7 +319,12 @@ void NodePublisher::handle_segment(const LogSegment& segment) {
 }
 
 void NodePublisher::apply_chain_update(const ChainUpdate& update) {
-  for (const ChainDecision& decision : update.decisions) node_.chains.apply_decision(decision);
+  for (const ChainDecision& decision : update.decisions) {
+    node_.chains.apply_decision(decision);
+    spdlog::info("event=chain_decided orbital_node={} chain={} epoch={} is_adopted={} is_survey_complete={}",
+                 node_.name, format_hex(decision.chain), decision.epoch,
+                 decision.verdict == ChainVerdict::kAdopt, update.survey == SurveyOutcome::kComplete);
+  }
   node_.chains.apply_survey(update.survey);
   chain_publisher_.restart_planning();
   for (const auto& [name, ends] : update.chain_ends) {

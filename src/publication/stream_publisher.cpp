@@ -115,7 +115,10 @@ Obstacle StreamPublisher::find_obstacle(const TransferId& id) const {
        count < kMaximumSkippedObstacles && obstacle.id && logged_abandonments_.contains(*obstacle.id);
        ++count)
     obstacle = order_.find_obstacle(*obstacle.id);
-  return obstacle;
+  if (!obstacle.id || !logged_abandonments_.contains(*obstacle.id)) return obstacle;
+  const TransferId& first_id = order_.find_first()->id;
+  return logged_abandonments_.contains(first_id) ? order_.find_obstacle(first_id)
+                                                 : Obstacle{ObstacleKind::kPredecessor, first_id};
 }
 
 std::optional<MissingPush> StreamPublisher::find_missing_push() const {

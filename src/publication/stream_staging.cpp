@@ -22,8 +22,11 @@ bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
 }  // namespace
 
 void StreamPublisher::notify_progress(const TransferId& id) {
-  const Transfer& transfer = transfers_.at(id);
-  if (!can_stage(transfer)) return;
+  Transfer& transfer = transfers_.at(id);
+  if (!can_stage(transfer)) {
+    if (!transfer.task || transfer.object) return;
+    reset_staging(transfer);  // Ranges were dropped, and the task's hard link would prevent their repair.
+  }
   if (transfer.is_superseded) recoverable_ids_.insert(id);
   request_update_();
 }

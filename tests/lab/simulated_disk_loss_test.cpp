@@ -175,6 +175,21 @@ TEST_P(SimulatedDiskLossTest, PlainRestartAwaitsNoDestroyedStation) {
   EXPECT_LT(run_fleet().rows[1].visible_time.value(), 9500ms);
 }
 
+TEST_P(SimulatedDiskLossTest, AbandoningAnOvertakenPushDoesNotPublishItsSuccessor) {
+  for (const Duration time : {0s, 0s, 6s}) add_push(1000, time);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kOtherStation, 7s, 80s);
+  scenario.events = {{0s, kPartition, kStation, 60s},
+                     {4s, kWipe, kSatellite, 1s},
+                     make_clock_step(4s),
+                     {70s, kAbandon, kArchive}};
+  simulation_case.decommissions = {{kArchive, 20s, kStation}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[0].state, RowState::kRecovered);
+  EXPECT_EQ(report.rows[1].state, RowState::kRecovered);
+  EXPECT_EQ(report.rows[2].state, RowState::kVisible);
+}
+
 TEST_P(SimulatedDiskLossTest, PushOnADiskThatComesBackIsNotPublishedLate) {
   add_push(1000);
   add_push(1000, 4s);
@@ -223,7 +238,7 @@ TEST_P(SimulatedDiskLossTest, LostPullDoesNotFollowItsReadoptedOrderPastANewPull
 
 TEST_P(SimulatedDiskLossTest, PushBehindALostManifestIsPublishedAfterARollback) {
   // Row 3 must follow the first beacon after the dropped packets, or the station cannot read its manifest.
-  for (const Duration time : {0ms, 7000ms, 9100ms}) add_push(1000, time);
+  for (const Duration time : {0s, 7s, 9s}) add_push(1000, time);
   add_pass(kStation, 1s, 3s);
   add_pass(kStation, 6s, 10s);
   scenario.contacts.back().uplink = {};
@@ -255,7 +270,6 @@ TEST_P(SimulatedDiskLossTest, AbandoningTheFirstPushOfANewBranchDoesNotOvertakeT
   EXPECT_EQ(report.rows[3].state, RowState::kPending);
 }
 
-// The rollback brings row 1 back, after its successors could have become visible.
 TEST_P(SimulatedDiskLossTest, PrefetchedOrderNeedsNoGateway) {
   scenario.transfers = {{.time = 1s,
                          .node = kSatellite,

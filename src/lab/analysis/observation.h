@@ -85,9 +85,9 @@ struct Observation {
       final_statuses;  // Of the orbital and archive nodes that are up.
   // Simulator only: the orbital nodes whose logs show that every ground node answered every survey.
   std::set<NodeId> fully_surveyed_nodes;
-  bool has_store_loss = false;         // Simulator only: the store was restored, or records expired.
-  std::set<ChainId> excluded_chains;   // Simulator only.
-  bool has_operator_override = false;  // A node was decommissioned, or predecessors were abandoned.
+  bool has_store_loss = false;        // Simulator only: the store was restored, or records expired.
+  std::set<ChainId> excluded_chains;  // Simulator only.
+  bool has_decommission = false;
   std::map<NodePair, ChannelCounters> space_channels;
   std::map<NodePair, ReportedTraffic>
       reported_traffic;                            // By sender and receiver. Of the senders that are up.

@@ -80,7 +80,7 @@ bool may_be_passed(const RunIndex& run, std::size_t row_index) {
   const bool has_ground_fault = std::ranges::any_of(
       run.observation.faults, [&](const ObservedFault& fault) { return !run.is_orbital(fault.node); });
   return transfer.direction == Direction::kPull ||
-         run.count_faults(transfer.node, FaultType::kDiskLoss) > 1 || run.observation.has_operator_override ||
+         run.count_faults(transfer.node, FaultType::kDiskLoss) > 1 || run.observation.has_decommission ||
          (has_ground_fault && !run.observation.fully_surveyed_nodes.contains(transfer.node));
 }
 

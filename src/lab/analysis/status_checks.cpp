@@ -60,7 +60,7 @@ class StatusChecker {
       return "although nobody abandoned it";
     }
     if (status.state == kRecovered && !run_.has_fault(status.orbital_node, FaultType::kDiskLoss) &&
-        !run_.observation.has_operator_override && !run_.observation.has_store_loss) {
+        !run_.observation.transfers[row_index].abandon_request_time && !run_.observation.has_store_loss) {
       return "although its node lost no disk";
     }
     if (status.state == kFailed && !has_destructive_fault_) {

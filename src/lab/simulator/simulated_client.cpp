@@ -108,7 +108,6 @@ void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status
 }
 
 void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& status) {
-  context_.observation.has_operator_override = true;
   const std::size_t row_index = parse_transfer_name(status.name).value();
   const Duration reply_time = context_.observation.transfers[row_index].reply_time;
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
@@ -135,7 +134,7 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
 }
 
 void SimulatedClient::decommission_node(NodeId gateway, NodeId node) {
-  context_.observation.has_operator_override = true;
+  context_.observation.has_decommission = true;
   send_request(gateway, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client decommissions {}", context_.scenario.get_node(node).name);
     target.get_engine().decommission_node(node, [=, this](const std::optional<Error>& error) {

@@ -9,6 +9,8 @@ namespace {
 
 // How long an otherwise idle link waits for the merged signals before it resends ranges from a cutoff.
 constexpr Duration kMergeTimeout = 250ms;
+constexpr Duration kBlindManifestInterval = 500ms;
+constexpr std::size_t kMaximumRepeatedManifests = 16;
 
 }  // namespace
 
@@ -23,6 +25,9 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
       schedule_(schedule) {
   flows_.sent_observers.add_observer([this](const CustodyEntry& entry, Range range) {
     if (unsent_ranges_.contains(entry.id)) unsent_ranges_.edit(entry).remove_range(range);
+    if (!peers_.get_open_peers().empty() || blind_ids_.size() == kMaximumRepeatedManifests) return;
+    blind_ids_.insert(entry.id);
+    manifest_timer_.arm_after(kBlindManifestInterval);
   });
   ledger_.subscribe(kSendEvents, std::bind_front(&DownlinkSelector::offer_entry, this));
   schedule_.rank_observers.add_observer(std::bind_front(&DownlinkSelector::offer_entry, this));
@@ -63,6 +68,16 @@ void DownlinkSelector::offer_all_entries() {
   for (const TransferId& id : schedule_.list_next_pushes(LedgerScan::kBatchEntryCount))
     offer_entry(*ledger_.find_entry(id));
   offer_scan_.start();
+}
+
+// Without an uplink no loss is reported, and the ground cannot use a push's data without its manifest.
+void DownlinkSelector::repeat_blind_manifests() {
+  for (const TransferId& id : std::exchange(blind_ids_, {})) {
+    CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr || !peers_.get_open_peers().empty()) continue;
+    for (const NodeId station : peers_.get_blind_peers()) entry->peers[station].sent_manifest_revision = 0;
+    offer_entry(*entry);
+  }
 }
 
 // Every station that gets data also gets the manifest, so that the data outlives this node and any one

@@ -27,6 +27,7 @@ class DownlinkSelector {
   bool is_usable(NodeId station) const;
   std::vector<NodeId> list_stations() const;
   void offer_all_entries();
+  void repeat_blind_manifests();
   void offer_entry(const CustodyEntry& entry);
   void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
@@ -38,6 +39,8 @@ class DownlinkSelector {
   TransferSchedule& schedule_;
   EntryTable<IntervalSet> unsent_ranges_{ledger_};
   LedgerScan offer_scan_{loop_, ledger_, std::bind_front(&DownlinkSelector::offer_entry, this)};
+  std::set<TransferId> blind_ids_;  // Their data was sent blind since the last repetition.
+  Timer manifest_timer_{loop_, [this] { repeat_blind_manifests(); }};
   Timer offer_timer_{loop_, [this] { offer_all_entries(); }};
 };
 
