@@ -4,7 +4,10 @@ namespace obt {
 
 void ChainOrder::apply_decision(const ChainDecision& decision) {
   decisions_[decision.chain] = decision;
-  if (decision.verdict != ChainVerdict::kExclude && decision.epoch >= head_.epoch) head_ = decision;
+  if (decision.verdict == ChainVerdict::kExclude) return;
+  if (!is_decided(decision.previous_head))
+    decisions_[decision.previous_head] = {.chain = decision.previous_head, .epoch = decision.epoch - 1};
+  if (decision.epoch >= head_.epoch) head_ = decision;
 }
 
 void ChainOrder::apply_survey(SurveyOutcome outcome) {

@@ -19,8 +19,9 @@ struct ChainDecision {
   ChainVerdict verdict = ChainVerdict::kLink;
   WallTime start_time;
   std::uint64_t epoch = 0;  // Its index among the linked and adopted chains.
+  ChainId previous_head{};  // Restores that link if the store has lost its record.
 
-  OBT_FIELDS(chain, verdict, start_time, epoch)
+  OBT_FIELDS(chain, verdict, start_time, epoch, previous_head)
 };
 
 enum class SurveyOutcome {

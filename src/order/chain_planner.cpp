@@ -113,7 +113,8 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
   std::vector<ChainDecision> decisions;
   const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict) {
     const std::uint64_t epoch = verdict == ChainVerdict::kExclude ? 0 : order.get_head().epoch + 1;
-    decisions.push_back({statement.header.chain, verdict, statement.header.start_time, epoch});
+    decisions.push_back(
+        {statement.header.chain, verdict, statement.header.start_time, epoch, order.get_head().chain});
     order.apply_decision(decisions.back());
   };
   while (const Statement* next = select_next_link(order, newest)) {

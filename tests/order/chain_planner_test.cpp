@@ -63,6 +63,14 @@ TEST_F(ChainPlannerTest, DiskThatLacksPushesOfTheHeadIsASignOfLoss) {
   EXPECT_TRUE(planner.has_sign_of_loss(/*head_push_count=*/4));
 }
 
+TEST_F(ChainPlannerTest, LinkRestoresThePreviousOneIfItsRecordHasExpired) {
+  link_first_chain();
+  add_push({make_header(1), make_header(2)});
+  ChainOrder reread_order;
+  reread_order.apply_decision(planner.plan_decisions(/*has_node_ended=*/false).at(0));
+  EXPECT_EQ(reread_order.find_epoch({1}), 1);
+}
+
 TEST_F(ChainPlannerTest, WipedNodeIsLinkedOnceItHasHeardOfTheHead) {
   link_first_chain();
   add_push({make_header(2)});
