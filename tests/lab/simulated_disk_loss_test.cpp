@@ -237,7 +237,6 @@ TEST_P(SimulatedDiskLossTest, LostPullDoesNotFollowItsReadoptedOrderPastANewPull
 }
 
 TEST_P(SimulatedDiskLossTest, PushBehindALostManifestIsPublishedAfterARollback) {
-  // Row 3 must follow the first beacon after the dropped packets, or the station cannot read its manifest.
   for (const Duration time : {0s, 7s, 9s}) add_push(1000, time);
   add_pass(kStation, 1s, 3s);
   add_pass(kStation, 6s, 10s);

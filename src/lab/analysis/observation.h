@@ -18,6 +18,7 @@ struct ObservedTransfer {
   std::optional<Duration> abandon_request_time;  // Taken before the first attempt is sent.
   std::optional<Duration> overlap_time;   // When it was submitted, if that did not wait for earlier replies.
   std::optional<Duration> recovery_time;  // Simulator only: when its file appeared below recovered/.
+  bool is_lost_with_store = false;        // Simulator only: a restore removed its file or its ticket.
 };
 
 // A file that appeared below objects/ or an inbox. An observer that finds sequence N looks for the stream's

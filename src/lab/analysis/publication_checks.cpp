@@ -79,9 +79,10 @@ bool may_be_passed(const RunIndex& run, std::size_t row_index) {
   const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
   const bool has_ground_fault = std::ranges::any_of(
       run.observation.faults, [&](const ObservedFault& fault) { return !run.is_orbital(fault.node); });
-  return transfer.direction == Direction::kPull ||
-         run.count_faults(transfer.node, FaultType::kDiskLoss) > 1 || run.observation.has_decommission ||
-         (has_ground_fault && !run.observation.fully_surveyed_nodes.contains(transfer.node));
+  const bool is_surveyed =
+      transfer.direction == Direction::kPush && run.observation.fully_surveyed_nodes.contains(transfer.node);
+  return run.count_faults(transfer.node, FaultType::kDiskLoss) > 1 || run.observation.has_decommission ||
+         (has_ground_fault && !is_surveyed);
 }
 
 // After a loss, a restart with a wrong clock looks exactly like the return of an older disk.
@@ -102,7 +103,7 @@ bool may_overtake(const RunIndex& run, std::size_t earlier_index, std::size_t la
   const ScenarioTransfer& later = run.scenario.transfers[later_index];
   // The log has a ground request before its reply, so only a concurrent submission can precede it.
   if (earlier.ordered_by != kNoNode)
-    return run.observation.has_store_loss ||
+    return run.has_lost_submission(earlier_index) ||
            (earlier.ordered_by != later.ordered_by &&
             later.time <= run.observation.transfers[earlier_index].reply_time);
   const Duration later_time = run.observation.transfers[later_index].reply_time;

@@ -75,7 +75,7 @@ std::size_t RunIndex::count_faults(NodeId node, FaultType type) const {
 
 bool RunIndex::has_lost_submission(std::size_t row_index) const {
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
-  if (transfer.ordered_by != kNoNode) return observation.has_store_loss;
+  if (transfer.ordered_by != kNoNode) return observation.transfers[row_index].is_lost_with_store;
   return has_fault(transfer.node, FaultType::kDiskLoss, transfer.time);
 }
 

@@ -119,7 +119,9 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
 // The design tolerates one lost ground machine or one bit flip, but not the loss of the source's disk.
 bool DrainMonitor::could_faults_destroy(const TransferStatus& status) const {
   if (status.direction == Direction::kPull) return false;
-  if (context_.observation.has_store_loss) return true;  // The other copies of a published file are freed.
+  // The other copies of a published file are freed.
+  const std::optional<std::size_t> row_index = context_.find_row_index(status.id);
+  if (row_index && context_.observation.transfers[*row_index].is_lost_with_store) return true;
   int lost_copy_count = 0;
   for (const ObservedFault& fault : context_.observation.faults) {
     const bool is_machine_lost = fault.type == FaultType::kDiskLoss ||

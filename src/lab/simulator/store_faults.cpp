@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lab/scenario_cluster.h"
 #include "publication/publication_log.h"
 
 namespace obt {
@@ -70,6 +71,7 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
     disk_.restore_snapshot(snapshot_, root_);
     context_.observation.has_store_loss = true;
     publications_.mark_lost_files();
+    mark_lost_transfers(fault);
   } else if (disk_.get_status(root_ /
                               "identity/positions")) {  // A fleet that has never used its store is new.
     spdlog::info("FAULT the store is unmounted for duration={:.3f}", to_seconds(fault.duration));
@@ -78,6 +80,19 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
     context_.scheduler.schedule_after(fault.duration, [this] { disk_.restore_snapshot(snapshot_, root_); });
   }
   publications_.cancel_release_audits();
+}
+
+void StoreFaults::mark_lost_transfers(const StoreFault& restore) {
+  std::vector<ObservedTransfer>& transfers = context_.observation.transfers;
+  for (std::size_t index = 0; index < transfers.size(); ++index) {
+    const ScenarioTransfer& row = context_.scenario.transfers[index];
+    ObservedTransfer& observed = transfers[index];
+    const bool precedes_backup = observed.reply && observed.reply_time < restore.snapshot_time;
+    const bool has_lost_ticket = row.ordered_by != kNoNode && row.time <= restore.time && !precedes_backup;
+    observed.is_lost_with_store = has_lost_ticket || observed.recovery_time >= restore.snapshot_time;
+  }
+  for (const ObservedFile& file : context_.observation.files)
+    transfers.at(parse_transfer_name(file.name).value()).is_lost_with_store |= file.is_lost_with_store;
 }
 
 void StoreFaults::remove_shards(Duration duration) {

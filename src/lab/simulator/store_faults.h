@@ -19,6 +19,7 @@ class StoreFaults {
  private:
   void apply_fault(const StoreFault& fault);
   void expire_records();
+  void mark_lost_transfers(const StoreFault& restore);
   void remove_shards(Duration duration);
   bool is_pending_in_orbit(const ObservedFile& file) const;
 
