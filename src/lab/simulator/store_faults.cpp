@@ -29,13 +29,14 @@ bool may_spill(const SimulationCase& simulation_case, NodeId gateway) {
 void add_store_fault(SimulationCase& simulation_case, Duration time, SeededRandom& random) {
   using enum StoreFaultType;
   Scenario& scenario = simulation_case.scenario;
-  if (has_orbital_disk_loss(scenario)) return;
   // A file that a user deletes in the store stays visible, like an unreported loss.
   if (std::ranges::count(simulation_case.base_faults, BaseFaultType::kPrunedFiles, &BaseFault::type) > 0)
     return;
   const StoreFault fault{
       random.draw_element<StoreFaultType>({kRestore, kRestore, kRestore, kExpiry, kUnmount, kLostShards}),
       time, random.draw_duration(0s, time), random.draw_duration(10ms, 10s)};
+  const bool loses_records = fault.type == kRestore || fault.type == kExpiry;
+  if (loses_records && has_orbital_disk_loss(scenario)) return;
   simulation_case.store_fault = fault;
   for (NodeId node = 1; node <= scenario.nodes.size(); ++node) {
     if (scenario.get_node(node).role != Role::kArchive) continue;
