@@ -48,6 +48,12 @@ def compute_figures(history: History) -> Record:
             f"{transfer['direction']} {history.get_last_state(transfer)}"
             for transfer in history.accepted_transfers
         ),
+        "visible_delta_counts": Counter(
+            transfer["direction"]
+            for transfer in history.accepted_transfers
+            if transfer["name"] in history.appearances_by_name
+            and any(status.get("base_sequence") is not None for status in history.statuses[transfer["id"]])
+        ),
         "digest_count": len(history.records["digest"]),
         "start_counts": Counter(start["role"] for start in history.records["start"]),
         "disk_loss_counts": Counter(loss["role"] for loss in history.records["disk_loss"]),

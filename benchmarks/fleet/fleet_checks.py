@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from datetime import datetime
 from operator import attrgetter, itemgetter
 
-from fleet_history import CLOCK_TOLERANCE_SECONDS, Appearance, History, get_location
+from fleet_history import CLOCK_TOLERANCE_SECONDS, RECOVERED_LOCATION, Appearance, History, get_location
 from fleet_monitor import FINAL_STATES
 from fleet_records import Record, group_records
 
@@ -100,7 +100,11 @@ def check_completion(history: History) -> Iterator[str]:
             yield f"{transfer['name']} got no state: {transfer.get('error')}"
     for transfer in history.accepted_transfers:
         state = history.get_last_state(transfer)
-        is_lost = state == "unknown" and history.count_disk_losses(transfer["target"], transfer["reply_time"])
+        is_lost = (
+            state == "unknown"
+            and transfer["target"] == transfer["node"]  # The archive's store keeps a ground request.
+            and history.count_disk_losses(transfer["node"], transfer["reply_time"])
+        )
         if state not in FINAL_STATES and not is_lost:
             yield f"{transfer['name']} ({transfer['id']}) ended as {state}"
     for record in history.records["pending"]:
@@ -140,6 +144,18 @@ def check_appearance_order(history: History) -> Iterator[str]:
             yield f"{second.key} appeared {first.time - second.time:.3f} s before {first.key}"
 
 
+def may_be_overtaken(history: History, transfer: Record, overtake_time: float) -> bool:
+    """Requires a disk loss of the orbital node. A push must also have been unknown to the gateways."""
+    is_known = transfer["direction"] == "push" and any(
+        status["observer"] != transfer["node"]
+        and history.count_disk_losses(transfer["node"], status["time"], overtake_time)
+        and not history.count_disk_losses(status["observer"], status["time"], overtake_time)
+        and not history.count_disk_losses(transfer["node"], transfer["time"], status["time"])
+        for status in history.statuses[transfer["id"]]
+    )
+    return not is_known and history.count_disk_losses(transfer["node"], transfer["time"], overtake_time) > 0
+
+
 def find_order_violations(
     history: History, transfers: list[Record], appearances_by_name: dict[str, Appearance]
 ) -> Iterator[str]:
@@ -156,26 +172,20 @@ def find_order_violations(
             yield f"{appearance.key} has {previous_sequence=} and skipped_count={len(skipped_transfers)}"
         for skipped in skipped_transfers:
             abandonment_time = history.abandonment_times.get(skipped["id"], math.inf)
-            is_lost = history.count_disk_losses(skipped["node"], skipped["time"], appearance.time)
-            if abandonment_time > appearance.time + CLOCK_TOLERANCE_SECONDS and not is_lost:
+            is_abandoned = abandonment_time <= appearance.time + CLOCK_TOLERANCE_SECONDS
+            if not is_abandoned and not may_be_overtaken(history, skipped, appearance.time):
                 yield f"{appearance.key} appeared before {skipped['id']} was visible or abandoned"
         previous_sequence, skipped_transfers = appearance.sequence, []
         duplicate_count = count_lost_keys(history, transfer)
 
 
 def check_acceptance_order(history: History) -> Iterator[str]:
-    """A file follows every file accepted before it, and only an abandonment leaves a sequence number unused.
-
-    An order from the ground joins its stream at a time that the client cannot see, so it is exempt.
-    """
+    """A file follows every file accepted before it, and only an abandonment leaves a sequence gap."""
     transfers = [
         transfer
         for transfer in history.accepted_transfers
-        if transfer["target"] == transfer["node"]
-        and (
-            transfer["name"] in history.appearances_by_name
-            or math.isinf(history.find_report_time(transfer, "refused"))
-        )
+        if transfer["name"] in history.appearances_by_name
+        or math.isinf(history.find_report_time(transfer, "refused"))
     ]
     transfers_by_stream = group_records(transfers, "node", "stream")
     files: dict[tuple[str, str, int], dict[str, Appearance]] = defaultdict(dict)
@@ -187,26 +197,19 @@ def check_acceptance_order(history: History) -> Iterator[str]:
         yield from find_order_violations(history, transfers_by_stream[node, stream], appearances_by_name)
 
 
-def check_ground_orders(history: History) -> Iterator[str]:
-    """An order from the ground follows every pull that its orbital node had listed before its submission."""
-    orders = (transfer for transfer in history.accepted_transfers if transfer["target"] != transfer["node"])
-    for (node, _), transfers in group_records(orders, "node", "stream").items():
-        for earlier, later in itertools.combinations(transfers, 2):
-            appearance = history.appearances_by_name.get(later["name"])
-            is_predecessor = any(
-                status["observer"] == node and status["time"] < later["time"]
-                for status in history.statuses[earlier["id"]]
-            )
-            if not appearance or not is_predecessor:
-                continue
-            if earlier["name"] in history.appearances_by_name:
-                is_ordered = history.appearances_by_name[earlier["name"]].sequence < appearance.sequence
-            else:
-                abandonment_time = history.abandonment_times.get(earlier["id"], math.inf)
-                is_refused = math.isfinite(history.find_report_time(earlier, "refused"))
-                is_ordered = is_refused or abandonment_time <= appearance.time + CLOCK_TOLERANCE_SECONDS
-            if not is_ordered and not history.count_disk_losses(node, earlier["time"], appearance.time):
-                yield f"{appearance.key} appeared before {earlier['id']} was visible or abandoned"
+def check_recoveries(history: History) -> Iterator[str]:
+    """recovered/ has each `recovered` push, and only intact pushes whose node has lost a disk."""
+    records = [record for record in history.records["digest"] if record["location"] == RECOVERED_LOCATION]
+    names = {record["key"].rpartition("/")[2] for record in records}
+    for record in records:
+        transfer = history.transfers.get(record["key"].rpartition("/")[2])
+        if not transfer or record["digest"] != transfer["digest"]:
+            yield f"recovered/{record['key']} with the digest {record['digest']} matches no submission"
+        elif not history.count_disk_losses(transfer["node"], end_time=record["time"]):
+            yield f"recovered/{record['key']} appeared although its node lost no disk"
+    for name, transfer in history.transfers.items():
+        if math.isfinite(history.find_report_time(transfer, "recovered")) and name not in names:
+            yield f"{name} ({transfer['id']}) was reported as recovered and is not in recovered/"
 
 
 def check_listing(history: History) -> Iterator[str]:
@@ -232,22 +235,23 @@ def may_fail(history: History, transfer: Record, failure_time: float) -> bool:
 
 
 def check_states(history: History) -> Iterator[str]:
-    """States have a reason, `abandoned` follows a request, and `failed` and `recovered` have a cause."""
+    """States have a reason, `abandoned` follows a request, and each degraded outcome has a cause."""
     for name, transfer in history.transfers.items():
         for status in history.statuses[transfer["id"]]:
             state = status["state"]
             description = (
                 f"{status['observer']} reported {name} ({transfer['id']}) as {state} at {status['time']}"
             )
-            if state in ("queued", "refused", "failed") and not status["reason"]:
+            if state != "visible" and not status["reason"]:
                 yield f"{description} without a reason"
             if (
                 state == "abandoned"
                 and history.abandonment_times.get(transfer["id"], math.inf) > status["time"]
             ):
                 yield f"{description} without a request"
-            if state == "recovered" and not history.count_disk_losses(transfer["node"]):
-                yield f"{description} although its node lost no disk"
+            is_unordered = state == "recovered" or status.get("order_proven") is False
+            if is_unordered and not history.count_disk_losses(transfer["node"], end_time=status["time"]):
+                yield f"{description} without a proven order, although its node lost no disk"
             if state == "failed" and not may_fail(history, transfer, status["time"]):
                 yield f"{description}: {status['reason']}"
 
@@ -297,9 +301,16 @@ def check_processes(history: History) -> Iterator[str]:
         yield f"{record['node']} exited with status {record['status']} at {record['time']}"
 
 
+def get_payload_bytes(transfer: Record) -> int:
+    """Returns a push's size after compression. Its node's reply cannot raise it above the submitted size."""
+    return int(min(transfer["size_bytes"], transfer.get("payload_bytes") or math.inf))
+
+
 def sum_pushed_bytes(history: History) -> int:
     return sum(
-        transfer["size_bytes"] for transfer in history.accepted_transfers if transfer["direction"] == "push"
+        get_payload_bytes(transfer)
+        for transfer in history.accepted_transfers
+        if transfer["direction"] == "push"
     )
 
 
@@ -310,7 +321,7 @@ def sum_downlink_bytes(history: History) -> int:
 def sum_repairable_bytes(history: History) -> int:
     """Sums, over the disk losses, the pushes that were not yet visible."""
     return sum(
-        transfer["size_bytes"]
+        get_payload_bytes(transfer)
         for loss in history.records["disk_loss"]
         for transfer in history.accepted_transfers
         if transfer["direction"] == "push"
@@ -341,7 +352,7 @@ def check_resends(history: History) -> Iterator[str]:
 def check_emulation(history: History) -> Iterator[str]:
     """The run is invalid if pushes bypassed its emulators."""
     visible_bytes = sum(
-        transfer["size_bytes"]
+        get_payload_bytes(transfer)
         for name, transfer in history.transfers.items()
         if transfer["direction"] == "push" and name in history.appearances_by_name
     )
@@ -359,7 +370,7 @@ CHECKS = (
     check_outcomes,
     check_appearance_order,
     check_acceptance_order,
-    check_ground_orders,
+    check_recoveries,
     check_listing,
     check_states,
     check_refusals,

@@ -34,12 +34,12 @@ def draw_content(generator: random.Random, size_bytes: int) -> list[memoryview]:
     return chunks
 
 
-def write_tree(generator: random.Random, directory: Path, size_bytes: int, has_executable: bool) -> None:
+def write_tree(directory: Path, contents_by_name: dict[str, bytes], has_executable: bool) -> None:
     (directory / "empty").mkdir(parents=True)
     (directory / "shards").mkdir()
-    sizes = {".metadata": 0, "shards/rank 0": size_bytes // 3, "shards/rank 1": size_bytes - size_bytes // 3}
-    for name, file_bytes in sizes.items():
-        (directory / name).write_bytes(b"".join(draw_content(generator, file_bytes)))
+    (directory / ".metadata").touch()
+    for name, content in contents_by_name.items():
+        (directory / "shards" / name).write_bytes(content)
     if has_executable:
         (directory / "restore.sh").touch(0o755)
 

@@ -8,6 +8,7 @@ from operator import itemgetter
 from fleet_records import Record, RecordsByKind, group_records
 
 CLOCK_TOLERANCE_SECONDS = 0.1
+RECOVERED_LOCATION = "recovered"
 KEY_PATTERN = re.compile(r"([^/]+)/([^/]+)/(\d{8})/([^/]+)")
 
 
@@ -64,6 +65,8 @@ class History:
         appearances: dict[tuple[str, int, str], Appearance] = {}
         for listing in self.records["listing"]:
             location = listing["location"]
+            if location == RECOVERED_LOCATION:
+                continue
             disk_index = self.count_disk_losses(location, end_time=listing["time"])
             for key in listing["keys"]:
                 if match := KEY_PATTERN.fullmatch(key):

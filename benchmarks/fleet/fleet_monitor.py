@@ -8,7 +8,7 @@ from fleet_records import Record, Recorder
 
 FINAL_STATES = ("visible", "refused", "abandoned", "recovered")
 POLL_INTERVAL_SECONDS = 0.5
-STATUS_FIELDS = ("id", "state", "deadline_status", "sequence")
+STATUS_FIELDS = ("id", "state", "deadline_status", "sequence", "base_sequence", "order_proven")
 
 
 class Monitor:

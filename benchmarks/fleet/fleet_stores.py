@@ -24,7 +24,7 @@ class Store(Protocol):
 
 
 class DirectoryStore:
-    """The archive's objects/, or an inbox if `key_prefix` is "NODE/"."""
+    """The archive's objects/ or recovered/, or an inbox if `key_prefix` is "NODE/"."""
 
     def __init__(self, root: Path, key_prefix: str = "") -> None:
         self.root = root
@@ -69,12 +69,12 @@ def sign_request(host: str, path: str, query: str) -> dict[str, str]:
 
 
 class S3Store:
-    """The objects/ of s3://BUCKET/PREFIX at a plain HTTP endpoint."""
+    """The directory `directory_name` of s3://BUCKET/PREFIX at a plain HTTP endpoint."""
 
-    def __init__(self, store_url: str, endpoint: str) -> None:
+    def __init__(self, store_url: str, endpoint: str, directory_name: str) -> None:
         self.host = urlsplit(endpoint).netloc
         self.bucket = urlsplit(store_url).netloc
-        self.prefix = f"{urlsplit(store_url).path}/objects/".lstrip("/")
+        self.prefix = f"{urlsplit(store_url).path}/{directory_name}/".lstrip("/")
 
     @contextmanager
     def open_resource(self, path: str, parameters: dict[str, str]) -> Iterator[http.client.HTTPResponse]:

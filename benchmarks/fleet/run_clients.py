@@ -14,12 +14,17 @@ from pathlib import Path
 
 from configure_fleet import format_time
 from fleet_api import Fleet, create_parser, retry_request
+from fleet_checkpoints import CheckpointSeries
 from fleet_content import DIRECTORY_SUFFIX, draw_content, draw_size, hash_chunks, hash_path, write_tree
 from fleet_monitor import FINAL_STATES, POLL_INTERVAL_SECONDS, Monitor
 from fleet_records import Record, Recorder
 
 PUSH_STREAM_SHARES = {"checkpoints": 0.7, "metrics": 0.2, "logs": 0.1}
 PULL_STREAM_SHARES = {"training": 0.7, "orders": 0.3}
+# These streams carry checkpoint series, in addition to the shares above.
+PUSH_SERIES_SHARES = {"weights": 0.4}
+PULL_SERIES_SHARES = {"model": 0.4}
+SERIES_SIZE_FRACTIONS = (0.03, 0.15)  # The range of a checkpoint's size, relative to the maximum file size.
 GROUND_ORDER_STREAM = "orders"
 BUSY_NODE_INTERVAL = 8
 BUSY_NODE_WEIGHT = 4
@@ -52,12 +57,17 @@ class NodeClient:
         return [
             StreamClient(self, direction, stream, weight * share * rate_mbps * 1e6 / 8)
             for direction, shares, rate_mbps in (
-                ("push", PUSH_STREAM_SHARES, self.options.push_mbps),
-                ("pull", PULL_STREAM_SHARES, self.options.pull_mbps),
+                ("push", PUSH_STREAM_SHARES | PUSH_SERIES_SHARES, self.options.push_mbps),
+                ("pull", PULL_STREAM_SHARES | PULL_SERIES_SHARES, self.options.pull_mbps),
             )
             for stream, share in shares.items()
-            if rate_mbps and (stream != GROUND_ORDER_STREAM or self.options.ground_orders)
+            if rate_mbps and self.is_stream_enabled(stream)
         ]
+
+    def is_stream_enabled(self, stream: str) -> bool:
+        if stream in PUSH_SERIES_SHARES | PULL_SERIES_SHARES:
+            return not self.options.large_files
+        return stream != GROUND_ORDER_STREAM or bool(self.options.ground_orders)
 
     def is_drained(self) -> bool:
         """The orbital node's final state suffices for an unreachable gateway, which may never return."""
@@ -98,18 +108,22 @@ class StreamClient:
         self.stream = stream
         self.bytes_per_second = bytes_per_second
         self.generator = random.Random(f"{client.options.seed}/{client.node}/{stream}")
+        self.maximum_bytes: int = vars(client.options)[f"max_{direction}_bytes"]
+        self.series = None
+        if stream in PUSH_SERIES_SHARES | PULL_SERIES_SHARES:
+            size_bytes = int(self.maximum_bytes * self.generator.uniform(*SERIES_SIZE_FRACTIONS))
+            self.series = CheckpointSeries(self.generator, size_bytes)
 
     def run_load(self) -> None:
         options = self.client.options
-        submit, maximum_bytes = {
-            "push": (self.submit_push, options.max_push_bytes),
-            "pull": (self.submit_pull, options.max_pull_bytes),
-        }[self.direction]
+        submit = self.submit_push if self.direction == "push" else self.submit_pull
         next_time = time.time()
         for index in itertools.count():
-            size_bytes = draw_size(self.generator, maximum_bytes)
-            if options.large_files:
-                size_bytes = self.generator.randint(maximum_bytes // 2, maximum_bytes)
+            size_bytes = draw_size(self.generator, self.maximum_bytes)
+            if self.series:
+                size_bytes = self.series.size_bytes
+            elif options.large_files:
+                size_bytes = self.generator.randint(self.maximum_bytes // 2, self.maximum_bytes)
             next_time += size_bytes / self.bytes_per_second * (1 if index else self.generator.random())
             if max(next_time, time.time()) > self.client.load_end_time:
                 return
@@ -126,11 +140,21 @@ class StreamClient:
             parameters["priority"] = str(self.generator.randrange(2))
         return parameters
 
+    def draw_file(self, size_bytes: int) -> list[memoryview]:
+        if self.series:
+            return [memoryview(self.series.draw_checkpoint())]
+        return draw_content(self.generator, size_bytes)
+
+    def write_directory(self, path: Path, size_bytes: int) -> None:
+        sizes = [size_bytes] if self.series else [size_bytes // 3, size_bytes - size_bytes // 3]
+        contents = {f"rank {index}": b"".join(self.draw_file(size)) for index, size in enumerate(sizes)}
+        write_tree(path, contents, self.client.options.executables)
+
     def submit_push(self, name: str, size_bytes: int) -> None:
         node = self.client.node
         parameters = self.draw_parameters(name)
         if not name.endswith(DIRECTORY_SUFFIX):
-            body = draw_content(self.generator, size_bytes)
+            body = self.draw_file(size_bytes)
             request = partial(
                 self.fleet.send_request, node, "POST", "/v1/pushes", body, name=name, **parameters
             )
@@ -138,7 +162,7 @@ class StreamClient:
             return
         with tempfile.TemporaryDirectory() as parent:
             path = Path(parent, name)
-            write_tree(self.generator, path, size_bytes, self.client.options.executables)
+            self.write_directory(path, size_bytes)
             flags = [f"--{key.replace('_', '-')}={value}" for key, value in parameters.items()]
             request = partial(self.fleet.run_command, node, "push", str(path), *flags)
             self.submit_transfer(node, request, name, size_bytes, hash_path(path), parameters)
@@ -148,10 +172,10 @@ class StreamClient:
         with tempfile.TemporaryDirectory() as parent:
             path = Path(parent, name)
             if name.endswith(DIRECTORY_SUFFIX):
-                write_tree(self.generator, path, size_bytes, self.client.options.executables)
+                self.write_directory(path, size_bytes)
             else:
-                content = b"".join(draw_content(self.generator, size_bytes))
-                is_text = self.generator.random() < TEXT_SHARD_PROBABILITY
+                content = b"".join(self.draw_file(size_bytes))
+                is_text = not self.series and self.generator.random() < TEXT_SHARD_PROBABILITY
                 path.write_bytes(content.hex()[:size_bytes].encode() if is_text else content)
             gateways = itertools.cycle(self.generator.sample(self.client.gateways, len(self.client.gateways)))
             retry_request(
@@ -193,7 +217,7 @@ class StreamClient:
         )
         start_time = time.time()
         reply = retry_request(request, self.client.drain_end_time)
-        fields = {field: reply.get(field) for field in ("id", "state", "reason", "error")}
+        fields = {field: reply.get(field) for field in ("id", "state", "reason", "error", "payload_bytes")}
         self.client.recorder.write_record("reply", name=name, **fields)
         if fields["state"] in (None, "refused"):
             return

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet_api import Fleet, create_host_parser
+from fleet_history import RECOVERED_LOCATION
 from fleet_records import Recorder
 from fleet_stores import DirectoryStore, S3Store, Store
 
@@ -56,10 +57,10 @@ class Watcher:
             threading.Thread(target=self.record_digests, args=(keys,)).start()
 
 
-def open_archive(fleet: Fleet) -> Store:
+def open_archive(fleet: Fleet, directory_name: str) -> Store:
     if "endpoint" in fleet.archive:
-        return S3Store(fleet.archive["store"], fleet.archive["endpoint"])
-    return DirectoryStore(fleet.directory / fleet.archive["store"] / "objects")
+        return S3Store(fleet.archive["store"], fleet.archive["endpoint"], directory_name)
+    return DirectoryStore(fleet.directory / fleet.archive["store"] / directory_name)
 
 
 def main() -> None:
@@ -70,7 +71,10 @@ def main() -> None:
     options = parser.parse_args()
     fleet = Fleet(options.cluster, options.obt)
     recorder = Recorder(options.output / f"watcher-{options.host}.jsonl")
-    stores = {"archive": open_archive(fleet)} if options.archive else {}
+    stores = {}
+    if options.archive:
+        stores["archive"] = open_archive(fleet, "objects")
+        stores[RECOVERED_LOCATION] = open_archive(fleet, "recovered")
     for node in fleet.select_nodes("orbital", options.host):
         stores[node] = DirectoryStore(fleet.get_data_directory(node) / "inbox", f"{node}/")
     hashed_nodes = fleet.select_nodes("orbital", options.host if options.split else None)

@@ -53,7 +53,11 @@ def create_valid_records():
         observation = {"time": 10 + index, "observer": "sat", "id": name, "state": state}
         records[f"submission {name}"] = {"time": index, "name": name, "digest": name, **transfer}
         records[f"reply {name}"] = {"time": index, "name": name, "id": name, "state": "queued"}
-        records[f"status {name}"] = {**observation, "sequence": sequence, "reason": ""}
+        records[f"status {name}"] = {
+            **observation,
+            "sequence": sequence,
+            "reason": "" if sequence else "on request",
+        }
         records[f"event {name}"] = {**observation, "cursor": index + 1}
     for name, key, record_time in (("first", FIRST_KEY, 10), ("third", THIRD_KEY, 12)):
         observation = {"time": record_time, "start_time": record_time, "location": "archive"}
@@ -102,13 +106,18 @@ MUTATIONS = [
     ("check_acceptance_order", "submission first", {"time": 4}),
     ("check_acceptance_order", "abandonment", {"time": 13}),
     ("check_acceptance_order", "reply second", {"state": "refused"}),
-    ("check_ground_orders", "listing order-1", {"keys": ["sat/orders/00000003/order-1"]}),
-    ("check_ground_orders", "listing order-1", {"keys": []}),
+    ("check_acceptance_order", "listing order-1", {"keys": ["sat/orders/00000003/order-1"]}),
+    ("check_acceptance_order", "listing order-1", {"keys": []}),
+    ("check_recoveries", "status second", {"state": "recovered"}),
+    ("check_recoveries", "digest first", {"location": "recovered"}),
+    ("check_recoveries", "digest first", {"location": "recovered", "key": "sat/data/id/other"}),
     ("check_listing", "unlisted", {"time": 4, "known_time": 3, "observer": "sat", "id": "first"}),
     ("check_states", "status first", {"state": "abandoned"}),
     ("check_states", "status first", {"state": "recovered"}),
     ("check_states", "status first", {"state": "queued"}),
     ("check_states", "status first", {"state": "failed", "reason": "no copy"}),
+    ("check_states", "status first", {"order_proven": False}),
+    ("check_states", "status second", {"reason": ""}),
     ("check_refusals", "status second", {"state": "refused", "reason": "no storage"}),
     ("check_refusals", "status order-2", {"state": "refused", "reason": "no capacity"}),
     ("check_deadlines", "poll", {"unexpired_deadlines": {"first": "2027-01-08T12:00:00Z"}}),
@@ -117,6 +126,7 @@ MUTATIONS = [
     ("check_processes", "exit", {"time": 4, "node": "sat", "status": -6}),
     ("check_emulation", "link", {"counters": {"downlink": {"delivered_bytes": 10**8}}}),
     ("check_resends", "link", {"counters": {"downlink": {"delivered_bytes": 4 * 10**8}}}),
+    ("check_resends", "reply first", {"payload_bytes": 10**7}),
 ]
 
 
@@ -157,6 +167,19 @@ def test_disk_loss_excuses_no_reordering():
     records = create_valid_records() | {"disk_loss": {"time": 3, "node": "sat"}}
     records["submission first"]["time"] = 4
     assert list(fleet_checks.check_acceptance_order(create_history(records)))
+
+
+def test_disk_loss_excuses_no_overtaking_of_a_push_that_a_gateway_listed():
+    records = create_valid_records() | {"disk_loss": {"time": 3.5, "node": "sat"}}
+    records["abandonment"]["time"] = 13
+    records["status gateway"] = {"time": 3, "observer": "archive", "id": "second", "state": "active"}
+    assert list(fleet_checks.check_acceptance_order(create_history(records)))
+
+
+def test_disk_loss_of_a_gateway_excuses_no_dropped_ground_request():
+    records = create_valid_records() | {"disk_loss": {"time": 4.5, "node": "archive"}}
+    del records["status order-2"]
+    assert list(fleet_checks.check_completion(create_history(records)))
 
 
 def test_directory_listing_includes_malformed_keys(tmp_path):
