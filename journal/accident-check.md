@@ -33,6 +33,7 @@ was not timed. The case of a wiped station did not confirm that orbit had evicte
 | A gateway's payload file is deleted in flight | The write was retried, and the stream blocked. |
 | A custodian is removed from the cluster, or decommissioned | No repair within 170 s, or one after 148 s. |
 | An orbital node is renamed | Its next push waited for a predecessor that was visible. |
+| A node gets a new id while a station holds its push | No gateway listed the push. It is now recovered. |
 | A file or a dangling link has a stream's path | All of the node's streams blocked, or no problem was listed. |
 | A gateway publishes with its clock in 1972 | `prune --older-than 30d` deleted the new file. |
 | A shard's location record is zeroed; its payload is unreadable | The advised `put` failed; the pull stayed `receiving`. |
@@ -50,7 +51,6 @@ Most faults were in files that compression added, or in a second form of a handl
 | Accident | Result |
 |---|---|
 | A node loses its disk and keys while a station holds its push | The push waits without a name, and its successor is published. |
-| A node gets a new id while a station holds its push | `transfers_stranded`. The remedy works, but needs the old keys. |
 | `EIO` on an old commit record, or on `identity/archive` | The node's publication waits, or the gateway does not start. Both name the file. |
 | The gateway and the only station are wiped while the store is unmounted | The real store is then refused as foreign. |
 | The store and the orbital node are restored | The gateway lists a lost pull as `visible`, without `lost_with_disk`. |
