@@ -268,7 +268,11 @@ void ArchiveMonitor::update_memory() {
   const ArchiveMemory previous_memory = memory_;
   memory_.merge_memory({.positions = probe_result_.positions});
   // An unused store that no other node has confirmed may be a bare mount point.
-  if (!replies_.empty() || memory_ != ArchiveMemory()) memory_.merge_memory({get_store_ids()});
+  // A gateway that remembers nothing confirms nothing, because it may have lost its disk with this one.
+  const bool is_confirmed = std::ranges::any_of(replies_, [this](const auto& reply) {
+    return !context_.is_gateway(reply.first) || !reply.second.ids.empty();
+  });
+  if (is_confirmed || memory_ != ArchiveMemory()) memory_.merge_memory({get_store_ids()});
   if (memory_ == previous_memory && open_generation_ == get_generation()) return;
   put_node_record(context_.store, kArchiveMemoryRecord, memory_);
   for (const NodeId peer : peers_.get_open_peers()) {

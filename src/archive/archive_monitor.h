@@ -23,6 +23,7 @@ class ArchiveMonitor {
 
   const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
   bool is_store_open() const { return is_open_; }
+  bool has_remembered_archive() const { return !memory_.ids.empty(); }
   bool is_archive_new() const;  // Nobody remembered it when this process started.
   bool is_rollback_reported() const { return is_rollback_reported_; }  // Even if it was accepted since.
   std::uint64_t get_generation() const { return probe_result_.identity.generation; }

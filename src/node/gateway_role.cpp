@@ -28,12 +28,14 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       recovered_files_(agent_.context, archive.get_object_store()),
       bases_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
              archive.get_object_store()),
-      pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
-             sources_, shards_,
-             [this](NodeId node, const BootId& boot_id) {
-               return chains_.is_history_known(node, boot_id) ? std::nullopt
-                                                              : std::optional(chains_.explain_wait(node));
-             }),
+      pulls_(
+          agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
+          sources_, shards_,
+          [this](NodeId node, const BootId& boot_id) {
+            return chains_.is_history_known(node, boot_id) ? std::nullopt
+                                                           : std::optional(chains_.explain_wait(node));
+          },
+          std::bind_front(&ArchiveMonitor::has_remembered_archive, &archive_monitor_)),
       commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage, agent_.claims,

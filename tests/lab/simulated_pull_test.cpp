@@ -108,6 +108,74 @@ TEST_P(SimulatedPullTest, NewPullWaitsWithoutATimeoutForAStationThatHidesAReques
   expect_rows_in_order();
 }
 
+TEST_P(SimulatedPullTest, LostPullsDoNotOvertakeAPredecessorThatNoGroundNodeKnows) {
+  for (const Duration time : {0s, 3s, 3s}) add_pull(time);
+  add_pass(kStation, 1s, 4s);
+  scenario.contacts.back().uplink = {};
+  drop_packets({kSatellite, kStation}, 1s, 2500ms);
+  for (const Duration start : {10s, 130s}) add_pass(kStation, start, start + 5s);
+  const auto expect_successors_refused = [](const Report& report) {
+    for (const RowOutcome& row : std::span(report.rows).subspan(1)) {
+      EXPECT_EQ(row.state, RowState::kRefused);
+      EXPECT_THAT(row.reason, testing::StartsWith("it would be out of order"));
+    }
+  };
+  scenario.events = {{5s, kWipe, kSatellite, 1s}};
+  expect_successors_refused(run_fleet());
+
+  // The first disk returns with row 1, after the refusals are final.
+  scenario.events.push_back(
+      {.time = 20s, .action = kRollback, .target = kSatellite, .duration = 1s, .snapshot_time = 500ms});
+  const Report report = run_fleet();
+  EXPECT_THAT(report.rows[0].path, testing::EndsWith("/00000001/row-1.bin"));
+  expect_successors_refused(report);
+}
+
+// Its ticket proves its position, so it needs neither the silent station nor the gateway.
+TEST_P(SimulatedPullTest, LostPullKeepsItsTicketAfterARestart) {
+  add_pull(0s, 600'000);
+  add_pass(kStation, 1s, 2s);
+  add_pass(kOtherStation, 2s, 3s);
+  add_pass(kStation, 7s, 9s);
+  add_pass(kStation, 15s, 20s);
+  scenario.events = {{0s, kKill, kOtherStation},
+                     {4s, kWipe, kSatellite, 1s},
+                     {12s, kKill, kArchive},
+                     {13s, kKill, kSatellite, 1s}};
+  expect_all_visible();
+}
+
+TEST_P(SimulatedPullTest, LostGroundRequestPrecedesItsSuccessorAfterARestart) {
+  add_pull(0s, 600'000, kArchive);
+  add_pull(6s, 1000, kArchive);
+  add_pass(kStation, 1s, 2s);
+  add_pass(kOtherStation, 7s, 8s);
+  add_pass(kStation, 30s, 40s);
+  scenario.events = {
+      {3s, kPartition, kStation, 20s}, {4s, kWipe, kSatellite, 1s}, {10s, kKill, kSatellite, 1s}};
+  expect_rows_in_order();
+}
+
+TEST_P(SimulatedPullTest, WipedGatewayListsAGroundRequestWhileNoStationAnswers) {
+  add_pull(1s, 1000, kArchive);
+  scenario.duration = 5s;
+  scenario.drain = 10s;
+  scenario.events = {{2s, kPartition, kArchive, 100s}, {3s, kWipe, kArchive, 2s}};
+  EXPECT_THAT(run_fleet().rows[0].reason, testing::HasSubstr("waiting for a contact"));
+}
+
+TEST_P(SimulatedPullTest, WipedGatewaysLogNoRequestOnABareMountPoint) {
+  for (const Duration time : {1s, 7s, 25s}) add_pull(time, 1000, kArchive);
+  add_pass(kStation, 30s, 35s);
+  scenario.plan.clear();
+  simulation_case.store_fault = {.type = StoreFaultType::kUnmount, .time = 4s, .duration = 6s};
+  scenario.events = {{4s, kKill, kStation, 16s}, {4s, kKill, kOtherStation, 16s}, {4s, kWipe, kArchive, 1s}};
+  expect_rows_in_order();
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  scenario.events.push_back({4s, kWipe, kOtherArchive, 1s});
+  expect_rows_in_order();
+}
+
 TEST_P(SimulatedPullTest, PullThatIsAbandonedBeforeItsTicketBlocksNothing) {
   for (int count = 0; count < 3; ++count) add_pull(0s);
   add_pass(kStation, 2s, 4s);
@@ -117,7 +185,7 @@ TEST_P(SimulatedPullTest, PullThatIsAbandonedBeforeItsTicketBlocksNothing) {
 
 TEST_P(SimulatedPullTest, RestartWithALongQueueDelaysNoPublication) {
   add_pull(0s, 1'000'000);
-  for (int count = 0; count < 1000; ++count) add_pull(0s, 100);
+  for (int count = 0; count < 5000; ++count) add_pull(0s, 100);
   add_pull(120s);
   add_pass(kStation, 100s, 102s);
   add_pass(kStation, 130s, 136s);

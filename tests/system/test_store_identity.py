@@ -106,8 +106,28 @@ def test_occupied_stream_path_blocks_only_its_stream(cluster, is_link, tmp_path)
     wait_for_store_reason(cluster, push, "occupies the path")
     wait_until(lambda: "occupies the path" in cluster.get_status(pull, "sat-01")["reason"])
     cluster.publish_file("b", stream="other")
-    cluster.run_command("archive-1", "put", tmp_path / "b", "other")
-    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "other", "--stream", "other"))
+    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "other"))
     for path, transfer in zip(paths, (push, pull), strict=True):
         path.unlink()
         assert cluster.wait_for_file(transfer)["sequence"] == 1
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_pull_is_reported_lost_after_a_restore_of_its_node_and_the_store(cluster, tmp_path):
+    cluster.publish_file("a")
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
+    nodes, paths = ("sat-01", "archive-1"), (cluster.store, cluster.get_data_directory("sat-01"))
+    cluster.kill_nodes(*nodes)
+    for path in paths:
+        copy_path(path, tmp_path / "backup" / path.name)
+    cluster.start_nodes(*nodes)
+    pull = cluster.run_json("sat-01", "pull", "shard", "--stream", "s")
+    wait_until(lambda: cluster.get_status(pull).get("state") == "visible")
+    cluster.publish_file("b")  # The gateway's commits for it make the pull's outcome durable.
+
+    cluster.kill_nodes(*nodes)
+    for path in paths:
+        remove_path(path)
+        copy_path(tmp_path / "backup" / path.name, path)
+    cluster.start_nodes(*nodes)
+    wait_until(lambda: cluster.get_status(pull).get("reason_code") == "lost_with_disk")

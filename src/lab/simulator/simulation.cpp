@@ -83,6 +83,11 @@ class Simulation final : private NodeObserver {
   std::optional<std::string> find_remaining_work() const {
     if (auto transfer = drain_.find_pending_transfer()) return transfer;
     if (!faults_.is_finished()) return "a node has not restarted";
+    // The API answers no listing before that.
+    for (const auto& [id, node] : nodes_) {
+      if (node.is_running() && node.get_engine().get_snapshot().is_catching_up)
+        return node.get_config().name + " is still reading the archive's records";
+    }
     if (auto loss = store_faults_.find_unreported_loss()) return loss;
     return context_.settings.must_drain ? drain_.find_stored_data() : std::nullopt;
   }

@@ -80,9 +80,10 @@ bool PullReserver::needs_storage_now(const CustodyEntry* entry) const {
          space_.find_file(request.content->sha256);
 }
 
-// Whether the pull has had all its data for a while, so that equal pulls should not wait to copy its file.
+// Whether the pull has all its data and is not published, so that equal pulls must not wait to copy its file.
 bool PullReserver::is_blocked(const CustodyEntry& entry) const {
-  return loop_.get_time() - entry.activity_time > kPublicationTime && ledger_.has_whole_payload(entry);
+  return ledger_.has_whole_payload(entry) &&
+         (inbox_.find_store_error(entry.id) || loop_.get_time() - entry.activity_time > kPublicationTime);
 }
 
 bool PullReserver::is_unreserved(const CustodyEntry& entry) const {

@@ -1,5 +1,6 @@
 // Finds the visible pulls that an orbital node has lost with its disk. After each boot it asks the node about
-// the latest ones, and goes back through the log until the node knows all of a batch.
+// the latest ones, and goes back through the log until the node knows all of a batch. It then does the same
+// with the catalog, which keeps the outcomes that a restored store has lost.
 #pragma once
 
 #include "messaging/message_router.h"
@@ -12,8 +13,13 @@ namespace obt {
 class InboxLossDetector {
  public:
   InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const PullLog& log,
-                    NodeId orbital_node)
-      : loop_(loop), router_(router), catalog_(catalog), log_(log), orbital_node_(orbital_node) {}
+                    NodeId orbital_node, std::string node_name)
+      : loop_(loop),
+        router_(router),
+        catalog_(catalog),
+        log_(log),
+        orbital_node_(orbital_node),
+        node_name_(std::move(node_name)) {}
 
   // Call it regularly while the node is in contact. The log ends before end_index.
   void check_inbox(const BootId& boot_id, std::uint64_t end_index);
@@ -21,16 +27,30 @@ class InboxLossDetector {
   std::vector<TransferId> handle_answer(const InboxCheck& answer);
 
  private:
+  struct SearchPosition {
+    std::uint64_t log_end_index = 0;  // 0 once the search has moved on to the catalog.
+    std::optional<TransferId> catalog_end_id;
+    bool is_at_end = false;
+  };
+  struct OutcomeBatch {
+    SearchPosition position;  // After the batch.
+    std::vector<TransferId> visible_ids;
+    bool is_from_log = false;
+  };
+
   void read_earlier_outcomes();
+  // Both run on a worker thread.
+  void read_log_batch(OutcomeBatch& batch) const;
+  void read_catalog_batch(OutcomeBatch& batch) const;
 
   EventLoop& loop_;
   MessageRouter& router_;
   const Catalog& catalog_;
   const PullLog& log_;
   NodeId orbital_node_;
+  std::string node_name_;
   BootId boot_id_{};
-  std::uint64_t unread_end_index_ = 0;  // 0 once the search has ended.
-  std::vector<TransferId> queried_ids_;
+  OutcomeBatch queried_batch_;
   bool is_reading_ = false;
 };
 

@@ -14,11 +14,13 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : log(source.shards_.get_object_store(), source.context_.get_name(orbital_node)),
       issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
              source.shards_, source, log, orbital_node),
-      loss_detector(source.context_.loop, source.router_, source.catalog_, log, orbital_node) {}
+      loss_detector(source.context_.loop, source.router_, source.catalog_, log, orbital_node,
+                    source.context_.get_name(orbital_node)) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
-                       const SourceTracker& sources, ShardServer& shards, HistoryGate history_gate)
+                       const SourceTracker& sources, ShardServer& shards, HistoryGate history_gate,
+                       std::function<bool()> is_store_confirmed)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -28,7 +30,8 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
       catalog_(catalog),
       sources_(sources),
       shards_(shards),
-      history_gate_(std::move(history_gate)) {
+      history_gate_(std::move(history_gate)),
+      is_store_confirmed_(std::move(is_store_confirmed)) {
   restore_state();
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&PullSource::update_pull, this));

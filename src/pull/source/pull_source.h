@@ -16,7 +16,7 @@ class PullSource final : private TicketListener {
 
   PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
-             ShardServer& shards, HistoryGate history_gate);
+             ShardServer& shards, HistoryGate history_gate, std::function<bool()> is_store_confirmed);
 
   void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback);
   void abandon_predecessors(const CustodyEntry& entry);
@@ -42,6 +42,7 @@ class PullSource final : private TicketListener {
   };
 
   bool may_order_requests(NodeId orbital_node) const override;
+  bool is_store_confirmed() const override { return is_store_confirmed_(); }
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
   void handle_lost_pull(const TransferId& id) override;
@@ -70,6 +71,7 @@ class PullSource final : private TicketListener {
   const SourceTracker& sources_;
   ShardServer& shards_;
   HistoryGate history_gate_;
+  std::function<bool()> is_store_confirmed_;
   OfferSender offers_{context_, peers_, router_, ledger_, std::bind_front(&PullSource::describe_offer, this)};
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   std::map<NodeId, NodePulls> nodes_;

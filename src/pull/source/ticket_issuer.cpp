@@ -99,6 +99,7 @@ void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_numb
 }
 
 PullRecord TicketIssuer::propose_record() {
+  was_store_confirmed_ = listener_.is_store_confirmed();
   PullRecord record;
   propose_repairs(record);
   if (record.empty()) {
@@ -163,7 +164,15 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
   }
 }
 
-void TicketIssuer::complete_record(PullRecord& record) const { shards_.look_up_contents(record.tickets); }
+// A ticket on a bare mount point would be lost, and its number would precede those in the fleet's store.
+void TicketIssuer::complete_record(PullRecord& record) const {
+  shards_.look_up_contents(record.tickets);
+  const auto has_content = [](const IssuedTicket& ticket) { return ticket.content.has_value(); };
+  if (was_store_confirmed_ || std::ranges::any_of(record.tickets, has_content)) return;
+  throw Error(
+      ErrorCode::kUnavailable,
+      "the store lacks the requested objects, and no station has confirmed that it is the fleet's store");
+}
 
 void TicketIssuer::apply_records(const PullLogSegment& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));

@@ -23,6 +23,7 @@ class TicketListener {
   virtual ~TicketListener() = default;
   // Whether this gateway may now decide which of the node's own requests comes next.
   virtual bool may_order_requests(NodeId orbital_node) const = 0;
+  virtual bool is_store_confirmed() const = 0;  // If not, it may be a bare mount point.
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
   virtual void handle_lost_pull(const TransferId& id) = 0;
@@ -75,6 +76,7 @@ class TicketIssuer final : private PullLogClient {
   NodeId orbital_node_;
   TicketBook book_;
   std::uint64_t last_number_ = 0;
+  bool was_store_confirmed_ = false;  // At the last proposal, for complete_record().
   PullLogFollower follower_;
 
   // What this gateway has yet to get into the log.
