@@ -35,6 +35,11 @@ The chains still supply the policy of when to wait for a silent station.
   named a number that the inbox had passed long before. A ticket names both the number and the pull.
 - Gateways first read a log only on a notice, or while it had pending pulls. In 2 of 38,400 seeds the notice was lost, and a
   gateway listed a finished pull as queued for good. Idle logs are now polled every minute.
+- A wiped gateway offered each ticket as it replayed the log, before it had read the outcome, so a wiped node received finished
+  pulls again. Offers, replies and data now wait for the end of the log.
+- A wiped gateway that heard no station logged a ground request on a bare mount point, remembered that store, and refused the
+  real one (2 of 35,000 seeds). In an unconfirmed store it now logs only requests for objects that exist there.
+- The inbox check read only the log, so it missed the outcomes that a restored store had lost. It now continues in the catalog.
 
 ## Cost
 

@@ -78,6 +78,14 @@ void GatewayRole::connect_pushes() {
 }
 
 void GatewayRole::connect_pulls() {
+  pulls_.log_end_observers.add_observer([this](NodeId orbital_node) {
+    for (const NodeId peer : agent_.peers.get_open_peers()) {
+      for (const DemandItem& item : demands_.list_items(peer, orbital_node)) {
+        if (const CustodyEntry* entry = agent_.ledger.find_entry(item.id))
+          agent_.flows.get_flow(peer).offer_entry(*entry);
+      }
+    }
+  });
   chains_.history_observers.add_observer(std::bind_front(&PullSource::resume_requests, &pulls_));
   sources_.knowledge_observers.add_observer([this](const CustodyEntry& entry) {
     if (entry.direction == Direction::kPull) agent_.ledger.raise_event(entry, EntryEvent::kRequestChanged);
@@ -183,7 +191,8 @@ void GatewayRole::offer_to_owner(const CustodyEntry& entry) {
 const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId peer) const {
   if (entry.direction == Direction::kPush && agent_.context.is_station(peer))
     return replicator_.select_manifest(entry, peer);
-  if (peer != get_gateway(entry.orbital_node)) return demands_.select_reply(entry, peer);
+  if (peer != get_gateway(entry.orbital_node))
+    return pulls_.may_serve_pulls(entry.orbital_node) ? demands_.select_reply(entry, peer) : nullptr;
   // The owner reads ground requests from the log. Only those of release 0.2.0 are signed, and may lack a
   // ticket.
   if (!entry.manifest || entry.manifest->signature == Signature{}) return nullptr;
@@ -194,7 +203,7 @@ const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId p
 IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
   if (entry.direction == Direction::kPull) {
     const bool is_served = entry.find_content() != nullptr && !entry.is_abandonment_requested &&
-                           !shards_.find_read_failure(entry.id);
+                           !shards_.find_read_failure(entry.id) && pulls_.may_serve_pulls(entry.orbital_node);
     return is_served ? demands_.get_demanded_ranges(entry, peer) - entry.get_progress(peer).claim.ranges
                      : IntervalSet();
   }

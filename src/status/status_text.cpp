@@ -46,9 +46,9 @@ Reason explain_final_state(TransferState state) {
     case TransferState::kAbandoned:
       return {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
     case TransferState::kRefused:
-      return {
-          ReasonCode::kRefusedByNode,
-          "the node lacks the storage or the capacity before the deadline, or a newer pull is ahead of it"};
+      return {ReasonCode::kRefusedByNode,
+              "the node lacks the storage or the capacity before the deadline, or had finished it on a "
+              "lost disk; its status on the node names the cause"};
     default:
       return {};
   }

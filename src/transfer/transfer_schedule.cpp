@@ -122,9 +122,9 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
       manifest.direction,
       {manifest.id, manifest.stream, payload_bytes, payload_bytes, manifest.priority, manifest.deadline});
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
-  return fmt::format("the planned contacts lack the capacity for {} bytes before the deadline {}; {}",
-                     payload_bytes, format_time(*manifest.deadline),
-                     explain_eta(booking.eta, *manifest.deadline));
+  return fmt::format("the planned contacts lack the capacity for {} before the deadline {}; {}",
+                     payload_bytes == 1 ? "even one byte" : fmt::format("{} bytes", payload_bytes),
+                     format_time(*manifest.deadline), explain_eta(booking.eta, *manifest.deadline));
 }
 
 Booking TransferSchedule::predict_booking(Direction direction, const TransferDemand& demand) {

@@ -164,6 +164,16 @@ TEST_P(SimulatedPullTest, WipedGatewayListsAGroundRequestWhileNoStationAnswers) 
   EXPECT_THAT(run_fleet().rows[0].reason, testing::HasSubstr("waiting for a contact"));
 }
 
+TEST_P(SimulatedPullTest, WipedGatewayOffersNoTicketWhileItReplaysTheLog) {
+  for (int index = 0; index < 80; ++index) add_pull(index * 1s, 1000, kArchive);
+  add_pass(kStation, 100s, 260s);
+  simulation_case.maximum_work_delay = 200ms;
+  scenario.events = {{240s, kWipe, kSatellite, 1s}, {245s, kWipe, kArchive, 1s}};
+  const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({kSatellite});
+  ASSERT_FALSE(arrivals.empty());
+  EXPECT_LT(arrivals.back().time, 240s);
+}
+
 TEST_P(SimulatedPullTest, WipedGatewaysLogNoRequestOnABareMountPoint) {
   for (const Duration time : {1s, 7s, 25s}) add_pull(time, 1000, kArchive);
   add_pass(kStation, 30s, 35s);

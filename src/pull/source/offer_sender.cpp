@@ -15,12 +15,13 @@ constexpr std::uint64_t kMaximumWindowBytes = 32 * kKibibyte;
 }  // namespace
 
 OfferSender::OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                         Describer describer)
+                         Describer describer, NodePredicate may_offer)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       describer_(std::move(describer)),
+      may_offer_(std::move(may_offer)),
       refresh_timer_(context.loop, [this] {
         for (const auto& [orbital_node, offers] : nodes_) schedule_offers(orbital_node);
       }) {
@@ -58,6 +59,7 @@ void OfferSender::schedule_offers(NodeId orbital_node) {
 
 void OfferSender::send_offers() {
   for (const NodeId orbital_node : std::exchange(due_nodes_, {})) {
+    if (!may_offer_(orbital_node)) continue;
     NodeOffers& offers = nodes_.at(orbital_node);
     std::erase_if(offers.in_flight, [&](const auto& item) {
       return context_.get_time() - item.second.time >= kRepeatInterval;

@@ -10,9 +10,10 @@ namespace obt {
 class OfferSender {
  public:
   using Describer = std::function<PullOffer(const CustodyEntry&)>;
+  using NodePredicate = std::function<bool(NodeId orbital_node)>;
 
   OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              Describer describer);
+              Describer describer, NodePredicate may_offer);
 
   // The pull is offered until remove_offer() or its release: higher priorities first, then in ticket order.
   void add_offer(const CustodyEntry& entry, std::uint64_t ticket_number);
@@ -45,6 +46,7 @@ class OfferSender {
   MessageRouter& router_;
   Ledger& ledger_;
   Describer describer_;
+  NodePredicate may_offer_;
   MailboxPoster poster_{peers_, router_};
   std::map<NodeId, NodeOffers> nodes_;
   std::unordered_map<TransferId, OfferKey> keys_;

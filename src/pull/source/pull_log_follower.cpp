@@ -53,7 +53,9 @@ void PullLogFollower::finish_operation(const Operation& operation, const std::op
     retry_delay_ = 0s;
     position_ = operation.segment.end;
     has_reached_end_ = has_reached_end_ || operation.segment.is_at_end;
+    is_at_end_ = is_at_end_ && operation.segment.is_at_end;
     client_.apply_records(operation.segment);
+    if (operation.segment.is_at_end && !std::exchange(is_at_end_, true)) client_.handle_log_end();
   }
   is_busy_ = false;
   is_read_due_ = is_read_due_ || error || !operation.segment.is_at_end;

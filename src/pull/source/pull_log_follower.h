@@ -14,6 +14,7 @@ class PullLogClient {
   // Runs on a worker thread, before the proposal is appended. May block and throw.
   virtual void complete_record(PullRecord& record) const = 0;
   virtual void apply_records(const PullLogSegment& segment) = 0;
+  virtual void handle_log_end() = 0;  // is_at_end() has become true.
   // The operation will be repeated. uncertain_record may have been appended.
   virtual void handle_store_error(const Error& error, const PullRecord& uncertain_record) = 0;
 };
@@ -28,6 +29,7 @@ class PullLogFollower {
   void schedule_read();
   bool is_idle() const { return !is_busy_ && !operation_timer_.is_armed(); }
   bool has_reached_end() const { return has_reached_end_; }  // At least once.
+  bool is_at_end() const { return is_at_end_; }              // As of the last read.
 
  private:
   struct Operation {
@@ -48,6 +50,7 @@ class PullLogFollower {
   bool is_busy_ = false;
   bool is_read_due_ = false;
   bool has_reached_end_ = false;
+  bool is_at_end_ = false;
   Duration retry_delay_{};
   Timer operation_timer_{loop_, [this] { start_operation(); }};
 };

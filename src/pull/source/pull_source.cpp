@@ -168,6 +168,11 @@ bool PullSource::has_read_logs() const {
       nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
 }
 
+bool PullSource::may_serve_pulls(NodeId orbital_node) const {
+  const auto node = nodes_.find(orbital_node);
+  return node != nodes_.end() && node->second.issuer.get_follower().is_at_end();
+}
+
 // Notices of other gateways can be lost. If every ground node is heard, none hides a request.
 void PullSource::poll_logs() {
   const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
@@ -239,6 +244,11 @@ void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
   if (!is_own_record) return;
   for (const NodeId gateway : peers_.get_open_gateways())
     router_.send_message(gateway, PullLogNotice{orbital_node});
+}
+
+void PullSource::handle_log_end(NodeId orbital_node) {
+  offers_.schedule_offers(orbital_node);
+  log_end_observers.notify_observers(orbital_node);
 }
 
 void PullSource::update_offer(const CustodyEntry& entry) {

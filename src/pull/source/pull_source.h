@@ -28,6 +28,10 @@ class PullSource final : private TicketListener {
 
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
   bool has_read_logs() const;
+  // False while the node's log has unread records, which may hold the outcomes of the known tickets.
+  bool may_serve_pulls(NodeId orbital_node) const;
+
+  ObserverList<NodeId> log_end_observers;  // may_serve_pulls() has become true.
 
  private:
   struct NodePulls {
@@ -47,6 +51,7 @@ class PullSource final : private TicketListener {
   void handle_outcome(const PullOutcome& outcome) override;
   void handle_lost_pull(const TransferId& id) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
+  void handle_log_end(NodeId orbital_node) override;
 
   NodePulls& get_node(NodeId orbital_node);
   void restore_state();
@@ -72,7 +77,12 @@ class PullSource final : private TicketListener {
   ShardServer& shards_;
   HistoryGate history_gate_;
   std::function<bool()> is_store_confirmed_;
-  OfferSender offers_{context_, peers_, router_, ledger_, std::bind_front(&PullSource::describe_offer, this)};
+  OfferSender offers_{context_,
+                      peers_,
+                      router_,
+                      ledger_,
+                      std::bind_front(&PullSource::describe_offer, this),
+                      std::bind_front(&PullSource::may_serve_pulls, this)};
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.

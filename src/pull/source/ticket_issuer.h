@@ -28,6 +28,7 @@ class TicketListener {
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
   virtual void handle_lost_pull(const TransferId& id) = 0;
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
+  virtual void handle_log_end(NodeId orbital_node) = 0;
 };
 
 class TicketIssuer final : private PullLogClient {
@@ -56,6 +57,7 @@ class TicketIssuer final : private PullLogClient {
   PullRecord propose_record() override;
   void complete_record(PullRecord& record) const override;
   void apply_records(const PullLogSegment& segment) override;
+  void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
   void handle_store_error(const Error& error, const PullRecord& uncertain_record) override;
 
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
