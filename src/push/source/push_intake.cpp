@@ -8,6 +8,12 @@ constexpr Duration kStoragePollInterval = 20ms;
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
 
+std::uint64_t compute_required_bytes(const Content& content) {
+  if (content.size_bytes > kMaximumPayloadBytes)
+    return content.size_bytes;  // The limit applies to the file too.
+  return std::max(content.payload_bytes, content.size_bytes / kMaximumAssumedRatio);
+}
+
 }  // namespace
 
 PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage,
@@ -107,7 +113,7 @@ void PushIntake::serve_storage_requests() {
 // Returns false if the request is to wait.
 bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const Manifest& manifest = request.manifest;
-  const std::uint64_t size_bytes = manifest.content->payload_bytes;
+  const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
   if (size_bytes <= kMaximumPayloadBytes &&
       storage_.evict_until_free(subtract_saturating(size_bytes, reserved_bytes))) {
@@ -125,7 +131,8 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
       manifest,
       {ReasonCode::kStorageExhausted,
        fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
-                   size_bytes == manifest.content->size_bytes ? "size_bytes" : "payload_bytes", size_bytes,
+                   size_bytes == manifest.content->size_bytes ? "size_bytes" : "at least payload_bytes",
+                   size_bytes,
                    std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
                    storage_.get_capacity_bytes())},
       DeadlineStatus::kNone);

@@ -53,13 +53,15 @@ EncodedFile PushWriter::encode_file(const ByteSource& source) {
 
 // Counts further bytes, before they are stored.
 void PushWriter::reserve_storage(std::size_t file_bytes, std::size_t payload_bytes) {
+  file_bytes_ += file_bytes;
   file_bytes_since_request_ += file_bytes;
   payload_bytes_ += payload_bytes;
   if (is_reserved_ ||
       (payload_bytes_ <= reserved_bytes_ && file_bytes_since_request_ < kMaximumFileBytesPerRequest))
     return;
   file_bytes_since_request_ = 0;
-  reserved_bytes_ = payload_bytes_ + payload_bytes_ / kReservationGrowthDivisor;
+  reserved_bytes_ = std::max(payload_bytes_ + payload_bytes_ / kReservationGrowthDivisor,
+                             file_bytes_ / kMaximumAssumedRatio);
   if (!request_storage_(reserved_bytes_)) throw Refusal();
 }
 

@@ -7,6 +7,9 @@
 
 namespace obt {
 
+// An upload reserves storage as if it shrank by at most this, so a far too large one is refused early.
+inline constexpr std::uint64_t kMaximumAssumedRatio = 256;
+
 struct EncodingPlan {
   int thread_count = 0;
   std::shared_ptr<CheckpointCopy> base;  // Either may be null.
@@ -49,6 +52,7 @@ class PushWriter {
   StorageRequester request_storage_;
   std::uint64_t payload_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
+  std::uint64_t file_bytes_ = 0;
   std::uint64_t file_bytes_since_request_ = 0;
   std::vector<IndexedBlock> index_;
 };
