@@ -79,7 +79,11 @@ def write_scenario(directory: Path, name: str, condition: Condition) -> None:
         return f"orbital,station,{START_SECONDS},{end},{downlink_mbps},{condition.uplink_mbps}"
 
     write_lines(directory / "plan.csv", [PLAN_HEADER, format_window(condition.downlink_mbps)])
-    columns = {"loss_percent": condition.loss_percent, "delay_ms": 30, **condition.columns}
+    columns: dict[str, float | str] = {
+        "loss_percent": condition.loss_percent,
+        "delay_ms": 30,
+        **condition.columns,
+    }
     window = format_window(condition.downlink_mbps * (UNLIMITED_RATE_FACTOR if condition.tbf_options else 1))
     write_lines(
         directory / "contacts.csv",

@@ -68,7 +68,7 @@ std::vector<Bytes> create_seed_inputs() {
     const std::vector<DemandItem> items{{id, true, Range{0, kMebibyte}}};
     for (const Bytes& message :
          {encode_message(Envelope{Fleet::kOtherStation, Fleet::kSatellite, {}, true, Bytes(4, 3)}),
-          encode_message(PeerStatus{100, 0, Fleet::kGateway, 5, 5, BitRate{1000}}),
+          encode_message(PeerStatus{100, 0, 1, Fleet::kGateway, 5, 5, BitRate{1000}}),
           encode_message(CustodySignal{
               9, 1, 100, {{id, false, 1, segments, segments, segments}}, {{Fleet::kStation, 5s}}}),
           encode_message(CustodyQuery{1, {id}}),
