@@ -31,6 +31,18 @@ counterexample, except where a figure is given.
 
 Pulls need no chain: see `pulls.md`.
 
+## Cost
+
+`publication_benchmark DIR COUNT 1 file` and `... streams=COUNT`, on tmpfs, once each on a loaded machine. CPU time for each file:
+
+| Pending files | In one stream | Each in its own stream |
+|---|---|---|
+| 1,000 | 420 us | 430 us |
+| 50,000 | 480 us | 390 us |
+| 500,000 | 310 us | 420 us |
+
+At most 256 streams stage or propose at once, an idle stream keeps only its cursor, and snapshots become rarer as they grow.
+
 ## What went wrong
 
 **Recording passes.** A restart must not wait for a dead station, so the disk has to show that the node was running during
@@ -47,6 +59,9 @@ at boot.
 
 **An open contact is not an answer.** A station that kept its contact and ignored the query stopped an ordinary restart for
 good. It now counts as silent after 10 s, which decides only whether the policy for silent nodes applies.
+
+**Long queues hid their obstacle.** With hundreds of lost pushes, each gap showed only once it was first in its stream, and a run
+of more than 64 abandoned pushes hid the gap before it. Every lost predecessor is now listed at once. Gaps without ids still show one at a time.
 
 **The veto is visible.** Random seeds found a wipe with the clock 16 s behind, followed by a restart. The file went to
 `recovered/`. No stored state distinguishes that from a returned disk, so the checker permits it: only for an excluded chain, and only

@@ -30,9 +30,9 @@ MUTATIONS = [
     Mutation(
         "signal_before_sync",
         "custody",
-        "src/store/payload/file_storage.cpp",
-        "session.data_file->sync_data();",
-        "",
+        "src/store/payload/fragment_writer.cpp",
+        "(*file)->sync_data();",
+        "continue;",
     ),
     Mutation(
         "free_on_link_report",
