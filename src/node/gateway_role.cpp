@@ -102,6 +102,12 @@ void GatewayRole::connect_pulls() {
     const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
     if (entry != nullptr && entry->direction == Direction::kPull)
       return pulls_.handle_final_notice(origin.node, *entry, notice);
+    // A pull whose status is only mirrored here. A restored store may no longer have its outcome.
+    if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+        status && status->direction == Direction::kPull && !is_final(status->state) &&
+        agent_.context.is_gateway(origin.node) &&
+        (notice.state == TransferState::kVisible || notice.state == TransferState::kAbandoned))
+      return statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
     log_refresher_.handle_final_notice(origin, notice);
     publication_.handle_final_notice(origin, notice);
   });

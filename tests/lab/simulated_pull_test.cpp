@@ -186,6 +186,20 @@ TEST_P(SimulatedPullTest, WipedGatewaysLogNoRequestOnABareMountPoint) {
   expect_rows_in_order();
 }
 
+TEST_P(SimulatedPullTest, PausedGatewayLearnsAnOutcomeThatTheRestoredStoreLacks) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(0s, 500'000);
+  add_pass(kStation, 1s, 100s);
+  scenario.duration = 20s;
+  scenario.drain = 80s;
+  simulation_case.must_drain = true;
+  simulation_case.store_fault = {.type = StoreFaultType::kRestore, .time = 7s, .snapshot_time = 500ms};
+  for (const auto& [paused, other] : {NodePair(kArchive, kOtherArchive), NodePair(kOtherArchive, kArchive)}) {
+    scenario.events = {{900ms, kPause, paused, 14s}, {7s, kKill, other, 1s}};
+    expect_all_visible();
+  }
+}
+
 TEST_P(SimulatedPullTest, PullThatIsAbandonedBeforeItsTicketBlocksNothing) {
   for (int count = 0; count < 3; ++count) add_pull(0s);
   add_pass(kStation, 2s, 4s);

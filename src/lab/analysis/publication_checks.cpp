@@ -12,6 +12,10 @@ bool has_lost_inbox(const RunIndex& run, const ObservedFile& file, Duration star
   return file.direction == Direction::kPull && run.has_fault(file.node, FaultType::kDiskLoss, start, end);
 }
 
+bool are_in_different_inboxes(const RunIndex& run, const ObservedFile& earlier, const ObservedFile& later) {
+  return has_lost_inbox(run, later, earlier.time - run.observation.maximum_detection_delay, later.time);
+}
+
 std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index,
                                             const ObservedFile& file) {
   const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
@@ -27,12 +31,13 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
       !has_lost_inbox(run, file, transfer.time, kUnlimitedDuration)) {
     return "changed or disappeared after it became visible";
   }
+  const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
+  if (&file == files.front()) return std::nullopt;
+  const ObservedFile& previous_file = **std::prev(std::ranges::find(files, &file));
   // A node that loses its disk before it replies also loses the idempotency key.
-  const bool may_repeat = has_lost_inbox(run, file, transfer.time, file.time) ||
+  const bool may_repeat = are_in_different_inboxes(run, previous_file, file) ||
                           run.has_fault(file.node, FaultType::kDiskLoss, transfer.time, observed.reply_time);
-  const ObservedFile& first_file = *run.rows[row_index].files.front();
-  if (&file != &first_file && !may_repeat)
-    return fmt::format("is a second publication of {}", first_file.path);
+  if (!may_repeat) return fmt::format("is a second publication of {}", previous_file.path);
   return std::nullopt;
 }
 
@@ -53,6 +58,19 @@ bool has_lost_abandonment(const RunIndex& run, std::size_t row_index, Duration t
       run.observation.transfers[row_index].abandon_request_time.value_or(kUnlimitedDuration);
   return !files.empty() && request_time <= time &&
          has_lost_inbox(run, *files.front(), time, files.front()->time);
+}
+
+// Whether the node had ended a pull that it may refuse before later_file appeared, and another inbox, which
+// lacked that refusal, admitted the pull.
+bool has_lost_refusal(const RunIndex& run, std::size_t row_index, const ObservedFile& later_file) {
+  const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
+  if (run.scenario.transfers[row_index].if_infeasible != InfeasiblePolicy::kRefuse || files.empty() ||
+      !are_in_different_inboxes(run, later_file, *files.front()))
+    return false;
+  return std::ranges::any_of(run.observation.trace, [&](const ObservedTraceEvent& observed) {
+    return observed.node == later_file.node && observed.event.type == TraceEventType::kReleased &&
+           observed.time <= later_file.time && run.find_row_index(observed.event.id) == row_index;
+  });
 }
 
 bool has_event(const RunIndex& run, NodeId node, EventAction action) {
@@ -128,7 +146,8 @@ void check_submission_order(const RunIndex& run, const std::vector<std::size_t>&
     if (!file) continue;
     const auto blocker = std::find_if(std::next(position), earlier_rows.end(), [&](const auto& earlier) {
       return !may_overtake(run, std::get<2>(earlier), index) &&
-             !has_lost_abandonment(run, std::get<2>(earlier), file->time);
+             !has_lost_abandonment(run, std::get<2>(earlier), file->time) &&
+             !has_lost_refusal(run, std::get<2>(earlier), *file);
     });
     if (blocker == earlier_rows.end()) continue;
     violations.push_back({Promise::kStreamOrder, file->time, index,
@@ -146,7 +165,8 @@ void check_sequence_order(const RunIndex& run, const std::vector<std::size_t>& r
                     [](const ObservedFile* file) { return std::pair(file->time, file->sequence); });
   for (std::size_t index = 1; index < files.size(); ++index) {
     const ObservedFile& file = *files[index];
-    if (file.sequence > files[index - 1]->sequence || has_lost_inbox(run, file, {}, file.time)) continue;
+    if (file.sequence > files[index - 1]->sequence || are_in_different_inboxes(run, *files[index - 1], file))
+      continue;
     violations.push_back(
         {Promise::kStreamOrder, file.time, parse_transfer_name(file.name),
          fmt::format("{} has no higher sequence than the earlier {}", file.path, files[index - 1]->path)});
