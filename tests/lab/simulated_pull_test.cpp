@@ -169,9 +169,13 @@ TEST_P(SimulatedPullTest, WipedGatewayOffersNoTicketWhileItReplaysTheLog) {
   add_pass(kStation, 100s, 260s);
   simulation_case.maximum_work_delay = 200ms;
   scenario.events = {{240s, kWipe, kSatellite, 1s}, {245s, kWipe, kArchive, 1s}};
-  const std::vector<ObservedTraceEvent> arrivals = run_and_list_arrivals({kSatellite});
-  ASSERT_FALSE(arrivals.empty());
-  EXPECT_LT(arrivals.back().time, 240s);
+  std::size_t adopted_count = SIZE_MAX;
+  options.inspect_nodes = [&](const SimulationContext&, const SimulatedNodes& nodes) {
+    if (nodes.at(kSatellite).is_running())
+      adopted_count = nodes.at(kSatellite).get_engine().get_catalog().list_statuses({}).statuses.size();
+  };
+  expect_all_visible();
+  EXPECT_EQ(adopted_count, 0);
 }
 
 TEST_P(SimulatedPullTest, WipedGatewaysLogNoRequestOnABareMountPoint) {

@@ -240,6 +240,9 @@ void TicketIssuer::handle_store_error(const Error& error, const PullRecord& unce
        .node = orbital_node_,
        .message = fmt::format("new pulls wait for the archive's store: {}", error.what()),
        .remedy = "Restore this archive node's access to the store."});
+  // A request may be the retry of one that an earlier process logged, so none is refused before the log is
+  // read.
+  if (!follower_.has_reached_end() && uncertain_record.empty()) return;
   ground_requests_.handle_store_error(error, uncertain_record);
 }
 
