@@ -109,12 +109,8 @@ void StoreFaults::remove_shards(Duration duration) {
   }
 }
 
-// Like a lifecycle rule, it removes the records that existed at the snapshot's time. Such a rule takes days,
-// in which each orbital node hears of its publications.
+// Like a lifecycle rule, it removes the records that existed at the snapshot's time.
 void StoreFaults::expire_records() {
-  if (std::ranges::any_of(context_.observation.files,
-                          std::bind_front(&StoreFaults::is_pending_in_orbit, this)))
-    return;
   SimulatedFileSystem old_store;
   old_store.restore_snapshot(snapshot_);
   old_store.visit_files(kRecordsKey, [&](const Path& key, const SparseBytes&) {
@@ -122,12 +118,6 @@ void StoreFaults::expire_records() {
     if (disk_.get_status(root_ / key)) disk_.restore_snapshot(nullptr, root_ / key);
     context_.observation.has_store_loss = true;
   });
-}
-
-bool StoreFaults::is_pending_in_orbit(const ObservedFile& file) const {
-  const SimulatedNode& node = nodes_.at(file.node);
-  const CatalogQuery query{.file_name = file.name, .states = {TransferState::kVisible}};
-  return !node.is_running() || node.get_engine().get_catalog().list_statuses(query).statuses.empty();
 }
 
 std::optional<std::string> StoreFaults::find_unreported_loss() const {

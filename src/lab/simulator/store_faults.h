@@ -21,7 +21,6 @@ class StoreFaults {
   void expire_records();
   void mark_lost_transfers(const StoreFault& restore);
   void remove_shards(Duration duration);
-  bool is_pending_in_orbit(const ObservedFile& file) const;
 
   SimulationContext& context_;
   const SimulatedNodes& nodes_;
