@@ -42,7 +42,8 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
       for (const Decision& decision : commit.decisions) {
         const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
         if (!outcome) continue;
-        change.rows.push_back({describe_outcome(*outcome), /*is_amendment=*/outcome->is_missing});
+        const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
+        change.rows.push_back({describe_outcome(*outcome), is_amendment});
         visitor(decision.manifest.id);
       }
     }

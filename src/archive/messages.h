@@ -49,15 +49,16 @@ struct OutcomeList {
   OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids)
 };
 
-// From a gateway to an orbital node: what has become of its published files.
+// From a gateway to an orbital node or a station: what has become of the node's published files.
 struct FileNotice {
   static constexpr MessageType kType = MessageType::kFileNotice;
   std::vector<TransferId> missing_ids;
   std::vector<TransferId> restored_ids;
   std::vector<TransferId> abandoned_ids;
+  std::vector<TransferId> recovered_ids;
 
   bool operator==(const FileNotice&) const = default;
-  OBT_FIELDS(missing_ids, restored_ids, abandoned_ids)
+  OBT_FIELDS(missing_ids, restored_ids, abandoned_ids, recovered_ids)
 };
 
 }  // namespace obt

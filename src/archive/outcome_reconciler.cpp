@@ -88,6 +88,9 @@ void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
       [this, node, list, comparison](const std::optional<Error>& error) {
         NodeState& state = nodes_[node];
         state.is_comparing = false;
+        // Only a rollback moves a published file to recovered/.
+        if (!monitor_.is_rollback_reported() && list.missing_ids.empty())
+          comparison->notice.recovered_ids.clear();
         if (!error && state.progress.generation == monitor_.get_generation())
           handle_comparison(node, list, *comparison);
       });
@@ -130,10 +133,15 @@ FileNotice OutcomeReconciler::compare_missing_files(const std::string& node_name
   FileNotice notice;
   for (const TransferId& id : list.missing_ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
-    if (status && !status->path.empty() && !status->is_missing) notice.restored_ids.push_back(id);
+    if (status && !status->path.empty() && !status->is_missing)
+      (status->state == TransferState::kRecovered ? notice.recovered_ids : notice.restored_ids).push_back(id);
     if (status && get_reported_state(*status) == TransferState::kAbandoned)
       notice.abandoned_ids.push_back(id);
   }
+  const CatalogQuery query{
+      .node_name = node_name, .states = {TransferState::kRecovered}, .limit = kMaximumListedMissingIds};
+  for (const TransferStatus& file : catalog_.list_statuses(query).statuses)
+    notice.recovered_ids.push_back(file.id);
   if (catalog_.get_missing_count() == 0) return notice;
   // An earlier notice may have been lost.
   for (const TransferStatus& file : catalog_.list_missing_files(kMaximumListedMissingIds, node_name)) {
@@ -161,6 +169,11 @@ void OutcomeReconciler::handle_comparison(NodeId node, const OutcomeList& list,
 
 void OutcomeReconciler::advance_cursor(NodeId node, const OutcomeList& list, const FileNotice& notice) {
   if (notice != FileNotice()) router_.send_message(node, notice);
+  if (!notice.missing_ids.empty()) {
+    // A station that has released such a push would refuse the copy that the node may still hold.
+    for (const NodeId station : context_.cluster.list_nodes(Role::kStation))
+      router_.send_message(station, FileNotice{notice.missing_ids});
+  }
   NodeState& state = nodes_[node];
   if (std::exchange(state.progress.cursor, list.cursor) != list.cursor)
     put_node_record(context_.store, format_progress_record(context_.get_name(node)), state.progress);

@@ -58,11 +58,27 @@ void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice
   if (!context_.is_gateway(origin.node)) return;
   set_missing_flags(notice.missing_ids, true);
   set_missing_flags(notice.restored_ids, false);
+  mark_recovered_files(notice.recovered_ids);
   if (notice.abandoned_ids.empty()) return;
   // After an error the next OutcomeList causes another notice.
   context_.loop.submit_work(
       WorkLane::kRequest, [this, ids = notice.abandoned_ids] { catalog_.apply_change({.deleted_ids = ids}); },
       [](const std::optional<Error>&) {});
+}
+
+void OutcomeWitness::mark_recovered_files(const std::vector<TransferId>& ids) {
+  catalog_.load_statuses(ids, [this, ids] {
+    for (const TransferId& id : ids) {
+      std::optional<TransferStatus> status = catalog_.find_status(id);
+      if (!status || !is_logged_outcome(*status) ||
+          (status->state != TransferState::kVisible && !status->is_missing))
+        continue;
+      status->state = TransferState::kRecovered;
+      status->sequence = 0;
+      status->path = format_visible_path(context_.cluster, *status);
+      catalog_.amend_status(copy_with_missing_flag(*status, false));
+    }
+  });
 }
 
 void OutcomeWitness::set_missing_flags(const std::vector<TransferId>& ids, bool is_missing) {

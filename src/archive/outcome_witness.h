@@ -16,6 +16,7 @@ class OutcomeWitness {
   void handle_query(const MessageOrigin& origin, const OutcomeQuery& query);
   OutcomeList read_outcomes(const OutcomeQuery& query) const;
   void handle_notice(const MessageOrigin& origin, const FileNotice& notice);
+  void mark_recovered_files(const std::vector<TransferId>& ids);
   void set_missing_flags(const std::vector<TransferId>& ids, bool is_missing);
 
   NodeContext& context_;

@@ -36,7 +36,7 @@ class GatewayRole final : public TransferEndpoint {
  private:
   bool admit_manifest(const Manifest&) override { return true; }
   bool admit_fragment(NodeId, const PayloadDescriptor&, Range) override { return true; }
-  bool is_released(const TransferId& id) const override { return catalog_.has_final_status(id); }
+  bool is_released(const TransferId& id) const override { return can_release_copies(catalog_, id); }
   std::uint64_t get_credit_bytes(NodeId) const override {
     return agent_.context.store.get_available_disk_bytes();
   }

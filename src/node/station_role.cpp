@@ -22,6 +22,10 @@ StationRole::StationRole(const RoleServices& services)
     released_ids_.clear();
     release_order_.clear();
   });
+  agent_.router.add_handler<FileNotice>([this](const MessageOrigin& origin, const FileNotice& notice) {
+    if (!agent_.context.is_gateway(origin.node)) return;
+    for (const TransferId& id : notice.missing_ids) released_ids_.erase(id);
+  });
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(

@@ -13,7 +13,9 @@ StreamEntry StreamEntry::from_manifest(const Manifest& manifest) {
 bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& other) const {
   if (chains.has_verdict(other.chain, ChainVerdict::kExclude)) return true;
   if (other.chain == position.chain) return other.index <= position.index;
-  return chains.find_epoch(other.chain).value_or(epoch) < epoch;
+  // After a loss of records, the cursor's chain may have been linked after the cursor entered it.
+  const std::uint64_t current_epoch = std::max(epoch, chains.find_epoch(position.chain).value_or(0));
+  return chains.find_epoch(other.chain).value_or(current_epoch) < current_epoch;
 }
 
 Obstacle StreamCursor::find_obstacle(const ChainOrder& chains, const StreamEntry& entry) const {

@@ -107,7 +107,10 @@ void SourceTracker::handle_signal(NodeId node, const CustodySignal& signal) {
     SourceKnowledge& knowledge = knowledge_.edit(*entry);
     knowledge.confirming_boot_id = entry->get_progress(node).claim.boot_id;
     knowledge.confirmation_time = context_.get_time();
-    knowledge.is_orphaned = !holding.is_known();
+    // A final push has an entry here only if the archive has lost its file.
+    knowledge.is_orphaned =
+        !holding.is_known() ||
+        (holding.is_released && entry->direction == Direction::kPush && catalog_.has_final_status(entry->id));
     if (knowledge.is_orphaned) knowledge.source_status.reset();
     knowledge_observers.notify_observers(*entry);
   }

@@ -109,9 +109,11 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
 }
 
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
-  const std::optional<TransferStatus> known =
-      outcome.is_missing ? catalog_.find_status(outcome.manifest.id) : std::nullopt;
-  if (known && is_final(known->state) && !known->is_missing) catalog_.amend_status(describe_outcome(outcome));
+  const std::optional<TransferStatus> known = outcome.is_missing || outcome.state == TransferState::kRecovered
+                                                  ? catalog_.find_status(outcome.manifest.id)
+                                                  : std::nullopt;
+  if (known && is_final(known->state) && known->is_missing != outcome.is_missing)
+    catalog_.amend_status(describe_outcome(outcome));
   publish_final_status(describe_outcome(outcome), outcome.time);
 }
 

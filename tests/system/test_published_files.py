@@ -254,3 +254,14 @@ def test_new_gateway_lists_and_deletes_files_despite_a_damaged_deletion_record(c
     cluster.run_command("archive-1", "rm", "sat-01/s/2")
 
     assert cluster.list_files() == {3: "c"}
+
+
+@on_directory_store
+def test_pull_for_a_replaced_id_does_not_block_the_replacement(cluster, tmp_path):
+    cluster.wipe_node("sat-01")
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    cluster.run_command("archive-1", "pull", "shard", "--stream", "s", "--to", "sat-01")
+    remove_path(cluster.directory / "keys")
+    cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))

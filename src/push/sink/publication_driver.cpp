@@ -2,6 +2,12 @@
 
 namespace obt {
 
+bool can_release_copies(const Catalog& catalog, const TransferId& id) {
+  const std::optional<TransferStatus> status =
+      catalog.has_final_status(id) ? catalog.find_status(id) : std::nullopt;
+  return status && !status->is_missing;
+}
+
 PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Archive& archive,
                                      const NodeContext& context, PeerTable& peers, Ledger& ledger,
                                      Catalog& catalog, StatusPublisher& statuses, FailureDetector& failures,
@@ -36,7 +42,22 @@ void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
   ledger_.raise_event(entry, EntryEvent::kRequestChanged);
 }
 
+// The archive has lost the push's file, and no complete copy remains.
+bool PublicationDriver::has_failed_recovery(const CustodyEntry& entry) const {
+  return failures_.find_failure(entry.id) && catalog_.has_final_status(entry.id);
+}
+
 void PublicationDriver::update_publisher(CustodyEntry& entry) {
+  // Only the owner hears whether the node still holds a missing file, so only it collects the copy.
+  if (entry.direction == Direction::kPush && !is_owner(entry.orbital_node) &&
+      catalog_.has_final_status(entry.id) && !has_outcome(entry.id)) {
+    publisher_->remove_manifest(entry.id);
+    return ledger_.release_entry(entry);
+  }
+  if (has_failed_recovery(entry)) {
+    publisher_->remove_manifest(entry.id);
+    return release_transfer(entry.id);
+  }
   if (!entry.manifest) return update_missing_push(entry);
   if (entry.direction == Direction::kPull) return;
   publisher_->add_manifest(*entry.manifest);
@@ -71,7 +92,7 @@ void PublicationDriver::update_missing_push(CustodyEntry& entry) {
 void PublicationDriver::track_missing_push(const TransferId& id) {
   const std::optional<MissingPush> missing = publisher_->find_missing_push(id);
   if (!missing || !is_owner(missing->manifest.orbital_node)) return;
-  if (!has_outcome(id)) {
+  if (!catalog_.has_final_status(id)) {
     const CustodyEntry* entry = ledger_.ensure_entry(id, missing->manifest.orbital_node, Direction::kPush);
     if (entry != nullptr && entry->is_abandonment_requested)
       ledger_.raise_event(*entry, EntryEvent::kRequestChanged);
@@ -107,6 +128,7 @@ void PublicationDriver::handle_obstacle(NodeId orbital_node, const TransferId& i
 }
 
 void PublicationDriver::handle_failure_change(CustodyEntry& entry) {
+  if (has_failed_recovery(entry)) return ledger_.raise_event(entry, EntryEvent::kRequestChanged);
   statuses_.schedule_update(entry.id);
   if (!entry.manifest) {
     if (entry.is_abandonment_requested) ledger_.raise_event(entry, EntryEvent::kRequestChanged);
@@ -154,6 +176,10 @@ void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const F
 void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
   statuses_.publish_outcome(outcome);
   outcome_observers.notify_observers(outcome);
+  // A remaining copy of a missing file is behind the stream's cursor, so the publisher writes it to
+  // recovered/.
+  if (const CustodyEntry* entry = ledger_.find_entry(outcome.manifest.id); entry && outcome.is_missing)
+    return ledger_.raise_event(*entry, EntryEvent::kRequestChanged);
   release_transfer(outcome.manifest.id);
   // Its successor now waits for what the abandoned push waits for.
   if (outcome.state == TransferState::kAbandoned && outcome.sequence == 0)
@@ -183,7 +209,7 @@ void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optio
 void PublicationDriver::release_transfer(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
-  OBT_CHECK(has_outcome(id));
+  OBT_CHECK(catalog_.has_final_status(id));
   std::set<NodeId> recipients = peers_.get_open_gateways();
   for (const auto& [peer, progress] : entry->peers) {
     if (peers_.is_open(peer)) recipients.insert(peer);

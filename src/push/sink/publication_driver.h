@@ -9,6 +9,9 @@
 
 namespace obt {
 
+// Whether a gateway needs no copy of the transfer: it is final, and the archive has not lost its file.
+bool can_release_copies(const Catalog& catalog, const TransferId& id);
+
 class PublicationDriver final : private PublisherClient {
  public:
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
@@ -29,7 +32,7 @@ class PublicationDriver final : private PublisherClient {
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
-  bool has_outcome(const TransferId& id) const override { return catalog_.has_final_status(id); }
+  bool has_outcome(const TransferId& id) const override { return can_release_copies(catalog_, id); }
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}
@@ -51,6 +54,7 @@ class PublicationDriver final : private PublisherClient {
   void handle_chain_decisions(NodeId orbital_node) override;
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
+  bool has_failed_recovery(const CustodyEntry& entry) const;
   void update_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);
   void track_missing_push(const TransferId& id);
