@@ -32,7 +32,11 @@ KnownNodes::KnownNodes(FileSystem& file_system, const ClusterConfig& cluster, co
     spdlog::warn("cannot update {}: {}", path.string(), error.what());
   }
   removed_nodes_ = std::move(stored.nodes);
-  std::erase_if(removed_nodes_, [&](const auto& entry) { return cluster.find_node(entry.first) != nullptr; });
+  // Only a replaced id gets an entry. Any other may return by a reload, which cannot rename a node.
+  std::erase_if(removed_nodes_, [&](const auto& entry) {
+    return cluster.find_node(entry.first) != nullptr ||
+           std::ranges::count(cluster.nodes, entry.second.name, &NodeConfig::name) == 0;
+  });
 }
 
 ClusterConfig KnownNodes::add_removed_nodes(ClusterConfig cluster) const {

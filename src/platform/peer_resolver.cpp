@@ -23,6 +23,7 @@ void PeerResolver::expire_addresses() {
 void PeerResolver::refresh_address(NodeId peer, Entry& entry) {
   const std::string& text = cluster_.get_peer_address(self_, peer);
   entry.expiry = MonotonicTime::max();
+  if (text.empty()) return;  // A removed node has no address.
   try {
     entry.address = resolve_address(text, HostLookup::kNumericOnly, family_);
   } catch (const Error&) {
