@@ -56,6 +56,7 @@ void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback call
   if (entry == nullptr || entry->is_closed()) return statuses_.reply_when_durable(id, std::move(callback));
   std::vector<CustodyEntry*> predecessors;
   for (CustodyEntry* other = find_predecessor(*entry); other != nullptr; other = find_predecessor(*other)) {
+    if (entry->direction == Direction::kPull && !inbox_.is_proven_predecessor(*other, *entry)) continue;
     if (!other->is_closed()) predecessors.push_back(other);
   }
   for (CustodyEntry* other : predecessors)

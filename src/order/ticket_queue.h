@@ -23,6 +23,7 @@ class TicketQueue {
   std::optional<TransferId> take_next_pull(const PullPredicate& has_had_turn);
 
   bool contains(const TransferId& id) const { return tickets_.contains(id); }
+  std::uint64_t get_number(const TransferId& id) const { return tickets_.at(id).number; }
   std::optional<TransferId> find_first_pull() const;
   std::uint64_t get_last_number() const { return last_number_; }  // Of the last pull that was taken.
 

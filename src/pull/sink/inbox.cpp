@@ -268,6 +268,15 @@ bool Inbox::is_next_request(const CustodyEntry& entry) const {
   return queue_.find_first_unordered(entry.manifest->stream) == &entry;
 }
 
+bool Inbox::is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const {
+  if (!awaits_ticket(*earlier.manifest)) return true;
+  const TicketQueue& tickets = tickets_.get_queue(entry.manifest->stream);
+  if (tickets.contains(earlier.id) && tickets.contains(entry.id))
+    return tickets.get_number(earlier.id) < tickets.get_number(entry.id);
+  // An offered pull joins the end of the queue whatever its ticket is, and names no previous request.
+  return entry.manifest->ticket->previous_request.has_value();
+}
+
 bool Inbox::lacks_ticket(const CustodyEntry& entry) const {
   return awaits_ticket(*entry.manifest) && !tickets_.get_queue(entry.manifest->stream).contains(entry.id);
 }

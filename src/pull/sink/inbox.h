@@ -36,6 +36,8 @@ class Inbox final : private PublisherClient {
   StalledPullList select_stalled_pulls();
   // Whether the pull awaits a ticket, and every earlier request of its stream has had its turn.
   bool is_next_request(const CustodyEntry& entry) const;
+  // `earlier` is before `entry` in the queue, whose order is provisional for pulls that await their turn.
+  bool is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const;
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   PullQueue& get_queue() { return queue_; }
   const PullQueue& get_queue() const { return queue_; }
