@@ -169,6 +169,9 @@ class NodeEngine final : public Engine {
       const bool has_history = catalog_.get_counts().by_state[TransferState::kVisible] > 0;
       archive_monitor_ = std::make_unique<ArchiveMonitor>(
           agent_.context, agent_.peers, agent_.router, *environment.archive->get_object_store(), has_history);
+      archive_monitor_->generation_observers.add_observer([this] {
+        restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_scrub_result, this));
+      });
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
         agent_.peers.set_publishing(!archive_monitor_->get_obstacle() && write_watchdog_->is_disk_writable());

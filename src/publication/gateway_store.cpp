@@ -73,6 +73,7 @@ class GatewayStore final : public CustodyStore {
   }
   std::uint64_t get_available_disk_bytes() const override { return local_->get_available_disk_bytes(); }
   DiskIntegrity& get_integrity() override { return local_->get_integrity(); }
+  SpillArea& get_spill_area() { return spill_; }
 
  private:
   // Returns whether the payload has, or now gets, a reservation.
@@ -100,6 +101,10 @@ std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> l
                                                  std::shared_ptr<ObjectStore> object_store,
                                                  const NodeConfig& gateway, EventLoop& loop) {
   return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop);
+}
+
+void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer) {
+  dynamic_cast<GatewayStore&>(gateway_store).get_spill_area().restore_unlisted_payloads(observer);
 }
 
 }  // namespace obt

@@ -14,4 +14,7 @@ std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> l
                                                  std::shared_ptr<ObjectStore> object_store,
                                                  const NodeConfig& gateway, EventLoop& loop);
 
+// Call it once the object store is known to be the archive. gateway_store is from open_gateway_store().
+void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer);
+
 }  // namespace obt

@@ -6,6 +6,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kBatchInterval = 25ms;
+constexpr Duration kListingRetryDelay = 500ms;
 constexpr Duration kRemovalRetryDelay = 2s;
 
 bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
@@ -54,6 +55,35 @@ void SpillArea::restore_chunks() {
     }
   }
   remove_chunks(orphans);
+  for (const auto& [id, payload] : payloads_) {
+    if (payload.durable_ranges.empty()) unlisted_ids_.insert(id);
+  }
+}
+
+void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& observer) {
+  if (unlisted_ids_.empty()) return;
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto list_chunks = [this, names] {
+    *names = object_store_.list_children(key_);
+    if (!names->empty()) object_store_.sync_records(key_);
+  };
+  loop_.submit_work(
+      WorkLane::kRequest, list_chunks, [this, names, observer](const std::optional<Error>& error) {
+        if (error)
+          return loop_.schedule_callback(loop_.get_time() + kListingRetryDelay,
+                                         [this, observer] { restore_unlisted_payloads(observer); });
+        const std::set<TransferId> ids = std::exchange(unlisted_ids_, {});
+        for (const std::string& name : *names) {
+          const std::optional<SpillChunk> chunk = parse_chunk_name(name);
+          if (!chunk || !ids.contains(chunk->descriptor.id) || !has_payload(chunk->descriptor.id)) continue;
+          next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
+          Payload& payload = payloads_.at(chunk->descriptor.id);
+          if (payload.storage->get_descriptor() == chunk->descriptor &&
+              !payload.durable_ranges.contains_range(chunk->get_range()))
+            payload.add_chunk(*chunk);
+        }
+        for (const TransferId& id : ids) observer(id, {});
+      });
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {

@@ -16,6 +16,9 @@ class SpillArea {
   SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& object_store,
             const std::string& gateway_name);
 
+  // Lists the chunks again if start-up found none, as on a bare mount point. Retries until it succeeds.
+  void restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& observer);
+
   bool has_payload(const TransferId& id) const { return payloads_.contains(id); }
   std::vector<PayloadDescriptor> list_payloads() const;
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }
@@ -75,6 +78,7 @@ class SpillArea {
   ObjectStore& object_store_;
   const std::string key_;
   std::map<TransferId, Payload> payloads_;
+  std::set<TransferId> unlisted_ids_;
   std::vector<SharedWrite> queued_writes_;
   std::uint64_t next_serial_number_ = 0;
   std::set<std::uint64_t> unfinished_serial_numbers_;

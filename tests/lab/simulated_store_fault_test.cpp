@@ -47,5 +47,22 @@ TEST_P(SimulatedStoreFaultTest, PushOfAnEarlierChainKeepsItsOrderWhenTheLinkReco
   }
 }
 
+// Row 2 is spilled, and waits for row 1, which is at the partitioned gs-2.
+TEST_P(SimulatedStoreFaultTest, GatewayThatStartsWithoutItsStoreFindsItsSpilledPayloadLater) {
+  scenario.nodes[kArchive - 1].storage_bytes = 150'000;
+  add_pass(kOtherStation, 1s, 3s);
+  add_pass(kStation, 5s, 9s);
+  add_pass(kStation, 40s, 70s);
+  add_push(5 * kBytesPerSecond);
+  add_push(300'000, 4s);
+  scenario.transfers[1].priority = 5;
+  scenario.events = {{0s, kPartition, kOtherStation, 30s},
+                     {12s, kWipe, kSatellite, 1s},
+                     {12s, kWipe, kStation, 1s},
+                     {15s, kKill, kArchive, 1s}};
+  simulation_case.store_fault = {StoreFaultType::kUnmount, 15s, 0s, 5s};
+  expect_all_visible();
+}
+
 }  // namespace
 }  // namespace obt
