@@ -80,6 +80,8 @@ def main() -> int:
     print("CPU, control bytes and memory are for orbital/station/archive.")
     for binary, report in results:
         print((f"{binary} " if arguments.binary else "") + format_figures(report))
+        for violation in report["violations"]:
+            print(f"  violation: {json.dumps(violation)}")
     return int(any(report["violations"] for _, report in results))
 
 

@@ -49,6 +49,10 @@ ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& op
   apply_process_settings();
   ClusterConfig cluster = global_options.load_cluster();
   const NodeId id = global_options.get_node(cluster).id;
+  constexpr std::size_t kMaximumPeersForOneArena = 128;  // See journal/link-threads.md.
+  if (cluster.get_node(id).role == Role::kStation &&
+      cluster.list_nodes(Role::kOrbital).size() > kMaximumPeersForOneArena)
+    allow_multiple_arenas();
   configure_logging(cluster.get_node(id).name, options.log_level);
   NodeRuntime node(std::move(cluster), id,
                    {global_options.cluster_path, options.trace_path, options.clock_offset_path,

@@ -46,8 +46,9 @@ void BundleReceiver::handle_partial_bundle(NodeId peer, const PartialBundle& bun
 }
 
 std::size_t BundleReceiver::count_active_senders(NodeId peer) const {
+  const MonotonicTime now = context_.loop.get_time();
   return 1 + std::ranges::count_if(last_fragment_times_, [&](const auto& item) {
-           return item.first != peer && context_.loop.get_time() - item.second < 1s;
+           return item.first != peer && now - item.second < 1s;
          });
 }
 

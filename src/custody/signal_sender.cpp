@@ -80,6 +80,7 @@ Holding SignalSender::describe_holding(NodeId recipient, const TransferId& id) {
 std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {
   const std::uint64_t memory_bytes =
       subtract_saturating(kMaximumPendingBytes, context_.store.get_pending_bytes());
+  if (memory_bytes == 0) return 0;  // Every sender then polls, and the policy visits all of them.
   return std::min(memory_bytes, context_.policy->get_credit_bytes(peer)) / kLoadUnitBytes;
 }
 

@@ -26,4 +26,9 @@ void apply_process_settings() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
+void allow_multiple_arenas() {
+  constexpr int kArenaCount = 32;
+  mallopt(M_ARENA_MAX, kArenaCount);
+}
+
 }  // namespace obt

@@ -7,4 +7,8 @@ namespace obt {
 // errors of the system call.
 void apply_process_settings();
 
+// Trades memory for less contention in malloc(). Call it after apply_process_settings() and before a second
+// thread allocates, because glibc reads the limit once.
+void allow_multiple_arenas();
+
 }  // namespace obt

@@ -221,6 +221,23 @@ TEST(DiskFaultTest, SlowSyncsDelayAcknowledgmentsButDoNotLimitTheRate) {
   EXPECT_TRUE(process.store->has_whole_payload(payload.descriptor));
 }
 
+TEST(DiskFaultTest, WritesWaitWhileManyPayloadsAreUnsynced) {
+  constexpr std::uint64_t kPayloadCount = 400;
+  SimulatedFileSystem disk;
+  StoreProcess process(disk);
+  process.loop.set_sync_delay(2s);
+  std::uint64_t durable_count = 0;
+  for (std::uint64_t seed = 0; seed < kPayloadCount; ++seed) {
+    process.store->write_fragment(
+        slice_fragment(generate_payload(seed, kFilePayloadBytes), {0, kSegment}),
+        [&](WriteOutcome outcome) { durable_count += outcome == WriteOutcome::kDurable ? 1 : 0; });
+  }
+  process.scheduler.run_for(1s);
+  EXPECT_GT(process.store->get_pending_bytes(), 100 * kSegment);
+  process.scheduler.run_for(200s);
+  EXPECT_EQ(durable_count, kPayloadCount);
+}
+
 TEST(DiskFaultTest, FullDiskRefusesWritesUntilARemovalFreesSpace) {
   SimulatedFileSystem disk;
   StoreProcess process(disk);

@@ -15,6 +15,8 @@ constexpr std::size_t kMaximumBatchFiles = 8;  // Each new one costs a directory
 constexpr std::size_t kMaximumRunningBatches = 4;
 constexpr std::size_t kMaximumRunningSyncs =
     24;  // Fewer than the lane's threads, so that commits do not wait.
+// Each keeps two files open, even after FileCache has evicted them. At this count, no batch starts.
+constexpr std::size_t kMaximumUnsyncedParts = 256;
 constexpr std::uint64_t kUnsyncedAllowanceBytes =
     512 * kMebibyte;  // More counts as pending, which slows the senders.
 
@@ -97,6 +99,7 @@ void FragmentWriter::start_batches() {
   bool has_collected = false;
   while (queued_bytes_ >= (is_due ? 1 : kFullBatchBytes)) {
     if (running_batch_count_ == kMaximumRunningBatches) return;  // handle_written_batch() continues.
+    if (unsynced_part_count_ >= kMaximumUnsyncedParts) return;   // handle_sync_result() continues.
     has_collected = true;
     const auto batch = std::make_shared<Batch>(collect_batch());
     if (batch->empty()) break;
@@ -193,6 +196,7 @@ void FragmentWriter::handle_written_batch(Batch batch) {
       unsynced_bytes_ += write.range.size();
     }
     PayloadQueue& queue = queues_.at(part.payload.get());
+    if (!part.unsynced_files.empty()) ++unsynced_part_count_;
     (part.unsynced_files.empty() ? finished_parts : queue.unsynced_parts).push_back(std::move(part));
     schedule_sync(queue);
   }
@@ -225,6 +229,8 @@ void FragmentWriter::start_syncs() {
 // A failed sync may have discarded any write that had started by its end.
 void FragmentWriter::handle_sync_result(PayloadQueue& queue, Batch parts, const std::optional<Error>& error) {
   --running_sync_count_;
+  const bool were_batches_blocked = unsynced_part_count_ >= kMaximumUnsyncedParts;
+  unsynced_part_count_ -= parts.size();
   if (error) ++queue.sync_failure_count;
   for (PayloadBatch& part : parts) {
     if (part.sync_failure_count == queue.sync_failure_count) continue;
@@ -235,6 +241,7 @@ void FragmentWriter::handle_sync_result(PayloadQueue& queue, Batch parts, const 
   schedule_sync(queue);
   finish_parts(std::move(parts));
   start_syncs();
+  if (were_batches_blocked) start_batches();
 }
 
 void FragmentWriter::finish_parts(Batch parts) {

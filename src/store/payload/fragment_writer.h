@@ -94,7 +94,8 @@ class FragmentWriter {
   std::uint64_t reserved_bytes_ = 0;
   std::size_t running_batch_count_ = 0;
   std::size_t running_sync_count_ = 0;
-  MonotonicTime next_batch_time_;  // Until then, only a full batch starts.
+  std::size_t unsynced_part_count_ = 0;  // Those of running syncs included.
+  MonotonicTime next_batch_time_;        // Until then, only a full batch starts.
 };
 
 }  // namespace obt
