@@ -144,6 +144,54 @@ The simulator ran beside seeds 8301 to 8501. Each commit got 200,000 fresh seeds
 In 1425408 a wipe lost a pull that no gateway had listed, its successor became visible, and a rollback then restored the
 disk from before the wipe. Each inbox was in order by itself, which the promises permit but the lab's checker does not.
 
+## After the rewrite of order, custody, storage, links and compression
+
+The load had no compressible push, so it could not have produced a delta. It now has a series of bf16 checkpoints in each
+direction. The checker became stricter where the design promises more, and no rule was relaxed:
+
+- Ground requests keep their order of acceptance across gateways, and survive the loss of a gateway's disk.
+- A push that a gateway has listed is not overtaken after its node loses its disk.
+- `recovered/` is listed and hashed. A file there, or an unproven order, needs a lost disk.
+- Every state but `visible` needs a reason, and the resend bound counts compressed bytes.
+
+The layout is that of the first section, with 4 cores for orbital nodes and gateways, and a separate machine for the
+emulators. Each run was made once. From seed 10301 on, the gateways sent with a delay of 20 ms, and two or three stations'
+disks were limited to 1,000 operations a second. 5807de6 and ac733f7 are branch commits that were rebased before they landed,
+as 2485e41 and e2d4d43.
+
+| Seed | Commit | Load | Further faults |
+|---|---|---|---|
+| 10101 | a2aed99, before chains | 200 s | Pauses and partitions |
+| 10201 | 5807de6 | 230 s | Pauses, partitions, and 12 wipes and rollbacks of single machines |
+| 10301 | 5807de6 | 320 s | Pauses and partitions. The busiest station and orbital node were destroyed 4 s apart, and replaced after 100 and 47 s. |
+| 10401 | ac733f7 | 180 s | All orbital nodes wiped during a station's partition; all gateways wiped; a one-way partition; each role rolled back |
+
+| Seed | Store | Power losses (orbital, station, gateway) | Submissions | Visible deltas (push, pull) | Downlink bytes / compressed pushes | Push p99 | Violations |
+|---|---|---|---|---|---|---|---|
+| 10101 | Directory | 10 (2, 6, 2) | 1,939 | 178, 41 | 0.99 | 21 s | 0 |
+| 10101 | S3 | 13 (2, 6, 5) | 1,960 | 178, 45 | 1.01 | 23 s | 0 |
+| 10201 | Directory | 38 (29, 5, 4) | 1,732 | 189, 43 | 0.97 | 11 s | 0, but finding 10 |
+| 10201 | S3 | 42 (29, 5, 8) | 1,914 | 187, 40 | 1.05 | 16 s | 0 |
+| 10301 | Directory | 107 (60, 36, 11) | 3,308 | 233, 36 | 1.42 | 57 s | 0 |
+| 10301 | S3 | 129 (60, 36, 33) | 3,222 | 233, 38 | 1.41 | 54 s | 0 |
+| 10401 | Directory | 22 (12, 6, 4) | 1,836 | 54, 29 | 1.01 | 23 s | 0, but findings 11 and 12 |
+| 10401 | S3 | 30 (12, 6, 12) | 1,626 | 50, 27 | 1.09 | 28 s | 0, but findings 11 and 12 |
+
+A ratio can be below 1, because abandoned and lost pushes count as pushed. With seed 10301, 105 pushes of the directory fleet
+were `failed` after the two destructions, and 73 transfers of both fleets disappeared with the orbital machine. The promises
+permit both. The streams waited for the destroyed station until its replacement answered. No run produced a `recovered` file
+or an unproven order, so only the checker's own tests exercise those rules.
+
+The exceptions for lost disks hide three faults, which showed when the excused histories were read:
+
+10. **A wiped gateway offered tickets while it was still reading the pull log.** Twelve ground requests that had been visible
+    for up to 174 s were offered again to nodes that had lost their disks. The nodes started to receive them, and ended them
+    as `refused` when the outcome followed. Fixed in e2d4d43, and absent with seed 10401.
+11. **`/v1/status` on a wiped or rolled-back gateway answered before it had caught up.** For 1 to 3 s it omitted hundreds of
+    finished transfers, and after a rollback the S3 gateways gave 34 unfinished states for finished ones.
+12. **A wiped node can receive the ticket of a finished pull**, without any loss at a gateway. Six such pulls became `active` and then
+    `refused`; none appeared again. The likely source is an offer that a station kept for the node's next pass. That is not confirmed.
+
 ## Restart of a station
 
 One link of 300 Mbit/s with 5% loss and a 46 ms round trip, and a backlog. Times are from the start of the process.
