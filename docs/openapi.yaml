@@ -131,6 +131,8 @@ paths:
                       role: {type: string, enum: [orbital, station, archive]}
                       time: {type: string, format: date-time}
                       plan_version: {type: integer, format: int64}
+                      is_catching_up: {type: boolean, description: "The node has not read all of the archive's records, so the list may be outdated."}
+                      problems: {type: array, description: "Each has `kind`, `severity`, `count` and `examples`."}
                       storage: {type: object, description: "`capacity_bytes`, `used_bytes`, `evictable_bytes`"}
                       counts: {type: object, description: "All transfers on record, by state."}
                       transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}

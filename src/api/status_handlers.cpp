@@ -39,8 +39,8 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 }  // namespace
 
 HttpResponse list_transfers(const ApiCall& call) {
-  CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
   Overview overview = collect_overview({call.node, call.request, /*query=*/{}});
+  CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
   NodeSnapshot& snapshot = overview.snapshot;
   const NodeNameLookup get_node_name = call.get_name_lookup();
   const NodeSummary& summary = snapshot.nodes.front();
@@ -50,6 +50,7 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("node", call.node.get_self().name);
   document.add_field("role", to_string(call.node.get_self().role));
   document.add_field("time", snapshot.time);
+  document.add_field("is_catching_up", snapshot.is_catching_up);
   document.add_field("plan_version", snapshot.plan->get_version());
   document.add_field("storage", Json{{"capacity_bytes", summary.capacity_bytes},
                                      {"used_bytes", summary.used_bytes},

@@ -47,6 +47,8 @@ std::string format_node_summary(const Json& page) {
   for (const auto& [state, count] : page["counts"].items())
     text += fmt::format(" {} {},", count.dump(), state);
   text.back() = '\n';
+  if (page["is_catching_up"] == true)
+    text += "This list may be outdated: the node has not read all of the archive's records yet.\n";
   return text;
 }
 

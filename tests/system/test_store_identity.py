@@ -25,6 +25,7 @@ def test_gateway_refuses_an_empty_store_until_the_real_one_is_back(cluster, gate
     wait_for_store_reason(cluster, transfer, "empty")
     assert cluster.list_problem_kinds() & {"store_empty", "store_foreign"}
     assert not (cluster.store / "objects").exists()
+    assert cluster.run_json("archive-1", "status")["is_catching_up"] or gateway == "running"
 
     remove_path(cluster.store)
     (tmp_path / "unmounted").rename(cluster.store)
