@@ -21,7 +21,7 @@ SANITIZER_FLAGS := -O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all -D_
 # Named after the package list, so that it is created again when that changes.
 ARM64_SYSROOT := $(CURDIR)/.cache/arm64-$(firstword $(shell cksum packaging/packages/build.txt))
 # Too slow under qemu, or in need of socket options that it lacks.
-UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated
+UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark test test-asan test-tsan fuzz lint format install deb clean

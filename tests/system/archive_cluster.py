@@ -2,27 +2,12 @@
 
 import datetime
 import json
-import random
 import shutil
-import socket
 
 import pytest
 from command_support import push_path
-from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, run_obt, start_obt, wait_until
+from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, find_free_port, run_obt, start_obt, wait_until
 from s3_support import BUCKET, format_archive_settings
-
-
-def find_unassigned_port():
-    """Returns a port below the ephemeral range, so that no connection takes it while its node is stopped."""
-    while True:
-        port = random.randrange(10_000, 32_000)
-        with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagram:
-            try:
-                stream.bind(("127.0.0.1", port))
-                datagram.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-            return port
 
 
 def remove_path(path):
@@ -51,7 +36,7 @@ class ArchiveCluster:
     def configure_nodes(self, node_ids):
         """Stops every node, and writes the configuration and the missing keys."""
         self.kill_nodes(*self.processes)
-        self.nodes = {name: {"api": f"127.0.0.1:{find_unassigned_port()}"} for name in node_ids}
+        self.nodes = {name: {"api": f"127.0.0.1:{find_free_port()}"} for name in node_ids}
         text = format_archive_settings(self.minio.port) if self.minio else '[archive]\nstore = "archive"\n'
         plan = f"{PLAN_HEADER}\n"
         start = datetime.datetime.now(datetime.UTC)
@@ -59,7 +44,7 @@ class ArchiveCluster:
             role = ROLES_BY_PREFIX[name.split("-")[0]]
             text += (
                 f'[[nodes]]\nname = "{name}"\nid = {node_id}\ndata_directory = "data/{name}"\n'
-                f'role = "{role}"\nlisten = "127.0.0.1:{find_unassigned_port()}"\n'
+                f'role = "{role}"\nlisten = "127.0.0.1:{find_free_port()}"\n'
                 f'api = "{self.nodes[name]["api"]}"\n'
             )
             if role == "orbital":

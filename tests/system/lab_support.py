@@ -1,6 +1,7 @@
 """Builds scenarios and drives `obt` for the end-to-end tests."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -18,6 +19,11 @@ CONTACT_HEADER = PLAN_HEADER + ",loss_percent,delay_ms,burst_packets"
 TRANSFER_HEADER = "time,node,direction,stream,size_bytes,deadline,if_infeasible,priority,content,ordered_by"
 EVENT_HEADER = "time,action,target,duration_s,argument"
 ROLES_BY_PREFIX = {"sat": "orbital", "gs": "station", "archive": "archive"}
+
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+# Below the ephemeral range and distinct for each worker, so nothing takes a port before its node binds it.
+WORKER_PORTS = itertools.cycle(range(10_000 + WORKER_INDEX, 20_000, WORKER_COUNT))
 
 
 def write_table(path, header, rows):
@@ -86,18 +92,18 @@ def wait_until(condition, timeout_s=60):
     return result
 
 
-def find_free_port(socket_type=socket.SOCK_DGRAM):
-    """The port is free for TCP too, because a ground node listens with both protocols."""
+def find_free_port():
+    """The port is free for UDP and for TCP, because a ground node listens with both."""
     while True:
+        port = next(WORKER_PORTS)
         with (
             socket.socket() as tcp_probe,
-            socket.socket(type=socket_type) as probe,
+            socket.socket(type=socket.SOCK_DGRAM) as udp_probe,
             contextlib.suppress(OSError),
         ):
-            tcp_probe.bind(("127.0.0.1", 0))
-            if socket_type != socket.SOCK_STREAM:
-                probe.bind(tcp_probe.getsockname())
-            return tcp_probe.getsockname()[1]
+            tcp_probe.bind(("127.0.0.1", port))
+            udp_probe.bind(("127.0.0.1", port))
+            return port
 
 
 def is_process_running(process_id):

@@ -3,7 +3,6 @@
 import contextlib
 import datetime
 import signal
-import socket
 
 from lab_support import PLAN_HEADER, ROLES_BY_PREFIX, find_free_port, run_obt, start_obt, wait_until
 
@@ -52,7 +51,7 @@ class PlainCluster(contextlib.ExitStack):
             text += (
                 f'[[nodes]]\nname = "{name}"\nid = {node_id}\ndata_directory = "data/{name}"\n'
                 f'role = "{ROLES_BY_PREFIX[name.split("-")[0]]}"\nlisten = "127.0.0.1:{self.ports[name]}"\n'
-                f'api = "127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"\n'
+                f'api = "127.0.0.1:{find_free_port()}"\n'
             )
         for source, target, port in (("sat-01", "gs-01", link_ports[0]), ("gs-01", "sat-01", link_ports[1])):
             text += (

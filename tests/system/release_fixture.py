@@ -8,7 +8,6 @@ The archive's keys are generated for it, and protect nothing.
 import json
 import random
 import re
-import socket
 import sys
 import tarfile
 import tempfile
@@ -31,7 +30,7 @@ class FixtureCluster(PlainCluster):
         listen_ports = iter(self.ports.values())
         text = self.cluster_file.read_text()
         text = re.sub(r"listen = .*", lambda _: f'listen = "127.0.0.1:{next(listen_ports)}"', text)
-        text = re.sub(r"api = .*", lambda _: f'api = "127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"', text)
+        text = re.sub(r"api = .*", lambda _: f'api = "127.0.0.1:{find_free_port()}"', text)
         self.cluster_file.write_text(text)
 
     def start_node(self, node):

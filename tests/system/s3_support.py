@@ -5,7 +5,6 @@ import itertools
 import os
 import secrets
 import shutil
-import socket
 import ssl
 import subprocess
 import threading
@@ -58,7 +57,7 @@ class MinioServer:
                 monkeypatch.setenv(name, value)
         (directory / "data" / BUCKET).mkdir(parents=True)
         self.directory = directory
-        self.port = find_free_port(socket.SOCK_STREAM)
+        self.port = find_free_port()
         self.start_process()
 
     def start_process(self):

@@ -109,7 +109,7 @@ def test_ground_link_through_a_udp_relay_needs_no_setting(fleet, tmp_path):
 
 
 def test_api_may_have_the_port_number_of_the_links(fleet, tmp_path):
-    port = find_free_port(socket.SOCK_STREAM)
+    port = find_free_port()
     text, count = re.subn(
         rf'listen = "127.0.0.1:{fleet.ports["archive-1"]}"\napi = .*',
         f'listen = "127.0.0.1:{port}"\napi = "127.0.0.1:{port}"',

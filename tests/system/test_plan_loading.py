@@ -4,7 +4,6 @@ import datetime
 import json
 import os
 import shutil
-import socket
 from pathlib import Path
 
 import pytest
@@ -57,7 +56,7 @@ def fleet(tmp_path):
                 '[[nodes]]\nname = "archive-2"\nid = 999\nrole = "archive"\n'
                 'data_directory = "data/archive-2"\n'
                 f'listen = "127.0.0.1:{find_free_port()}"\n'
-                f'api = "127.0.0.1:{find_free_port(socket.SOCK_STREAM)}"\n'
+                f'api = "127.0.0.1:{find_free_port()}"\n'
             )
         run_obt("keygen", "--cluster", cluster.cluster_file)
         for node in NODES:
