@@ -40,18 +40,30 @@ The last row was expected to rise by 50 ms. So a bundle that outranks its predec
 
 ## Two missed targets
 
-**400 contacts.** `station_400_contacts` gave a downlink efficiency of 0.31 on tmpfs and 0.21 on disk, one run each, with all
-402 nodes and the emulator on one machine. In the first, the link threads were half busy, and the station held 1.7 GiB. Its
-writes are the suspected limit; that was not confirmed. The second run had 2,048 open files instead of 512, which did not remove
-the limit and was reverted. The first run also reported 16 violations, whose text was not kept; the second had none.
+**400 contacts.** `station_400_contacts` first gave a downlink efficiency of 0.31 on tmpfs and 0.21 on disk, with all 402 nodes
+and the emulator on one machine. The write path was suspected, but 2,048 open files instead of 512 did not help. On tmpfs, the station's
+engine thread is 100% busy, each link thread 30% and each write thread under 10%. Short profiles of the engine thread, on a loaded machine:
 
-**The sender's CPU time** should fall by 17%. In three alternating runs of `data_path.py --emulate --mbps 1200 --gigabytes 2`, it
+| Cost | Change | Share before | Share after |
+|---|---|---|---|
+| `malloc`, in one arena shared with seven link threads | 32 arenas at a station of a fleet with more than 128 orbital nodes | 30% | 14% |
+| `send_status`, which read the clock once for each sender | One clock read, and no count of senders while the credit is 0 | 24% | 4% |
+
+With both, two runs on an idle machine gave 0.56 and 0.81 down and 0.69 and 0.79 up, in 1.4 to 1.7 GiB. The efficiency of each change
+alone was not measured. Smaller fleets keep one arena, because each arena retains its own peak, and 100 contacts reach 0.959 with one.
+The remaining profile is flat: bundles 23%, control messages 18%, commit callbacks 10%, demands 6%. The target
+needs fewer events for each contact, or a sharded engine.
+
+The very first run reported 16 violations, whose text was not kept. Six later runs had none, so their cause is unknown.
+`run_scenarios.py` now prints each violation.
+
+**The sender's CPU time** should fall by 17%. In six alternating runs of `data_path.py --emulate --mbps 1200 --gigabytes 2`, it
 rose, with the compression and the store format of the same release included:
 
 | CPU s/GB | c390eff | Now |
 |---|---|---|
-| Ingest | 1.01 to 1.20 | 1.20 to 1.28 |
-| Sending | 1.08 to 1.12 | 1.14 to 1.32 |
+| Ingest | 1.00 to 1.20 | 1.19 to 1.29 |
+| Sending | 0.99 to 1.14 | 1.11 to 1.32 |
 
 A profile on a busy machine: SHA-256 31%, receiving the upload 16%, `sendmsg` 15% (half of it the kernel preparing fresh pages), link
 protocol code 6%, AES-GCM 5%, reads 5%, parity and checksums at ingest 4%, the engine 3%. The visible savings add up to an estimated
