@@ -192,6 +192,28 @@ The exceptions for lost disks hide three faults, which showed when the excused h
 12. **A wiped node can receive the ticket of a finished pull**, without any loss at a gateway. Six such pulls became `active` and then
     `refused`; none appeared again. The likely source is an offer that a station kept for the node's next pass. That is not confirmed.
 
+### The last run
+
+Seed 10501 ran once, on ab1658c. After 180 s of power losses, pauses and partitions, the machines of the busiest orbital node,
+an S3 gateway and the busiest station were destroyed in turn, and each was replaced after 50 s. That delayed the last 26 power
+losses and a gateway's wipe beyond the 360 s of load, so a second client session (seed 10502, 120 s) covered them. It read the
+events from cursor 0, which the checker takes for repeats. Events were therefore checked for each session by itself.
+
+| Store | Power losses (orbital, station, gateway) | Submissions | Visible deltas (push, pull) | Downlink bytes / compressed pushes | Push p99 | Violations |
+|---|---|---|---|---|---|---|
+| Directory | 103 (52, 36, 15) | 4,737 | 290, 155 | 1.19 | 18 s | 0 |
+| S3 | 131 (52, 36, 43) | 4,529 | 226, 148 | 1.24 | 58 s | Finding 13 |
+
+The five promises held. No push failed, and every accepted transfer became final. Each incomplete or stale listing of finding 11
+now carried `is_catching_up`. Finding 12 recurred once.
+
+13. **Open: a gateway rejected its own event cursor after a power loss.** It had issued the cursor 0.5 s before the first of two
+    power losses, and lost no disk. Afterwards events 419 and 420 were exchanged. Three clients were told that the cursor was from
+    another disk, and received the earlier events again. The likely cause is that `catalog.sqlite` uses `synchronous = NORMAL`, so
+    the order of its last rows is not durable. It was not reproduced.
+
+One S3 gateway logged `delta_skipped`, because a key below `shards/data/` did not exist. No pull failed for it. The cause is unknown.
+
 ## Restart of a station
 
 One link of 300 Mbit/s with 5% loss and a 46 ms round trip, and a backlog. Times are from the start of the process.
