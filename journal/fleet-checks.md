@@ -298,3 +298,6 @@ linear, against an aim of 80%.
 needs at least six gateways, with ground packets of the size used here (up to 9,000 bytes).
 
 Later runs found the causes: see [gateway-overload.md](gateway-overload.md) and [archive-scale.md](archive-scale.md).
+
+The catalog now uses `synchronous = FULL`. It interleaves rows from the journal and from the archive, so only the database knew
+their order. The fleet check was not repeated with that change.

@@ -85,8 +85,8 @@ class CatalogDatabase::Connection {
                  SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX, kBusyTimeoutMs) {}
 
   void create_schema() {
-    // The node's journal and the archive repeat the commits that a power loss undoes.
-    database.exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA cache_size = -16000");
+    // Cursors are assigned here. Rows that a power loss undid could return in another order.
+    database.exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -16000");
     const int version = database.execAndGet("PRAGMA user_version");
     if (version == kSchemaVersion) return;
     if (version != 0) {
