@@ -39,7 +39,7 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 }  // namespace
 
 HttpResponse list_transfers(const ApiCall& call) {
-  Overview overview = collect_overview({call.node, call.request, /*query=*/{}});
+  Overview overview = collect_overview(call);
   CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
   NodeSnapshot& snapshot = overview.snapshot;
   const NodeNameLookup get_node_name = call.get_name_lookup();
