@@ -5,10 +5,6 @@
 namespace obt {
 namespace {
 
-constexpr std::array kFaultNames{"pruned_files", "lost_pins", "corrupt_pin", "corrupt_copy",
-                                 "deleted_inbox_files"};
-static_assert(kFaultNames.size() == static_cast<std::size_t>(BaseFaultType::kMaximum) + 1);
-
 void corrupt_files(SimulatedFileSystem& disk, const Path& directory, SeededRandom& random) {
   std::map<Path, std::uint64_t> sizes;
   disk.visit_files(directory,
@@ -24,7 +20,7 @@ void apply_base_fault(SimulationContext& context, const SimulatedNode& orbital_n
                       PublicationMonitor& publications, BaseFaultType type) {
   const NodeConfig& config = orbital_node.get_config();
   const Path pin_directory = Path(context.cluster.archive.store) / "bases" / config.name;
-  spdlog::info("FAULT {} of {}", kFaultNames.at(static_cast<std::size_t>(type)), config.name);
+  spdlog::info("FAULT {} of {}", kBaseFaultNames.at(static_cast<std::size_t>(type)), config.name);
   if (could_faults_destroy_base(context, config.id))
     context.observation.faults.push_back(
         {FaultType::kCorruption, config.id, context.get_time(), context.get_time()});

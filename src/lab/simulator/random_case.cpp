@@ -17,8 +17,6 @@ constexpr double kDiskLossProbability = 0.15;
 constexpr double kCheckpointProbability = 0.04;
 constexpr double kOverlapProbability = 0.15;
 constexpr Duration kDrainTimeout = 1800s;
-constexpr Duration kDrainPassLength = 4s;
-constexpr Duration kDrainPassPeriod = 20s;
 
 class CaseGenerator {
  public:
@@ -34,8 +32,6 @@ class CaseGenerator {
     add_nodes(Role::kArchive, "archive", draw_choice<int>({1, 1, 2, 3}), gateways_);
     result_.is_store_on_gateway_disk = gateways_.size() == 1 && random_.draw_bool(0.7);
     for (const NodeId node : orbital_nodes_) add_drifting_passes(node);
-    passes_ = scenario_.contacts;
-    for (const NodeId node : orbital_nodes_) add_drain_passes(node);
     for (std::uint64_t count = random_.draw_integer(1, 14); count > 0; --count) add_transfer();
     if (scenario_.seed >= kFirstCheckpointSeed || random_.draw_bool(kCheckpointProbability))
       add_checkpoint_series();
@@ -75,8 +71,9 @@ class CaseGenerator {
 
   // Mostly during a pass, when nodes have work in progress.
   Duration draw_time() {
-    if (passes_.empty() || random_.draw_bool(0.3)) return random_.draw_duration(0s, scenario_.duration);
-    const ScenarioContact pass = draw_choice(passes_);
+    if (scenario_.contacts.empty() || random_.draw_bool(0.3))
+      return random_.draw_duration(0s, scenario_.duration);
+    const ScenarioContact pass = draw_choice(scenario_.contacts);
     return random_.draw_duration(pass.start, pass.end);
   }
   Duration draw_outage() {
@@ -98,6 +95,7 @@ class CaseGenerator {
     result_.ground_loss_fraction = draw_choice<double>({0, 0, 0.01, 0.1});
     result_.maximum_work_delay = draw_choice<Duration>({50us, 1ms, 5ms});
     result_.must_drain = true;
+    result_.drain_passes.emplace();
   }
 
   void add_nodes(Role role, std::string_view prefix, int count, std::vector<NodeId>& ids) {
@@ -144,22 +142,6 @@ class CaseGenerator {
     contact.delay = draw_choice<Duration>({20ms, 30ms, 40ms, 150ms});
     contact.burst_packets = draw_choice<double>({1, 1, 5});
     return contact;
-  }
-
-  void add_drain_passes(NodeId node) {
-    for (int index = 0; index < kDrainTimeout / kDrainPassPeriod; ++index) {
-      const Duration start = scenario_.duration + 2s + index * kDrainPassPeriod;
-      ScenarioContact contact{node,
-                              stations_[(index + node) % stations_.size()],
-                              start,
-                              start + kDrainPassLength,
-                              BitRate::from_mbps(10),
-                              BitRate::from_mbps(4)};
-      scenario_.plan.push_back(contact);
-      contact.loss_fraction = 0.03;
-      contact.delay = 30ms;
-      scenario_.contacts.push_back(contact);
-    }
   }
 
   std::uint64_t draw_size() {
@@ -366,6 +348,8 @@ class CaseGenerator {
     for (ScenarioNode& node : scenario_.nodes) {
       if (node.backhaul) node.backhaul->bits_per_second *= factor;
     }
+    result_.drain_passes->downlink.bits_per_second *= factor;
+    result_.drain_passes->uplink.bits_per_second *= factor;
     for (auto* contacts : {&scenario_.plan, &scenario_.contacts}) {
       for (ScenarioContact& contact : *contacts) {
         contact.downlink.bits_per_second *= factor;
@@ -380,7 +364,6 @@ class CaseGenerator {
   std::vector<NodeId> orbital_nodes_;
   std::vector<NodeId> stations_;
   std::vector<NodeId> gateways_;
-  std::vector<ScenarioContact> passes_;  // Without those of the drain.
   double small_store_probability_ = draw_choice<double>({0, 0.4, 1});
   std::vector<std::uint64_t> favoured_indexes_{random_.draw_bits(), random_.draw_bits()};
   bool has_permanent_loss_ = false;

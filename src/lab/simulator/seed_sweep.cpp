@@ -11,6 +11,7 @@
 #include <cstring>
 #include <map>
 #include <memory>
+#include <regex>
 
 #include "core/error.h"
 #include "core/units.h"
@@ -80,6 +81,11 @@ std::string describe_exit(int status) {
 }
 
 }  // namespace
+
+std::string get_failure_kind(const std::string& message) {
+  static const std::regex kValuePattern(R"(\{[^}]*\}|/[^ ]+|[0-9a-f]*[0-9][-0-9a-f.:TZ]*)");
+  return std::regex_replace(message, kValuePattern, "#");
+}
 
 SweepResult run_seed_sweep(const SweepOptions& options) {
   if (options.job_count == 0 || options.job_count > kMaximumJobs) {

@@ -26,6 +26,10 @@ struct SweepResult {
   std::vector<SeedFailure> failures;  // Sorted by seed.
 };
 
+// Returns `message` without its times, numbers, ids and ranges, so that failures with one cause compare
+// equal.
+std::string get_failure_kind(const std::string& message);
+
 // Requires a process without other threads or children.
 SweepResult run_seed_sweep(const SweepOptions& options);
 

@@ -202,4 +202,10 @@ Report run_simulation(const SimulationCase& simulation_case, const SimulationOpt
   return Simulation(simulation_case, options).run_to_end();
 }
 
+std::optional<std::string> find_first_violation(const SimulationCase& simulation_case) {
+  const Report report = run_simulation(simulation_case);
+  if (report.violations.empty()) return std::nullopt;
+  return format_violation(report.violations.front());
+}
+
 }  // namespace obt

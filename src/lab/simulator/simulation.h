@@ -16,5 +16,7 @@ struct SimulationOptions {
 
 // The result depends on the case alone. Only one simulation may run in a process at a time.
 Report run_simulation(const SimulationCase& simulation_case, const SimulationOptions& options = {});
+// Runs the case and returns its earliest violation as text.
+std::optional<std::string> find_first_violation(const SimulationCase& simulation_case);
 
 }  // namespace obt

@@ -18,6 +18,9 @@ enum class DeviceFaultType {
   kLostBlock,
   kStoreOutage,  // Archive node `node` cannot reach the object store.
 };
+inline constexpr auto kDeviceFaultNames = std::to_array<std::string_view>(
+    {"power_loss", "failed_sync", "failed_operation", "full_disk", "slow_disk", "bit_flip",
+     "one_way_partition", "lost_block", "store_outage"});
 
 struct DeviceFault {
   DeviceFaultType type = DeviceFaultType::kPowerLoss;
@@ -35,8 +38,9 @@ enum class BaseFaultType {
   kCorruptPin,
   kCorruptCopy,  // On the orbital node's disk.
   kDeletedInboxFiles,
-  kMaximum = kDeletedInboxFiles
 };
+inline constexpr auto kBaseFaultNames = std::to_array<std::string_view>(
+    {"pruned_files", "lost_pins", "corrupt_pin", "corrupt_copy", "deleted_inbox_files"});
 
 struct BaseFault {
   BaseFaultType type = BaseFaultType::kPrunedFiles;
@@ -45,6 +49,8 @@ struct BaseFault {
 };
 
 enum class StoreFaultType { kRestore, kExpiry, kUnmount, kLostShards };
+inline constexpr auto kStoreFaultNames =
+    std::to_array<std::string_view>({"restore", "expiry", "unmount", "lost_shards"});
 
 struct StoreFault {
   StoreFaultType type = StoreFaultType::kRestore;
@@ -79,12 +85,20 @@ struct StreamRelease {
   std::size_t row_index = 0;
 };
 
+// From scenario.duration on, each orbital node has a planned pass of 4 s every 20 s, over the stations in
+// turn.
+struct DrainPasses {
+  BitRate downlink = BitRate::from_mbps(10);
+  BitRate uplink = BitRate::from_mbps(4);
+};
+
 // Returns the extra delay of a datagram that its channel delivers, or nullopt to drop it.
 using PacketFilter =
     std::function<std::optional<Duration>(NodePair pair, Duration time, std::size_t size_bytes)>;
 
 struct SimulationCase {
   Scenario scenario;
+  std::optional<DrainPasses> drain_passes;
   std::vector<DeviceFault> device_faults;
   std::vector<BaseFault> base_faults;
   std::optional<StoreFault> store_fault;
@@ -114,6 +128,8 @@ inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
 SimulationCase generate_random_case(std::uint64_t seed);
 
 std::string_view to_string(DeviceFaultType type);
-std::string format_case(const SimulationCase& simulation_case);
+std::vector<NodeId> list_nodes(const Scenario& scenario, Role role);
+// Returns the case's scenario with its drain passes added to the contacts and to every plan.
+Scenario expand_scenario(const SimulationCase& simulation_case);
 
 }  // namespace obt

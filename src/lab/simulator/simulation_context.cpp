@@ -8,7 +8,7 @@ namespace obt {
 
 SimulationContext::SimulationContext(const SimulationCase& simulation_case)
     : settings(simulation_case),
-      scenario(simulation_case.scenario),
+      scenario(expand_scenario(simulation_case)),
       cluster(create_cluster_config(scenario, "/")),
       initial_plan(std::make_shared<ContactPlan>(0, create_plan_contacts(scenario.plan, kSimulationEpoch))),
       random(compute_split_mix(scenario.seed, 1)) {

@@ -16,7 +16,7 @@ struct SimulationContext {
   void add_violation(Promise promise, std::optional<std::size_t> row_index, std::string message);
 
   const SimulationCase& settings;
-  const Scenario& scenario;
+  const Scenario scenario;
   ClusterConfig cluster;
   SharedPlan initial_plan;
   VirtualScheduler scheduler;

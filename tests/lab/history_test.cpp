@@ -1,0 +1,97 @@
+#include <sstream>
+
+#include "lab/simulated_fleet.h"
+#include "lab/simulator/history_minimizer.h"
+
+namespace obt {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const Path kHistoryDirectory = "tests/lab/histories";
+// A change of the product's timing changes what one seed does, so each history also runs under the next
+// seeds.
+constexpr std::uint64_t kSeedsPerHistory = 5;
+
+std::vector<std::string> list_history_names() {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(kHistoryDirectory))
+    names.push_back(entry.path().stem());
+  std::ranges::sort(names);
+  return names;
+}
+
+using StoredHistoryTest = testing::TestWithParam<std::string>;
+INSTANTIATE_TEST_SUITE_P(, StoredHistoryTest, testing::ValuesIn(list_history_names()),
+                         [](const auto& test_info) { return test_info.param; });
+
+TEST_P(StoredHistoryTest, KeepsPromises) {
+  SimulationCase simulation_case = read_history(kHistoryDirectory / (GetParam() + ".history"));
+  for (std::uint64_t index = 0; index < kSeedsPerHistory; ++index, ++simulation_case.scenario.seed)
+    EXPECT_EQ(find_first_violation(simulation_case), std::nullopt)
+        << "seed=" << simulation_case.scenario.seed;
+}
+
+SimulationCase parse_history(std::string_view text) { return read_history({"test.history", text}); }
+
+std::string record_event_log(const SimulationCase& simulation_case) {
+  std::ostringstream log;
+  run_simulation(simulation_case, {.event_log = &log});
+  return log.str();
+}
+
+TEST(HistoryTest, ReplaysEveryEventOfRandomCase) {
+  for (const std::uint64_t first_seed : {std::uint64_t{1}, kFirstCheckpointSeed}) {
+    for (std::uint64_t seed = first_seed; seed < first_seed + 3; ++seed) {
+      const SimulationCase original = generate_random_case(seed);
+      const SimulationCase copy = parse_history(format_history(convert_to_history(original)));
+      EXPECT_TRUE(record_event_log(original) == record_event_log(copy)) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(HistoryTest, NamesLineAndCauseOfInvalidRecord) {
+  const std::map<std::string, std::string> expected_messages{
+      {"nodes name=a", "test.history:2: unknown record type 'nodes'"},
+      {"node name=a colour=red", "a `node` record has no field 'colour'"},
+      {"node name", "'name' is not NAME=VALUE"},
+      {"event action=kill time=1", "the field 'node' must name a node"},
+      {"event action=kill node=gs", "node: no earlier node has name=gs"},
+      {"event action=kill node=sat time=soon", "time: 'soon' is not a number"},
+      {"event action=abandon node=sat row=3", "row: no earlier transfer has row=3"},
+      {"", "the history has no node with role=station"}};
+  for (const auto& entry : expected_messages) {
+    EXPECT_THAT([&] { parse_history("node name=sat role=orbital  # A comment.\n" + entry.first); },
+                ThrowsMessage<Error>(HasSubstr(entry.second)));
+  }
+}
+
+TEST(HistoryMinimizerTest, KeepsOnlyRecordsThatFailureNeeds) {
+  const auto find_failure = [](const SimulationCase& candidate) -> std::optional<std::string> {
+    for (const PriorityChange& change : candidate.priority_changes) {
+      if (candidate.scenario.transfers.at(change.row_index).stream == "needed")
+        return fmt::format("row {} fails", change.row_index + 1);
+    }
+    return "another failure";
+  };
+  SimulationCase original = generate_random_case(3);
+  original.priority_changes.push_back({1, 1234567us, original.scenario.transfers.size(), 9});
+  original.scenario.transfers.push_back({.node = 1, .stream = "needed", .priority = 5});
+  const SimulationCase minimum =
+      convert_to_case(minimize_history(convert_to_history(original), find_failure, 2));
+  EXPECT_EQ(minimum.scenario.nodes.size(), 3);
+  EXPECT_THAT(format_history(convert_to_history(minimum)),
+              testing::EndsWith("role=archive\n"
+                                "transfer row=1 time=0 node=sat-1 direction=push stream=needed\n"
+                                "priority_change time=1.234 node=sat-1 row=1\n"));
+}
+
+TEST(HistoryMinimizerTest, RejectsPassingHistory) {
+  const auto find_failure = [](const SimulationCase&) { return std::optional<std::string>(); };
+  EXPECT_THAT([&] { minimize_history(convert_to_history(generate_random_case(1)), find_failure, 1); },
+              ThrowsMessage<Error>(HasSubstr("a history that passes")));
+}
+
+}  // namespace
+}  // namespace obt
