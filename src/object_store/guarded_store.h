@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "object_store/log_registry.h"
 #include "object_store/object_store.h"
 
 namespace obt {
@@ -41,6 +42,7 @@ class GuardedStore final : public ObjectStore {
   void run_jobs(std::span<const BlockingJob> jobs) override { store_->run_jobs(jobs); }
   std::string format_location(const std::string& key) const override { return store_->format_location(key); }
   bool is_remote() const override { return store_->is_remote(); }
+  LogRegistry* find_log_registry() override { return &log_registry_; }
 
  private:
   template <typename Operation>
@@ -48,6 +50,7 @@ class GuardedStore final : public ObjectStore {
   void write_record(const BlockingJob& write);
 
   const std::unique_ptr<ObjectStore> store_;
+  LogRegistry log_registry_;
   std::mutex mutex_;
   StoreAccess refused_access_ = StoreAccess::kAny;
   std::string refusal_cause_;  // Empty while access is allowed.

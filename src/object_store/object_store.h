@@ -10,6 +10,8 @@
 
 namespace obt {
 
+class LogRegistry;
+
 // A key is path components joined by '/'. An object is the only child of its key's parent.
 struct ObjectDescriptor {
   std::string key;
@@ -90,6 +92,8 @@ class ObjectStore {
   virtual void run_jobs(std::span<const BlockingJob> jobs);
 
   // The remaining methods do not block.
+  virtual LogRegistry* find_log_registry() { return nullptr; }  // A gateway's archive has one.
+
   virtual std::string format_location(const std::string& key) const = 0;  // An absolute path or s3:// URL.
   virtual bool is_remote() const = 0;  // Whether to write parts before the payload is complete.
   std::string create_staging_name();   // Unique among all owners and processes.

@@ -42,6 +42,12 @@ UnwrappedRecord unwrap_record(const std::string& key, ByteView record) {
   return {version, checked_bytes.subspan(kHeaderBytes)};
 }
 
+std::uint32_t get_record_checksum(ByteView record) {
+  Checksum checksum;
+  std::ranges::copy(record.last(sizeof checksum), checksum.begin());
+  return be32toh(std::bit_cast<std::uint32_t>(checksum));
+}
+
 void log_damaged_record(const std::string& key, const Error& error) {
   spdlog::warn("event=record_damaged key={} cause={}", key, error.what());
 }

@@ -12,6 +12,7 @@ struct UnwrappedRecord {
 
 Bytes wrap_record(ByteView body);
 UnwrappedRecord unwrap_record(const std::string& key, ByteView record);  // Throws kMalformedData.
+std::uint32_t get_record_checksum(ByteView record);  // Of a record that unwrap_record() accepts.
 
 template <typename T>
 Bytes encode_record(const T& value) {
