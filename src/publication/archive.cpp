@@ -2,6 +2,7 @@
 
 #include "object_store/directory/directory_store.h"
 #include "object_store/s3/s3_store.h"
+#include "object_store/store_check.h"
 #include "shards/shard_store.h"
 
 namespace obt {
@@ -33,19 +34,6 @@ class ObjectStoreArchive final : public Archive {
   std::shared_ptr<GuardedStore> store_;
 };
 
-// Two gateways could publish different files under one sequence number in a store that overwrites records.
-void check_write_once_records(ObjectStore& store, const ArchiveConfig& config,
-                              const std::string& gateway_name) {
-  const std::string key = "probes/" + gateway_name;
-  store.create_record(key, as_bytes("first"));
-  if (store.create_record(key, as_bytes("second"))) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "store {} ignores If-None-Match: it replaced {}, so publication in it would not be safe",
-                config.store, key);
-  }
-  store.remove_record(key);
-}
-
 }  // namespace
 
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
@@ -54,7 +42,7 @@ std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::st
       config.store.starts_with("s3://")
           ? create_s3_store(config, gateway_name, random)
           : create_directory_store({config.store, gateway_name}, file_system, random);
-  check_write_once_records(*store, config, gateway_name);
+  check_store(*store, gateway_name);
   return std::make_unique<ObjectStoreArchive>(std::move(store));
 }
 

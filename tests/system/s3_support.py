@@ -84,6 +84,8 @@ class FaultyHandler(BaseHTTPRequestHandler):
     def relay_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = next(self.server.faults)
+        if self.server.is_denied(self):
+            return self.send_error_document(403, "AccessDenied")
         if fault == "throttle":
             return self.send_error_document(503, "SlowDown")
         if fault == "error_in_200" and self.command == "POST":
@@ -104,7 +106,7 @@ class FaultyHandler(BaseHTTPRequestHandler):
 
     def send_error_document(self, status, code):
         content = f"<Error><Code>{code}</Code></Error>".encode()
-        self.send_document(status, [("Content-Length", len(content))], content)
+        self.send_document(status, [("Content-Length", len(content))], b"" if self.command == "HEAD" else content)
 
     def send_document(self, status, headers, content):
         self.send_response_only(status)
@@ -119,12 +121,13 @@ class FaultyProxy(ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self, upstream_port, faults, certificate_path=None):
+    def __init__(self, upstream_port, faults, certificate_path=None, is_denied=lambda request: False):
         super().__init__(("127.0.0.1", 0), FaultyHandler)
         if certificate_path:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
             self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.is_denied = is_denied
         self.upstream_port = upstream_port
         self.faults = itertools.cycle(faults)
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -39,7 +39,12 @@ class DirectoryStore final : public ObjectStore {
   std::optional<Bytes> read_record(const std::string& key) override {
     const Path path = get_path(key);
     if (!file_system_.get_status(path)) return std::nullopt;
-    return read_mirrored_file(file_system_, path);
+    try {
+      return read_mirrored_file(file_system_, path);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      return std::nullopt;  // A concurrent remove_record() has deleted it.
+    }
   }
 
   void sync_records(const std::string& key) override { file_system_.sync_directory(get_path(key)); }

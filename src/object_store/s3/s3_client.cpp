@@ -22,11 +22,6 @@ constexpr long kUploadBufferBytes = 256 * kKibibyte;
 // A key has at most 1,024 bytes, and the rest is for objects/NODE/STREAM/SEQUENCE/NAME.
 constexpr std::size_t kMaximumPrefixBytes = 360;
 
-std::string get_environment_variable(const char* name, const std::string& default_value = "") {
-  const char* value = std::getenv(name);
-  return value && *value ? value : default_value;
-}
-
 CurlHeaderList make_header_list(const std::map<std::string, std::string>& headers) {
   CurlHeaderList list(nullptr, curl_slist_free_all);
   for (const auto& [name, value] : headers) {
@@ -70,24 +65,38 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
 bool is_transient(const S3Response& response) {
   return response.status == 0 || response.status == 429 ||
          (response.status >= 500 && response.status != 501) || response.error_code == "InternalError" ||
-         response.error_code == "SlowDown" || response.error_code == "RequestTimeout";
+         response.error_code == "SlowDown" || response.error_code == "RequestTimeout" ||
+         response.error_code == "BadDigest" || response.error_code == "XAmzContentChecksumMismatch";
+}
+
+// S3 answers an expired session token with 400, and revoked keys with 403.
+bool may_reject_credentials(const S3Response& response) {
+  return response.status == 400 || response.status == 401 || response.status == 403;
+}
+
+std::string_view get_required_permission(const S3Request& request, const S3Response& response) {
+  const bool is_read = request.method == "GET" || request.method == "HEAD";
+  if (to_lower_case(response.error_code).starts_with("kms") ||
+      response.error_message.find("kms:") != std::string::npos)
+    return is_read ? "kms:Decrypt" : "kms:GenerateDataKey and kms:Decrypt";
+  if (request.key.empty()) return request.query.contains("versions") ? "s3:ListBucketVersions" : "s3:ListBucket";
+  if (request.method != "DELETE") return is_read ? "s3:GetObject" : "s3:PutObject";
+  if (request.query.contains("uploadId")) return "s3:AbortMultipartUpload";
+  return request.query.contains("versionId") ? "s3:DeleteObjectVersion" : "s3:DeleteObject";
 }
 
 }  // namespace
 
 void S3Response::check_success() const {
   if (error_code.empty()) return;
-  ErrorCode code = is_transient(*this) || status == 409 ? ErrorCode::kUnavailable : ErrorCode::kIo;
+  ErrorCode code = is_transient(*this) || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
   if (is_missing()) code = ErrorCode::kNotFound;
   if (status == 403) code = ErrorCode::kUnauthorized;
   throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);
 }
 
 S3Client::S3Client(const ArchiveConfig& config)
-    : endpoint_(config.endpoint.substr(0, config.endpoint.find_last_not_of('/') + 1)),
-      access_key_id_(get_environment_variable("AWS_ACCESS_KEY_ID")),
-      secret_access_key_(get_environment_variable("AWS_SECRET_ACCESS_KEY")),
-      session_token_(get_environment_variable("AWS_SESSION_TOKEN")) {
+    : endpoint_(config.endpoint.substr(0, config.endpoint.find_last_not_of('/') + 1)) {
   const std::string location = config.store.substr(kScheme.size());
   bucket_ = location.substr(0, location.find('/'));
   for (const Path& component : Path(location.substr(bucket_.size())).lexically_normal().relative_path()) {
@@ -103,20 +112,24 @@ S3Client::S3Client(const ArchiveConfig& config)
                 "store {} needs an endpoint that starts with https:// or http://, not \"{}\"", config.store,
                 config.endpoint);
   }
-  if (access_key_id_.empty() || secret_access_key_.empty()) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "store {} needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
-                config.store);
-  }
-  const std::string default_region = get_environment_variable("AWS_DEFAULT_REGION", "us-east-1");
-  signature_options_ = fmt::format("aws:amz:{}:s3", get_environment_variable("AWS_REGION", default_region));
+  credentials_.emplace();
+  signature_options_ = fmt::format("aws:amz:{}:s3", find_aws_region());
   if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
 }
 
 S3Response S3Client::send_request(const S3Request& request) {
   const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
   for (int attempt_count = 1;; ++attempt_count) {
-    S3Response response = send_once(request);
+    const Credentials credentials = credentials_->get_credentials();
+    S3Response response = send_once(request, credentials);
+    if (response.is_denied())
+      response.error_message += fmt::format(" (the request needs {})", get_required_permission(request, response));
+    if (may_reject_credentials(response)) {
+      if (attempt_count < kMaximumAttemptCount && credentials_->replace_rejected_credentials(credentials))
+        continue;
+      if (const std::string error = credentials_->get_refresh_error(); !error.empty())
+        response.error_message += "; the credentials were not refreshed: " + error;
+    }
     const bool is_last_attempt =
         attempt_count == kMaximumAttemptCount || std::chrono::steady_clock::now() > deadline;
     if (!is_transient(response) || is_last_attempt) return response;
@@ -141,11 +154,11 @@ std::string S3Client::format_url(const S3Request& request) const {
   return url;
 }
 
-S3Response S3Client::send_once(const S3Request& request) {
+S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials) {
   std::map<std::string, std::string> headers = request.headers;
   headers.emplace("content-type", "application/octet-stream");
   headers.emplace("x-amz-content-sha256", "UNSIGNED-PAYLOAD");  // Uploads carry a signed CRC32C instead.
-  if (!session_token_.empty()) headers.emplace("x-amz-security-token", session_token_);
+  if (!credentials.session_token.empty()) headers.emplace("x-amz-security-token", credentials.session_token);
   const CurlHeaderList header_list = make_header_list(headers);
   S3Response response{.request_line = request.method + " " + format_location(request.key)};
 
@@ -154,8 +167,8 @@ S3Response S3Client::send_once(const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_URL, format_url(request).c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
   curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, signature_options_.c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, access_key_id_.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, secret_access_key_.c_str());
+  curl_easy_setopt(handle, CURLOPT_USERNAME, credentials.access_key_id.c_str());
+  curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);

@@ -6,11 +6,15 @@
 #include "config/cluster_config.h"
 #include "core/error.h"
 #include "object_store/s3/certificate_store.h"
+#include "object_store/s3/credential_provider.h"
 #include "object_store/s3/curl_handle_pool.h"
 
 namespace obt {
 
 inline constexpr std::chrono::seconds kDefaultS3StallTimeout = 60s;
+inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
+inline constexpr long kConflict = 409;
+inline constexpr long kPreconditionFailed = 412;
 
 struct S3Request {
   std::string method;
@@ -30,32 +34,34 @@ struct S3Response {
   std::string error_message;
 
   bool is_missing() const { return status == 404 && error_code != "NoSuchBucket"; }
+  // Whether a policy forbids the request. The response to HEAD has no body, and thus no error code.
+  bool is_denied() const {
+    return error_code.find("AccessDenied") != std::string::npos || (status == 403 && error_code == "UnknownError");
+  }
   void check_success() const;  // Throws kNotFound, kUnauthorized, kUnavailable or kIo.
 };
 
 // Thread-safe.
 class S3Client {
  public:
-  // Reads the credentials, the region and any extra CA bundle's path from the environment. Throws
-  // kInvalidArgument.
+  // Loads the credentials, the region and any extra CA bundle. Throws kInvalidArgument.
   explicit S3Client(const ArchiveConfig& config);
 
-  // Blocks. Repeats the request for a few seconds after a network error, throttling or a server error.
+  // Blocks. Repeats the request for a few seconds after a network error, throttling or a server error, and
+  // with refreshed credentials after a rejection.
   S3Response send_request(const S3Request& request);
   const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
   std::string format_location(const std::string& key) const;
 
  private:
   std::string format_url(const S3Request& request) const;
-  S3Response send_once(const S3Request& request);
+  S3Response send_once(const S3Request& request, const Credentials& credentials);
 
   std::string endpoint_;
   std::string bucket_;
   std::string prefix_;
   std::string signature_options_;
-  std::string access_key_id_;
-  std::string secret_access_key_;
-  std::string session_token_;
+  std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
   std::optional<CertificateStore> certificates_;  // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};
 };

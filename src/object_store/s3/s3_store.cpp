@@ -5,7 +5,6 @@
 
 #include <deque>
 #include <future>
-#include <pugixml.hpp>
 #include <ranges>
 #include <semaphore>
 #include <set>
@@ -13,12 +12,12 @@
 
 #include "core/parallel_jobs.h"
 #include "object_store/record_format.h"
-#include "object_store/s3/s3_client.h"
+#include "object_store/s3/s3_document.h"
+#include "object_store/s3/s3_records.h"
 
 namespace obt {
 namespace {
 
-constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
 constexpr const char* kSha256Header = "x-amz-meta-sha256";
 constexpr std::size_t kMaximumConcurrentJobs = 64;  // For each call of run_jobs().
 constexpr int kMaximumJobThreads = 256;  // For all calls together. A new gateway reads every log at once.
@@ -28,7 +27,6 @@ constexpr std::size_t kMinimumListedKeyCount =
     64;  // For fewer keys, HEAD requests are faster than a listing.
 constexpr std::size_t kMaximumPrefetchedChunks = 8;
 constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
-constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;
 
 using ThreadPermit = std::unique_ptr<std::counting_semaphore<>, void (*)(std::counting_semaphore<>*)>;
@@ -55,15 +53,6 @@ struct Receipt {
 
   OBT_FIELDS(upload, parts)
 };
-
-pugi::xml_document parse_result(const S3Response& response, const char* root_name) {
-  response.check_success();
-  pugi::xml_document document;
-  if (!document.load_string(response.body.c_str()) || !document.child(root_name)) {
-    throw Error(ErrorCode::kIo, "the response to {} is not a {}", response.request_line, root_name);
-  }
-  return document;
-}
 
 std::string format_completion_body(const Receipt& receipt) {
   pugi::xml_document document;
@@ -146,51 +135,12 @@ class S3Store final : public ObjectStore {
   S3Store(const ArchiveConfig& config, const std::string& owner_name, RandomSource& random)
       : ObjectStore(owner_name, random), client_(config) {}
 
-  bool create_record(const std::string& key, ByteView bytes) override {
-    const S3Response response = put_object(key, bytes, {{"if-none-match", "*"}});
-    if (response.status == kPreconditionFailed) return false;
-    response.check_success();
-    return true;
-  }
-
-  void replace_record(const std::string& key, ByteView bytes) override {
-    put_object(key, bytes, {}).check_success();
-  }
-
-  std::optional<Bytes> read_record(const std::string& key) override {
-    const S3Response response = client_.send_request({"GET", key});
-    if (response.is_missing()) return std::nullopt;
-    response.check_success();
-    return Bytes(response.body.begin(), response.body.end());
-  }
-
+  bool create_record(const std::string& key, ByteView bytes) override { return records_.create_record(key, bytes); }
+  void replace_record(const std::string& key, ByteView bytes) override { records_.replace_record(key, bytes); }
+  std::optional<Bytes> read_record(const std::string& key) override { return records_.read_record(key); }
   void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
-
-  void remove_record(const std::string& key) override {
-    client_.send_request({"DELETE", key}).check_success();
-  }
-
-  std::vector<std::string> list_children(const std::string& key) override {
-    const std::string prefix = client_.get_prefix() + key + "/";
-    S3Request request{.method = "GET", .query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
-    std::vector<std::string> names;
-    for (bool is_truncated = true; is_truncated;) {
-      const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");
-      const pugi::xml_node page = document.document_element();
-      for (const pugi::xpath_node& match : page.select_nodes("Contents/Key | CommonPrefixes/Prefix")) {
-        const std::string_view child = match.node().child_value();
-        if (child.size() <= prefix.size()) continue;  // A console's marker object for the prefix itself.
-        names.emplace_back(child.substr(prefix.size(), child.find('/', prefix.size()) - prefix.size()));
-      }
-      is_truncated = page.child("IsTruncated").text().as_bool();
-      request.query["continuation-token"] = page.child_value("NextContinuationToken");
-      if (is_truncated && request.query["continuation-token"].empty())
-        throw Error(ErrorCode::kIo, "the truncated listing of {} has no NextContinuationToken",
-                    format_location(key));
-    }
-    std::ranges::sort(names);
-    return names;
-  }
+  void remove_record(const std::string& key) override { records_.remove_record(key); }
+  std::vector<std::string> list_children(const std::string& key) override { return records_.list_children(key); }
 
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override {
@@ -311,11 +261,6 @@ class S3Store final : public ObjectStore {
     return fmt::format("{}/{}", kStagingKey, name);
   }
 
-  S3Response put_object(const std::string& key, ByteView bytes, std::map<std::string, std::string> headers) {
-    headers.emplace(kChecksumHeader, format_s3_checksum(bytes));
-    return client_.send_request({.method = "PUT", .key = key, .headers = std::move(headers), .body = bytes});
-  }
-
   // Short at the end of the object.
   std::string download_range(const std::string& key, Range range) {
     S3Response response = client_.send_request(
@@ -371,6 +316,7 @@ class S3Store final : public ObjectStore {
   }
 
   S3Client client_;
+  S3Records records_{client_, std::bind_front(&ObjectStore::create_staging_name, this)};
   std::counting_semaphore<> thread_permits_{kMaximumJobThreads};
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.

@@ -1,0 +1,46 @@
+// The record operations of ObjectStore in an S3 bucket. Every write is conditional, because a bucket policy
+// may require that. On a versioned bucket, only users' files leave noncurrent versions. See docs/s3.md.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "object_store/s3/s3_client.h"
+
+namespace obt {
+
+// Methods block, are thread-safe and throw Error.
+class S3Records {
+ public:
+  S3Records(S3Client& client, std::function<std::string()> create_unique_name)
+      : client_(client), create_unique_name_(std::move(create_unique_name)) {}
+
+  bool create_record(const std::string& key, ByteView bytes);
+  void replace_record(const std::string& key, ByteView bytes);
+  std::optional<Bytes> read_record(const std::string& key);
+  void remove_record(const std::string& key);
+  std::vector<std::string> list_children(const std::string& key);
+
+ private:
+  // Requires that the key has expected_etag or, if that is empty, does not exist.
+  S3Response put_object(const std::string& key, ByteView bytes, const std::string& expected_etag);
+  std::optional<Bytes> get_object(const std::string& key);
+  void delete_object(const std::string& key);
+  std::vector<std::string> list_objects(const std::string& key);
+  std::string read_etag(const std::string& key);
+  std::string take_cached_etag(const std::string& key);
+  void remove_noncurrent_versions(const std::string& key, const S3Response& write_response);
+
+  // For a bucket that denies If-Match, and thus every overwrite.
+  void recreate_record(const std::string& key, ByteView bytes);
+  bool may_be_recreated(const std::string& key) const;
+  void finish_recreations(const std::string& obsolete_key = "");
+
+  S3Client& client_;
+  const std::function<std::string()> create_unique_name_;
+  std::atomic<bool> is_overwrite_denied_ = false;
+  std::mutex mutex_;
+  std::map<std::string, std::string> cached_etags_;  // Of overwritten keys. Each saves two round trips.
+};
+
+}  // namespace obt

@@ -1,0 +1,11 @@
+// A gateway's start-up test of its store.
+#pragma once
+
+#include "object_store/object_store.h"
+
+namespace obt {
+
+// Performs each kind of request below probes/, and throws the error of the first that fails.
+void check_store(ObjectStore& store, const std::string& gateway_name);
+
+}  // namespace obt
