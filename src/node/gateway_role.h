@@ -5,6 +5,7 @@
 #include "node/node_role.h"
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
+#include "pull/source/shard_collector.h"
 #include "push/relay/copy_rebuilder.h"
 #include "push/sink/base_tracker.h"
 #include "push/sink/chain_service.h"
@@ -104,6 +105,10 @@ class GatewayRole final : public TransferEndpoint {
   RecoveredFiles recovered_files_;
   BaseTracker bases_;
   PullSource pulls_;
+  ShardCollector shard_collector_{
+      agent_.context, agent_.peers, agent_.ledger, catalog_, shards_.get_object_store(), [this] {
+        return is_catching_up();
+      }};
   CommandDispatcher commands_;
   FleetMirror mirror_;
   LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,

@@ -54,8 +54,8 @@ void check_store(ObjectStore& store, const std::string& gateway_name) {
   // The listing is first, because without its permission S3 also denies the read of a missing key.
   store.list_children("probes");
   check_records(store, key);
-  store.run_jobs(std::to_array<BlockingJob>(
-      {[&] { check_upload(store, key + "+upload/object"); }, [&] { check_abort(store, key + "+abort/object"); }}));
+  store.run_jobs(std::to_array<BlockingJob>({[&] { check_upload(store, key + "+upload/object"); },
+                                             [&] { check_abort(store, key + "+abort/object"); }}));
 }
 
 }  // namespace obt

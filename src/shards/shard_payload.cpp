@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manifest/hash_chain.h"
-#include "object_store/record_format.h"
+#include "shards/shard_records.h"
 
 namespace obt {
 namespace {
@@ -12,25 +12,14 @@ namespace {
 // kMaximumPayloadBytes.
 constexpr std::size_t kPartsPerDoubling = 1000;
 
-struct LocationRecord {
-  std::string payload_key;
-  std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
-
-  OBT_FIELDS(payload_key, chain_key)
-};
-
-std::string format_location_key(const Content& content) {
-  return "shards/locations/" + format_hex(content.payload_sha256);
-}
-
 // Writes a byte stream of unknown size to an object with a unique key.
 class SequentialUpload {
  public:
   SequentialUpload(ObjectStore& store, std::string_view name)
       : store_(store),
         staging_name_(store.create_staging_name()),
-        writer_(store.begin_object(staging_name_,
-                                   {.key = fmt::format("shards/data/{}/{}", staging_name_, name)})),
+        key_(fmt::format("{}/{}/{}", kShardDataKey, staging_name_, name)),
+        writer_(store.begin_object(staging_name_, {key_})),
         assembler_(kMinimumPartBytes, std::bind_front(&SequentialUpload::write_part, this)) {}
 
   ~SequentialUpload() {
@@ -43,15 +32,15 @@ class SequentialUpload {
 
   void append_bytes(ByteView bytes) { assembler_.append_bytes(bytes); }
 
-  // Returns the object's key.
-  std::string expose_object() {
+  const std::string& get_key() const { return key_; }
+
+  void expose_object() {
     assembler_.flush_chunk();
     const StagedObject object = writer_->finish_object();
     if (!store_.expose_object(object, StagingOrigin::kThisProcess)) {
       throw Error(ErrorCode::kUnavailable, "staging {} was removed or modified during the upload",
                   staging_name_);
     }
-    return object.descriptor.key;
   }
 
  private:
@@ -62,6 +51,7 @@ class SequentialUpload {
 
   ObjectStore& store_;
   std::string staging_name_;
+  std::string key_;
   std::unique_ptr<ObjectWriter> writer_;
   ChunkAssembler assembler_;
   std::size_t part_count_ = 0;
@@ -72,12 +62,17 @@ class PayloadUpload {
  public:
   explicit PayloadUpload(ObjectStore& store) : store_(store) {}
 
-  EncodedFile encode_and_store(const ByteSource& source, EncoderOptions options, Content& content) {
+  EncodedFile encode_and_store(const ByteSource& source, EncoderOptions options, Content& content,
+                               ShardWriteGuard& guard) {
     const PayloadSink sink{std::bind_front(&PayloadUpload::append_payload, this),
                            [this] { return chain_builder_.get_hasher(); }};
     EncodedFile file = encode_file(source, sink, std::move(options));
     describe_payload(content, file, chain_builder_.get_size(), chain_builder_.get_digest());
-    replace_location(content, {payload_.expose_object(), chain_.expose_object()});
+    guard.protect_keys({payload_.get_key(), chain_.get_key(), format_location_key(content.payload_sha256),
+                        format_checkpoint_key(content.sha256)});
+    store_.run_jobs(std::to_array<BlockingJob>(
+        {[this] { payload_.expose_object(); }, [this] { chain_.expose_object(); }}));
+    replace_location(content, {payload_.get_key(), chain_.get_key()});
     return file;
   }
 
@@ -90,7 +85,7 @@ class PayloadUpload {
 
   // The new copy replaces an equal one, so putting a shard again repairs it.
   void replace_location(const Content& content, const LocationRecord& location) {
-    const std::string key = format_location_key(content);
+    const std::string key = format_location_key(content.payload_sha256);
     const auto previous_location = load_intact_record<LocationRecord>(store_, key);
     store_.replace_record(key, encode_record(location));
     if (!previous_location) return;
@@ -105,7 +100,7 @@ class PayloadUpload {
 };
 
 LocationRecord load_location(ObjectStore& store, const Content& content) {
-  const auto location = load_record<LocationRecord>(store, format_location_key(content));
+  const auto location = load_record<LocationRecord>(store, format_location_key(content.payload_sha256));
   if (location) return *location;
   throw Error(ErrorCode::kNotFound, "the store has no shard with sha256={}", format_hex(content.sha256));
 }
@@ -136,8 +131,8 @@ Fragment read_located_fragment(ObjectStore& store, const Content& content,
 }  // namespace
 
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
-                                Content& content) {
-  return PayloadUpload(store).encode_and_store(source, std::move(options), content);
+                                Content& content, ShardWriteGuard& guard) {
+  return PayloadUpload(store).encode_and_store(source, std::move(options), content, guard);
 }
 
 RangeReader open_shard_payload(ObjectStore& store, const Content& content) {

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "content/payload/payload_encoder.h"
-#include "object_store/object_store.h"
+#include "shards/shard_write_guard.h"
 
 namespace obt {
 
 // Encodes and stores the file, and completes `content`. Storing an equal payload again repairs it.
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
-                                Content& content);
+                                Content& content, ShardWriteGuard& guard);
 
 // Both throw kNotFound if the store lacks the payload. Only the first verifies what it reads.
 Fragment read_payload_fragment(ObjectStore& store, const Content& content,

@@ -6,8 +6,10 @@
 #include <mutex>
 
 #include "content/payload/payload_decoder.h"
-#include "object_store/record_format.h"
+#include "content/zstd_stream.h"
+#include "shards/shard_deletion.h"
 #include "shards/shard_payload.h"
+#include "shards/shard_records.h"
 
 namespace obt {
 namespace {
@@ -17,22 +19,8 @@ constexpr double kMaximumDeltaFraction = 0.97;
 
 std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
 
-struct CheckpointRecord {
-  Content content;  // It has no base.
-  std::vector<IndexedBlock> index;
-
-  OBT_FIELDS(content, index)
-};
-
-// Hashed, so that "a" and "a/b" can both be objects in a directory store.
-std::string format_name_key(const std::string& object) {
-  return "shards/names/" + format_hex(compute_sha256(as_bytes(object)));
-}
-
-std::string format_checkpoint_key(const std::string& sha256) { return "shards/checkpoints/" + sha256; }
-
 std::string format_delta_key(const Content& content, const BaseFile& base) {
-  return fmt::format("shards/deltas/{}-{}", format_hex(content.sha256), format_hex(base.sha256));
+  return fmt::format("{}/{}-{}", kShardDeltasKey, format_hex(content.sha256), format_hex(base.sha256));
 }
 
 bool is_data_lost(const Error& error) {
@@ -42,7 +30,7 @@ bool is_data_lost(const Error& error) {
 }
 
 CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
-  auto record = load_record<CheckpointRecord>(store, format_checkpoint_key(format_hex(sha256)));
+  auto record = load_record<CheckpointRecord>(store, format_checkpoint_key(sha256));
   if (!record)
     throw Error(ErrorCode::kNotFound, "the store has no checkpoint with sha256={}", format_hex(sha256));
   return *std::move(record);
@@ -69,7 +57,9 @@ Content store_delta(ObjectStore& store, const Sha256Digest& sha256, const BaseFi
   Content delta = load_checkpoint(store, sha256).content;
   const ByteSource source = create_decoding_source(delta.verbatim_bytes, open_sources(store, delta));
   delta.base = base_file;
-  store_shard_payload(store, source, {BlockMethod::kBzip3, thread_count, open_base(store, base)}, delta);
+  ShardWriteGuard guard(store);
+  store_shard_payload(store, source, {BlockMethod::kBzip3, thread_count, open_base(store, base)}, delta,
+                      guard);
   if (delta.sha256 != sha256)
     throw Error(ErrorCode::kMalformedData, "the shard with sha256={} is corrupt", format_hex(sha256));
   return delta;
@@ -103,25 +93,66 @@ Content put_shard(ObjectStore& store, const ShardUpload& upload) {
   validate_object_name(upload.object);
   reject_reserved_name(upload.object);
   Content content{.is_directory = upload.is_directory};
+  ShardWriteGuard guard(store, upload.wait_for_lock);
   EncodedFile file =
-      store_shard_payload(store, upload.source, {BlockMethod::kBzip3, upload.thread_count}, content);
+      store_shard_payload(store, upload.source, {BlockMethod::kBzip3, upload.thread_count}, content, guard);
   content.can_be_base = !file.index.empty();
   if (content.can_be_base) {
-    store.replace_record(format_checkpoint_key(format_hex(content.sha256)),
+    store.replace_record(format_checkpoint_key(content.sha256),
                          encode_record(CheckpointRecord{content, std::move(file.index)}));
   }
-  store.replace_record(format_name_key(upload.object), encode_record(ShardEntry{upload.object, content}));
+  const std::string name_key = format_name_key(upload.object);
+  const auto previous_entry = load_intact_record<ShardEntry>(store, name_key, ShardEntry{upload.object});
+  store.replace_record(name_key, encode_record(ShardEntry{upload.object, content, upload.time}));
+  if (previous_entry && previous_entry->content.payload_sha256 != content.payload_sha256)
+    request_collection(store, {*previous_entry});
   return content;
+}
+
+std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string& object) {
+  return load_record<ShardEntry>(store, format_name_key(object));
+}
+
+void read_shard_file(ObjectStore& store, const Content& content, Range range, const ByteSink& sink) {
+  const DecodingSources sources = open_sources(store, content);
+  const auto read_payload = [&](Range payload_range, const ByteSink& payload_sink) {
+    for (Bytes chunk; !payload_range.empty(); payload_range.begin += chunk.size()) {
+      chunk.resize(std::min(payload_range.size(), kMinimumPartBytes));
+      sources.read_payload(payload_range.begin, chunk);
+      payload_sink(chunk);
+    }
+  };
+  if (content.compression == Compression::kNone) return read_payload(range, sink);
+  std::uint64_t offset = 0;
+  const auto select_range = [&](ByteView bytes) {
+    const std::uint64_t begin = std::max(offset, range.begin);
+    const std::uint64_t end = std::min(offset + bytes.size(), range.end);
+    if (begin < end) sink(bytes.subspan(begin - offset, end - begin));
+    offset += bytes.size();
+  };
+  if (content.compression == Compression::kZstd) {
+    Decompressor decompressor(select_range);
+    return read_payload({0, content.payload_bytes},
+                        [&](ByteView bytes) { decompressor.append_bytes(bytes); });
+  }
+  const ByteSource source = create_decoding_source(content.verbatim_bytes, sources);
+  for (Bytes chunk(std::min<std::size_t>(kMaximumBlockBytes, content.size_bytes)); offset < range.end;) {
+    const std::size_t count = source(chunk);
+    if (count == 0)
+      throw Error(ErrorCode::kMalformedData, "the shard with sha256={} ends at offset {}",
+                  format_hex(content.sha256), offset);
+    select_range({chunk.data(), count});
+  }
 }
 
 std::optional<Content> find_shard(ObjectStore& store, const std::string& object) {
   if (!is_supply_stream(object)) {
-    const auto record = load_record<ShardEntry>(store, format_name_key(object));
+    const auto record = find_shard_entry(store, object);
     return record ? std::optional(record->content) : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
-  auto record =
-      load_record<CheckpointRecord>(store, format_checkpoint_key(stream.substr(stream.rfind('-') + 1)));
+  auto record = load_record<CheckpointRecord>(
+      store, join_key(kShardCheckpointsKey, stream.substr(stream.rfind('-') + 1)));
   if (!record) return std::nullopt;
   record->content.is_directory = false;  // A pin is not unpacked.
   return record->content;
@@ -139,19 +170,10 @@ Content select_delta(ObjectStore& store, const Content& content, const BaseFile&
 }
 
 std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix) {
-  const std::vector<std::string> names = store.list_children("shards/names");
-  std::vector<ShardEntry> shards(names.size());
-  std::vector<BlockingJob> jobs;
-  jobs.reserve(names.size());
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    jobs.emplace_back([&, index] {
-      shards[index] = load_record<ShardEntry>(store, "shards/names/" + names[index]).value_or(ShardEntry{});
-    });
+  std::vector<ShardEntry> shards;
+  for (auto& [name, shard] : load_children<ShardEntry>(store, kShardNamesKey)) {
+    if (shard.object.starts_with(prefix)) shards.push_back(std::move(shard));
   }
-  store.run_jobs(jobs);
-  std::erase_if(shards, [&](const ShardEntry& shard) {
-    return shard.object.empty() || !shard.object.starts_with(prefix);
-  });
   std::ranges::sort(shards, [](const ShardEntry& left, const ShardEntry& right) {
     return strverscmp(left.object.c_str(), right.object.c_str()) < 0;
   });

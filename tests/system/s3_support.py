@@ -106,7 +106,9 @@ class FaultyHandler(BaseHTTPRequestHandler):
 
     def send_error_document(self, status, code):
         content = f"<Error><Code>{code}</Code></Error>".encode()
-        self.send_document(status, [("Content-Length", len(content))], b"" if self.command == "HEAD" else content)
+        self.send_document(
+            status, [("Content-Length", len(content))], b"" if self.command == "HEAD" else content
+        )
 
     def send_document(self, status, headers, content):
         self.send_response_only(status)

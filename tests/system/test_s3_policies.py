@@ -21,8 +21,15 @@ def send_signed_request(minio, method, target, body="", service="s3"):
     command += ["--user", f"{os.environ['MINIO_ROOT_USER']}:{os.environ['MINIO_ROOT_PASSWORD']}"]
     command += ["-H", f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"]
     if body:
-        command += ["-d", body, "-H", f"content-md5: {base64.b64encode(hashlib.md5(body.encode()).digest()).decode()}"]
-    output = subprocess.run([*command, f"http://127.0.0.1:{minio.port}/{target}"], check=True, stdout=subprocess.PIPE).stdout
+        command += [
+            "-d",
+            body,
+            "-H",
+            f"content-md5: {base64.b64encode(hashlib.md5(body.encode()).digest()).decode()}",
+        ]
+    output = subprocess.run(
+        [*command, f"http://127.0.0.1:{minio.port}/{target}"], check=True, stdout=subprocess.PIPE
+    ).stdout
     return ElementTree.fromstring(output) if output else None
 
 
@@ -55,7 +62,9 @@ def test_credentials_are_refreshed_without_a_restart(minio, start_cluster, tmp_p
             "file": f"aws_access_key_id = obt-test\r\nAWS_SECRET_ACCESS_KEY={secret}",
             "process": f"credential_process = cat '{tmp_path}/process output'",
         }
-        (tmp_path / "credentials").write_text(f"[default]\naws_access_key_id = other\n\n[fleet]\n{settings[source]}")
+        (tmp_path / "credentials").write_text(
+            f"[default]\naws_access_key_id = other\n\n[fleet]\n{settings[source]}"
+        )
 
     write_credentials()
     use_shared_files(monkeypatch, tmp_path, "fleet")
@@ -77,14 +86,19 @@ def use_shared_files(monkeypatch, directory, profile):
 
 def test_session_credentials_are_renewed_before_they_expire(minio, start_cluster, tmp_path, monkeypatch):
     session = send_signed_request(minio, "POST", "", "Action=AssumeRole&Version=2011-06-15", "sts")
-    document = {name: session.findtext(f".//{{*}}{name}") for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")}
+    document = {
+        name: session.findtext(f".//{{*}}{name}")
+        for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")
+    }
     (tmp_path / "process.py").write_text(
         "import datetime, json\n"
         f"open({str(tmp_path / 'calls')!r}, 'a').write('x')\n"
         "expiration = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=2)\n"
         f"print(json.dumps({document} | dict(Version=1, Expiration=expiration.isoformat())))\n"
     )
-    (tmp_path / "config").write_text(f"[profile fleet]\ncredential_process = {sys.executable} {tmp_path}/process.py\n")
+    (tmp_path / "config").write_text(
+        f"[profile fleet]\ncredential_process = {sys.executable} {tmp_path}/process.py\n"
+    )
     use_shared_files(monkeypatch, tmp_path, "fleet")
     cluster = start_cluster(settings=format_archive_settings(minio.port))
     initial_call_count = (tmp_path / "calls").stat().st_size
@@ -103,7 +117,10 @@ def test_session_credentials_are_renewed_before_they_expire(minio, start_cluster
         ("s3:GetObject", lambda request: request.command in ("GET", "HEAD") and "?" not in request.path),
         ("s3:PutObject", lambda request: request.command in ("PUT", "POST")),
         ("s3:DeleteObject", lambda request: request.command == "DELETE" and "?" not in request.path),
-        ("s3:AbortMultipartUpload", lambda request: request.command == "DELETE" and "uploadId" in request.path),
+        (
+            "s3:AbortMultipartUpload",
+            lambda request: request.command == "DELETE" and "uploadId" in request.path,
+        ),
         ("s3:ListBucketVersions", lambda request: "versions=" in request.path),
         ("s3:DeleteObjectVersion", lambda request: "versionId=" in request.path),
     ],
@@ -112,7 +129,9 @@ def test_session_credentials_are_renewed_before_they_expire(minio, start_cluster
 def test_startup_names_the_missing_permission(minio, tmp_path, permission, is_denied):
     enable_versioning(minio)
     with FaultyProxy(minio.port, [None], is_denied=is_denied) as proxy:
-        assert f"needs {permission})" in read_startup_error(tmp_path, format_archive_settings(proxy.server_port))
+        assert f"needs {permission})" in read_startup_error(
+            tmp_path, format_archive_settings(proxy.server_port)
+        )
 
 
 @pytest.mark.parametrize("conditions", [["If-None-Match", "If-Match"], ["If-None-Match"]], ids="+".join)
@@ -132,7 +151,9 @@ def enable_versioning(minio):
 
 def test_versioned_bucket_keeps_hidden_versions_of_deleted_files_only(minio, start_cluster, tmp_path):
     enable_versioning(minio)
-    cluster = start_cluster(settings=format_archive_settings(minio.port), node_settings={"archive-1": "storage_bytes = 1000000"})
+    cluster = start_cluster(
+        settings=format_archive_settings(minio.port), node_settings={"archive-1": "storage_bytes = 1000000"}
+    )
     push_path(cluster, write_random_file(tmp_path / "spilled", 5_000_000), "--timeout", 60)
     publish_and_replace(cluster, tmp_path)
     wait_until(lambda: list_hidden_versions(minio) == {"fleet/objects/sat-01/checkpoints/00000002/model"})

@@ -40,7 +40,8 @@ void read_profile_file(const Path& path, Profile& profile) {
       if (name.starts_with("profile ")) name = trim_whitespace(name.substr(name.find(' ')));
       is_selected = name == get_profile_name();
     } else if (const std::size_t index = line.find('='); is_selected && index != line.npos) {
-      profile[to_lower_case(trim_whitespace(line.substr(0, index)))] = trim_whitespace(line.substr(index + 1));
+      profile[to_lower_case(trim_whitespace(line.substr(0, index)))] =
+          trim_whitespace(line.substr(index + 1));
     }
   });
 }
@@ -54,8 +55,9 @@ Profile read_profile() {
 
 std::string run_credential_process(const std::string& command) {
   // The child inherits the node's blocked SIGTERM, so the timeout needs SIGKILL too.
-  const std::string shell_command = fmt::format("timeout -k 1 {} sh -c '{}' </dev/null", kProcessTimeoutSeconds,
-                                                boost::replace_all_copy(command, "'", "'\\''"));
+  const std::string shell_command =
+      fmt::format("timeout -k 1 {} sh -c '{}' </dev/null", kProcessTimeoutSeconds,
+                  boost::replace_all_copy(command, "'", "'\\''"));
   FILE* pipe = popen(shell_command.c_str(), "re");  // NOLINT(cert-env33-c): the setting is a command line.
   if (pipe == nullptr)
     throw Error(ErrorCode::kUnavailable, "cannot start credential_process: {}", std::strerror(errno));
@@ -75,12 +77,14 @@ std::pair<Credentials, Duration> parse_process_output(const std::string& output)
   const auto get_text = [&](const char* name) {
     return document.contains(name) && document[name].is_string() ? document[name].get<std::string>() : "";
   };
-  const Credentials credentials{get_text("AccessKeyId"), get_text("SecretAccessKey"), get_text("SessionToken")};
+  const Credentials credentials{get_text("AccessKeyId"), get_text("SecretAccessKey"),
+                                get_text("SessionToken")};
   if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
     // The message omits `output`, which may contain a secret.
-    throw Error(ErrorCode::kInvalidArgument,
-                "credential_process of profile {} printed no JSON object with AccessKeyId and SecretAccessKey",
-                get_profile_name());
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "credential_process of profile {} printed no JSON object with AccessKeyId and SecretAccessKey",
+        get_profile_name());
   }
   if (get_text("Expiration").empty()) return {credentials, kMaximumProcessInterval};
   const Duration lifetime = parse_time(get_text("Expiration")) - std::chrono::system_clock::now();
@@ -103,12 +107,14 @@ CredentialProvider::State CredentialProvider::load_state() {
             std::chrono::steady_clock::now() + kFileRefreshInterval};
   }
   if (profile["credential_process"].empty()) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "an S3 store needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give profile "
-                "{} in {} aws_access_key_id and aws_secret_access_key, or credential_process",
-                get_profile_name(), get_shared_file_path("AWS_SHARED_CREDENTIALS_FILE", "credentials").string());
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "an S3 store needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give profile "
+        "{} in {} aws_access_key_id and aws_secret_access_key, or credential_process",
+        get_profile_name(), get_shared_file_path("AWS_SHARED_CREDENTIALS_FILE", "credentials").string());
   }
-  const auto [credentials, delay] = parse_process_output(run_credential_process(profile["credential_process"]));
+  const auto [credentials, delay] =
+      parse_process_output(run_credential_process(profile["credential_process"]));
   const MonotonicTime now = std::chrono::steady_clock::now();
   return {credentials, now + delay, now + kMinimumProcessInterval};
 }
@@ -142,8 +148,8 @@ Credentials CredentialProvider::get_credentials() {
 
 bool CredentialProvider::replace_rejected_credentials(const Credentials& rejected_credentials) {
   const std::scoped_lock lock(refresh_mutex_);
-  if (const State state = get_state();
-      state.credentials == rejected_credentials && std::chrono::steady_clock::now() >= state.earliest_retry_time)
+  if (const State state = get_state(); state.credentials == rejected_credentials &&
+                                       std::chrono::steady_clock::now() >= state.earliest_retry_time)
     refresh_state();
   return get_state().credentials != rejected_credentials;
 }
@@ -158,7 +164,8 @@ std::string get_environment_variable(const char* name, const std::string& defaul
 std::string find_aws_region() {
   std::string region = get_environment_variable("AWS_REGION", get_environment_variable("AWS_DEFAULT_REGION"));
   // With credentials in the environment, the shared files may belong to another service.
-  if (region.empty() && get_environment_variable("AWS_ACCESS_KEY_ID").empty()) region = read_profile()["region"];
+  if (region.empty() && get_environment_variable("AWS_ACCESS_KEY_ID").empty())
+    region = read_profile()["region"];
   return region.empty() ? "us-east-1" : region;
 }
 

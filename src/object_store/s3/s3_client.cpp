@@ -79,7 +79,8 @@ std::string_view get_required_permission(const S3Request& request, const S3Respo
   if (to_lower_case(response.error_code).starts_with("kms") ||
       response.error_message.find("kms:") != std::string::npos)
     return is_read ? "kms:Decrypt" : "kms:GenerateDataKey and kms:Decrypt";
-  if (request.key.empty()) return request.query.contains("versions") ? "s3:ListBucketVersions" : "s3:ListBucket";
+  if (request.key.empty())
+    return request.query.contains("versions") ? "s3:ListBucketVersions" : "s3:ListBucket";
   if (request.method != "DELETE") return is_read ? "s3:GetObject" : "s3:PutObject";
   if (request.query.contains("uploadId")) return "s3:AbortMultipartUpload";
   return request.query.contains("versionId") ? "s3:DeleteObjectVersion" : "s3:DeleteObject";
@@ -123,7 +124,8 @@ S3Response S3Client::send_request(const S3Request& request) {
     const Credentials credentials = credentials_->get_credentials();
     S3Response response = send_once(request, credentials);
     if (response.is_denied())
-      response.error_message += fmt::format(" (the request needs {})", get_required_permission(request, response));
+      response.error_message +=
+          fmt::format(" (the request needs {})", get_required_permission(request, response));
     if (may_reject_credentials(response)) {
       if (attempt_count < kMaximumAttemptCount && credentials_->replace_rejected_credentials(credentials))
         continue;

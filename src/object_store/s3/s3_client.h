@@ -36,7 +36,8 @@ struct S3Response {
   bool is_missing() const { return status == 404 && error_code != "NoSuchBucket"; }
   // Whether a policy forbids the request. The response to HEAD has no body, and thus no error code.
   bool is_denied() const {
-    return error_code.find("AccessDenied") != std::string::npos || (status == 403 && error_code == "UnknownError");
+    return error_code.find("AccessDenied") != std::string::npos ||
+           (status == 403 && error_code == "UnknownError");
   }
   void check_success() const;  // Throws kNotFound, kUnauthorized, kUnavailable or kIo.
 };
@@ -62,7 +63,7 @@ class S3Client {
   std::string prefix_;
   std::string signature_options_;
   std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
-  std::optional<CertificateStore> certificates_;  // For an HTTPS endpoint.
+  std::optional<CertificateStore> certificates_;   // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};
 };
 

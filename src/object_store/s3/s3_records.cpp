@@ -36,7 +36,8 @@ void S3Records::replace_record(const std::string& key, ByteView bytes) {
   std::string etag = take_cached_etag(key);
   S3Response response = put_object(key, bytes, etag);
   for (int conflict_count = 0; conflict_count < kMaximumConflictCount; ++conflict_count) {
-    if (response.status != kPreconditionFailed && response.status != kConflict && !response.is_missing()) break;
+    if (response.status != kPreconditionFailed && response.status != kConflict && !response.is_missing())
+      break;
     etag = read_etag(key);
     response = put_object(key, bytes, etag);
   }
@@ -72,12 +73,12 @@ std::vector<std::string> S3Records::list_children(const std::string& key) {
 }
 
 S3Response S3Records::put_object(const std::string& key, ByteView bytes, const std::string& expected_etag) {
-  return client_.send_request(
-      {.method = "PUT",
-       .key = key,
-       .headers = {{expected_etag.empty() ? "if-none-match" : "if-match", expected_etag.empty() ? "*" : expected_etag},
-                   {kChecksumHeader, format_s3_checksum(bytes)}},
-       .body = bytes});
+  return client_.send_request({.method = "PUT",
+                               .key = key,
+                               .headers = {{expected_etag.empty() ? "if-none-match" : "if-match",
+                                            expected_etag.empty() ? "*" : expected_etag},
+                                           {kChecksumHeader, format_s3_checksum(bytes)}},
+                               .body = bytes});
 }
 
 std::optional<Bytes> S3Records::get_object(const std::string& key) {
@@ -142,9 +143,9 @@ void S3Records::remove_noncurrent_versions(const std::string& key, const S3Respo
   };
   const std::string full_key = client_.get_prefix() + key;
   for (bool has_more = true; has_more;) {
-    const pugi::xml_document document =
-        parse_result(client_.send_request({.method = "GET", .query = {{"prefix", full_key}, {"versions", ""}}}),
-                     "ListVersionsResult");
+    const pugi::xml_document document = parse_result(
+        client_.send_request({.method = "GET", .query = {{"prefix", full_key}, {"versions", ""}}}),
+        "ListVersionsResult");
     pugi::xml_node current_marker;
     has_more = false;
     for (const pugi::xml_node& version : document.document_element()) {
@@ -175,8 +176,8 @@ void S3Records::recreate_record(const std::string& key, ByteView bytes) {
 }
 
 bool S3Records::may_be_recreated(const std::string& key) const {
-  return is_overwrite_denied_ &&
-         !has_root(key, {kReplacementsKey, kStagingKey, kRecoveredKey, "objects", "bases", "records", "pulls"});
+  return is_overwrite_denied_ && !has_root(key, {kReplacementsKey, kStagingKey, kRecoveredKey, "objects",
+                                                 "bases", "records", "pulls"});
 }
 
 // The Replacement of a crashed writer must not restore obsolete_key after its next deletion.

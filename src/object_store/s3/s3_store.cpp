@@ -135,12 +135,18 @@ class S3Store final : public ObjectStore {
   S3Store(const ArchiveConfig& config, const std::string& owner_name, RandomSource& random)
       : ObjectStore(owner_name, random), client_(config) {}
 
-  bool create_record(const std::string& key, ByteView bytes) override { return records_.create_record(key, bytes); }
-  void replace_record(const std::string& key, ByteView bytes) override { records_.replace_record(key, bytes); }
+  bool create_record(const std::string& key, ByteView bytes) override {
+    return records_.create_record(key, bytes);
+  }
+  void replace_record(const std::string& key, ByteView bytes) override {
+    records_.replace_record(key, bytes);
+  }
   std::optional<Bytes> read_record(const std::string& key) override { return records_.read_record(key); }
   void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
   void remove_record(const std::string& key) override { records_.remove_record(key); }
-  std::vector<std::string> list_children(const std::string& key) override { return records_.list_children(key); }
+  std::vector<std::string> list_children(const std::string& key) override {
+    return records_.list_children(key);
+  }
 
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override {

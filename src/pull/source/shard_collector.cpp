@@ -1,0 +1,114 @@
+#include "pull/source/shard_collector.h"
+
+#include "custody/custody_policy.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kPassInterval = 10s;
+constexpr int kIdleTimeFactor = 2;  // Passes take at most a third of the time.
+constexpr std::size_t kSearchedPullCount = 64;
+constexpr ProblemKind kShardCollectionBlocked{"shard_collection_blocked", Severity::kWarning};
+
+bool is_unresolved(const TransferStatus& status) {
+  return status.direction == Direction::kPull && !status.content && status.state != TransferState::kFailed;
+}
+
+// A node offers the last checkpoint that it has pulled in a stream as the base of that stream's next pull.
+ShardUsage add_catalog_usage(const Catalog& catalog, ShardUsage usage) {
+  std::set<std::pair<std::string, std::string>> unresolved_streams;
+  catalog.visit_pending_statuses([&](const TransferStatus& status) {
+    if (status.direction == Direction::kPull && status.content && status.content->origin.empty())
+      usage.add_content(*status.content);
+    if (!is_unresolved(status)) return;
+    usage.unresolved_objects.insert(status.name);
+    unresolved_streams.emplace(status.node_name, status.stream);
+  });
+  for (const CatalogStream& stream : catalog.list_streams({.direction = Direction::kPull})) {
+    if (is_supply_stream(stream.name)) continue;
+    for (const TransferStatus& pull : catalog.list_files(stream, UINT64_MAX, kSearchedPullCount)) {
+      if (!pull.content || !pull.content->can_be_base) continue;
+      usage.possible_bases.emplace(pull.name, pull.content->sha256);
+      if (unresolved_streams.contains({stream.node_name, stream.name}))
+        usage.file_digests.insert(pull.content->sha256);
+      break;
+    }
+  }
+  return usage;
+}
+
+}  // namespace
+
+std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog) {
+  std::map<std::string, TransferId> pulls;
+  catalog.visit_pending_statuses([&](const TransferStatus& status) {
+    if (is_unresolved(status)) pulls.emplace(status.name, status.id);
+  });
+  return pulls;
+}
+
+ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger,
+                               const Catalog& catalog, ObjectStore& store,
+                               std::function<bool()> is_catching_up)
+    : context_(context),
+      peers_(peers),
+      ledger_(ledger),
+      catalog_(catalog),
+      is_catching_up_(std::move(is_catching_up)),
+      collection_(store) {
+  timer_.arm_after(kPassInterval);
+}
+
+void ShardCollector::start_pass() {
+  if (is_catching_up_()) return timer_.arm_after(kPassInterval);
+  std::set<std::string> active_gateways;
+  NodeId silent_gateway = kNoNode;
+  bool is_collector = true;
+  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
+    if (gateway != context_.self && context_.policy->is_decommissioned(gateway)) continue;
+    active_gateways.insert(context_.get_name(gateway));
+    is_collector = is_collector && gateway >= context_.self;
+    if (gateway != context_.self && !peers_.is_open(gateway)) silent_gateway = gateway;
+  }
+  const auto run_pass = [=, this, usage = list_ledger_usage()] {
+    if (active_gateways != recovered_gateways_) collection_.recover_interrupted_work(active_gateways);
+    recovered_gateways_ = active_gateways;
+    if (is_collector && silent_gateway == kNoNode)
+      return collection_.run_pass([&] { return add_catalog_usage(catalog_, usage); });
+    collection_.discard_candidates();
+    if (is_collector) collection_.load_retirements();
+  };
+  context_.loop.submit_work(
+      WorkLane::kRequest, run_pass,
+      [=, this, start_time = context_.get_time()](const std::optional<Error>& error) {
+        update_problem(is_collector ? silent_gateway : kNoNode, error);
+        timer_.arm_after(std::max(kPassInterval, kIdleTimeFactor * (context_.get_time() - start_time)));
+      });
+}
+
+void ShardCollector::update_problem(NodeId silent_gateway, const std::optional<Error>& error) {
+  if (!error && (silent_gateway == kNoNode || !collection_.has_retirements()))
+    return context_.problems.clear_problem(kShardCollectionBlocked);
+  const std::string name = context_.get_name(silent_gateway);
+  context_.problems.report_problem(
+      kShardCollectionBlocked,
+      {.message = fmt::format("the space of deleted and replaced shards is not freed: {}",
+                              error ? error->what() : name + " is silent, and may serve pulls of them"),
+       .remedy = error
+                     ? "Restore access to the store, or restore or delete the record that the message names."
+                     : fmt::format("Restore {0}, or run `obt decommission {0} --node {1}`.", name,
+                                   context_.get_name(context_.self))});
+}
+
+// The catalog follows the ledger with a delay. Only a pass that may delete keys needs this scan.
+ShardUsage ShardCollector::list_ledger_usage() const {
+  ShardUsage usage;
+  if (!collection_.has_candidates()) return usage;
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    const Content* content = entry.direction == Direction::kPull ? entry.find_content() : nullptr;
+    if (content != nullptr && content->origin.empty()) usage.add_content(*content);
+  }
+  return usage;
+}
+
+}  // namespace obt

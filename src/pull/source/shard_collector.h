@@ -1,0 +1,35 @@
+// Runs ShardCollection on the gateway with the lowest id, while that gateway knows all of the fleet's pulls.
+#pragma once
+
+#include "custody/ledger.h"
+#include "messaging/peer_table.h"
+#include "shards/shard_collection.h"
+#include "status/catalog.h"
+
+namespace obt {
+
+// The pending pulls that have no content yet, by object name. A pull of a missing object is not among them.
+std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog);
+
+class ShardCollector {
+ public:
+  ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger, const Catalog& catalog,
+                 ObjectStore& store, std::function<bool()> is_catching_up);
+
+ private:
+  void start_pass();
+  void update_problem(NodeId silent_gateway, const std::optional<Error>& error);
+  ShardUsage list_ledger_usage() const;
+
+  NodeContext& context_;
+  const PeerTable& peers_;
+  const Ledger& ledger_;
+  const Catalog& catalog_;
+  const std::function<bool()> is_catching_up_;
+  // A worker thread owns the next two members during a pass.
+  ShardCollection collection_;
+  std::set<std::string> recovered_gateways_;  // The argument of the last recover_interrupted_work().
+  Timer timer_{context_.loop, [this] { start_pass(); }};
+};
+
+}  // namespace obt

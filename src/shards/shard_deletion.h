@@ -1,0 +1,32 @@
+// Deletes the names of shards. ShardCollection deletes their content once nothing uses it.
+#pragma once
+
+#include "shards/shard_store.h"
+
+namespace obt {
+
+// Entries that have lost their names. The record stays until their content is deleted or has another name.
+struct Retirement {
+  std::vector<ShardEntry> entries;
+  std::optional<WallTime> deletion_time;  // Absent if the entries were replaced.
+
+  OBT_FIELDS(entries, deletion_time)
+};
+
+struct ShardRetentionRule {
+  std::uint64_t kept_count = 0;  // The shards that were put last.
+  std::optional<WallTime> put_before;
+};
+
+void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
+
+// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash.
+void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time);
+// `name` is a child of shards/retirements. An entry that has been put again is kept.
+void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
+std::vector<Retirement> list_shard_deletions(ObjectStore& store);  // The oldest is first.
+
+// Keeps the order of `shards`. A shard without put_time is not known to precede put_before.
+std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards, const ShardRetentionRule& rule);
+
+}  // namespace obt

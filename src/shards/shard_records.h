@@ -1,0 +1,79 @@
+// The records below shards/. docs/shards.md describes them.
+#pragma once
+
+#include <mutex>
+
+#include "content/payload/payload_encoder.h"
+#include "manifest/hash_chain.h"
+#include "manifest/manifest.h"
+#include "object_store/record_format.h"
+
+namespace obt {
+
+inline constexpr const char* kShardNamesKey = "shards/names";
+inline constexpr const char* kShardLocationsKey = "shards/locations";
+inline constexpr const char* kShardDataKey = "shards/data";
+inline constexpr const char* kShardCheckpointsKey = "shards/checkpoints";
+inline constexpr const char* kShardDeltasKey = "shards/deltas";
+inline constexpr const char* kShardLockKey = "shards/collector/lock";
+// The children of these three are staging names, which identify the process that wrote them.
+inline constexpr const char* kShardWritersKey = "shards/writers";
+inline constexpr const char* kShardRetirementsKey = "shards/retirements";
+inline constexpr const char* kShardDeletionsKey = "shards/deletions";
+
+struct LocationRecord {
+  std::string payload_key;
+  std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
+
+  OBT_FIELDS(payload_key, chain_key)
+};
+
+struct CheckpointRecord {
+  Content content;  // It has no base.
+  std::vector<IndexedBlock> index;
+
+  OBT_FIELDS(content, index)
+};
+
+inline std::string join_key(const std::string& parent_key, const std::string& name) {
+  return parent_key + '/' + name;
+}
+
+// The name is hashed, so that "a" and "a/b" can both be objects in a directory store.
+inline std::string format_name_key(const std::string& object) {
+  return join_key(kShardNamesKey, format_hex(compute_sha256(as_bytes(object))));
+}
+
+inline std::string format_location_key(const Sha256Digest& payload_sha256) {
+  return join_key(kShardLocationsKey, format_hex(payload_sha256));
+}
+
+inline std::string format_checkpoint_key(const Sha256Digest& sha256) {
+  return join_key(kShardCheckpointsKey, format_hex(sha256));
+}
+
+// Reads the children `names` of parent_key concurrently. Omits those that have been removed.
+template <typename T>
+std::map<std::string, T> load_records(ObjectStore& store, const std::string& parent_key,
+                                      const std::vector<std::string>& names) {
+  std::mutex mutex;
+  std::map<std::string, T> records;
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(names.size());
+  for (const std::string& name : names) {
+    jobs.emplace_back([&] {
+      std::optional<T> record = load_record<T>(store, join_key(parent_key, name));
+      const std::scoped_lock lock(mutex);
+      if (record) records.emplace(name, *std::move(record));
+    });
+  }
+  store.run_jobs(jobs);
+  return records;
+}
+
+template <typename T>
+std::map<std::string, T> load_children(ObjectStore& store, const std::string& parent_key) {
+  return load_records<T>(store, parent_key, store.list_children(parent_key));
+}
+
+}  // namespace obt

@@ -1,0 +1,218 @@
+#include "shards/shard_collection.h"
+
+#include "content/memory_codec.h"
+#include "publication/backend_test.h"
+#include "shards/shard_records.h"
+
+namespace obt {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class ShardCollectionTest : public BackendTest {
+ protected:
+  void SetUp() override {
+    BackendTest::SetUp();
+    if (!IsSkipped()) restart_gateway();
+  }
+
+  void restart_gateway() {
+    store = open_gateway("a")->get_object_store();
+    collection.emplace(*store);
+  }
+
+  Content put_bytes(const std::string& object, ByteView bytes, WallTime time = {}) {
+    return put_shard(*store, {.object = object, .source = create_memory_source(bytes), .time = time});
+  }
+
+  // A safetensors file whose versions differ in one byte.
+  Content put_checkpoint(const std::string& object, std::uint8_t version) {
+    const std::string header = R"({"w":{"dtype":"F32","shape":[65536],"data_offsets":[0,262144]}} )";
+    Bytes bytes{static_cast<std::uint8_t>(header.size()), 0, 0, 0, 0, 0, 0, 0};
+    append_to(bytes)(as_bytes(header));
+    Bytes tensor = SeededRandom(2).draw_bytes(262'144);
+    for (std::size_t index = 3; index < tensor.size(); index += 4) tensor[index] = 0x3c;
+    tensor.front() = version;
+    append_to(bytes)(tensor);
+    return put_bytes(object, bytes);
+  }
+
+  void delete_shard(const std::string& object) {
+    delete_shards(*store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s));
+  }
+
+  void run_passes(int pass_count = 3) {
+    for (int index = 0; index < pass_count; ++index) collection->run_pass([this] { return usage; });
+  }
+
+  std::string read_text(const Content& content, std::optional<Range> range = std::nullopt) {
+    Bytes bytes;
+    read_shard_file(*store, content, range.value_or(Range{0, content.size_bytes}), append_to(bytes));
+    return std::string(as_text(bytes));
+  }
+
+  std::size_t count_payloads() { return store->list_children(kShardDataKey).size() / 2; }
+
+  std::shared_ptr<GuardedStore> store;
+  std::optional<ShardCollection> collection;
+  ShardUsage usage;
+};
+
+TEST_P(ShardCollectionTest, DeletesReplacedContentInTheSecondPass) {
+  const Content old_content = put_bytes("a", as_bytes("old"));
+  const Content new_content = put_bytes("a", as_bytes("new"));
+  run_passes(1);
+  EXPECT_EQ(read_text(old_content), "old");
+  run_passes(1);
+  EXPECT_THAT(store->list_children(kShardDataKey), SizeIs(2));
+  EXPECT_THAT(store->list_children(kShardLocationsKey), SizeIs(1));
+  EXPECT_EQ(read_text(new_content), "new");
+  for (const char* key : {kShardRetirementsKey, kShardWritersKey, "shards/collector"})
+    EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
+}
+
+TEST_P(ShardCollectionTest, KeepsContentThatHasAnotherName) {
+  const Content content = put_bytes("a", as_bytes("shared"));
+  put_bytes("b", as_bytes("shared"));
+  delete_shard("a");
+  run_passes();
+  EXPECT_EQ(read_text(content), "shared");
+  delete_shard("b");
+  run_passes();
+  EXPECT_EQ(count_payloads(), 0);
+  EXPECT_THAT(list_shard_deletions(*store), SizeIs(2));
+}
+
+TEST_P(ShardCollectionTest, KeepsContentUntilItsPullsEndAlsoAcrossARestart) {
+  const Content pulled_content = put_bytes("pulled", as_bytes("pulled"));
+  const Content unresolved_content = put_bytes("unresolved", as_bytes("unresolved"));
+  delete_shard("pulled");
+  delete_shard("unresolved");
+  run_passes(1);
+  usage.add_content(pulled_content);
+  usage.unresolved_objects = {"unresolved"};
+  run_passes();
+  restart_gateway();
+  run_passes();
+  EXPECT_EQ(read_text(pulled_content), "pulled");
+  EXPECT_EQ(read_text(unresolved_content), "unresolved");
+  usage = {};
+  run_passes();
+  EXPECT_EQ(count_payloads(), 0);
+}
+
+TEST_P(ShardCollectionTest, KeepsABaseAndItsDeltaOnlyWhileANodeMayUseThem) {
+  const Content base = put_checkpoint("model", 1);
+  const Content target = put_checkpoint("model", 2);
+  usage.possible_bases = {{"model", base.sha256}};
+  run_passes();
+  const Content delta = select_delta(*store, target, {1, "model", base.size_bytes, base.sha256}, 0);
+  ASSERT_TRUE(delta.base);
+
+  delete_shard("model");
+  usage.add_content(delta);
+  run_passes();
+  EXPECT_EQ(count_payloads(), 3);
+
+  usage = {.possible_bases = {{"model", target.sha256}}};
+  run_passes();
+  for (const char* key : {kShardDataKey, kShardLocationsKey, kShardCheckpointsKey, kShardDeltasKey})
+    EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
+}
+
+TEST_P(ShardCollectionTest, PutOfLockedContentFailsOrWaitsInsteadOfLosingIt) {
+  put_bytes("a", as_bytes("content"));
+  delete_shard("a");
+  run_passes(1);
+  // get_usage() runs after the pass has read the names.
+  collection->run_pass([this] {
+    EXPECT_THAT([this] { put_bytes("b", as_bytes("content")); },
+                throws_error(ErrorCode::kUnavailable, "archive node a is deleting"));
+    put_bytes("c", as_bytes("other content"));
+    return usage;
+  });
+  EXPECT_FALSE(find_shard(*store, "b"));
+  const Content content = put_bytes("b", as_bytes("content"));
+  run_passes();
+  EXPECT_EQ(read_text(content), "content");
+  EXPECT_EQ(count_payloads(), 2);
+}
+
+TEST_P(ShardCollectionTest, KeepsTheKeysOfAPausedWriterUntilItsGatewayIsDecommissioned) {
+  const Content content = put_bytes("a", as_bytes("content"));
+  const auto other_store = open_gateway("b")->get_object_store();
+  ShardWriteGuard guard(*other_store);
+  guard.protect_keys({format_location_key(content.payload_sha256)});
+  delete_shard("a");
+  collection->recover_interrupted_work({"a", "b"});
+  run_passes();
+  EXPECT_EQ(read_text(content), "content");
+  collection->recover_interrupted_work({"a"});
+  run_passes();
+  EXPECT_EQ(count_payloads(), 0);
+}
+
+TEST_P(ShardCollectionTest, RestartFinishesARecordedDeletionAndReleasesTheLock) {
+  for (const char* object : {"a", "b"}) put_bytes(object, as_bytes(object));
+  store->create_record(join_key(kShardRetirementsKey, store->create_staging_name()),
+                       encode_record(Retirement{list_shards(*store, ""), WallTime(1s)}));
+  store->create_record(kShardLockKey, encode_record(CollectorLock{store->create_staging_name()}));
+  put_bytes("b", as_bytes("b"), WallTime(2s));
+  restart_gateway();
+  collection->recover_interrupted_work({"a"});
+  run_passes();
+  EXPECT_FALSE(find_shard(*store, "a"));
+  EXPECT_EQ(read_text(find_shard(*store, "b").value()), "b");
+  EXPECT_EQ(count_payloads(), 1);
+}
+
+TEST_P(ShardCollectionTest, DeletesUnlocatedObjectsOnlyIfEveryShardHasItsLocation) {
+  const Content content = put_bytes("a", as_bytes("content"));
+  store->remove_record(format_location_key(content.payload_sha256));
+  request_collection(*store, {});
+  run_passes();
+  EXPECT_EQ(count_payloads(), 1);
+  delete_shard("a");
+  run_passes();
+  EXPECT_EQ(count_payloads(), 0);
+}
+
+TEST_P(ShardCollectionTest, DeletesNothingWhileANameIsDamaged) {
+  const Content content = put_bytes("a", as_bytes("content"));
+  store->replace_record(format_name_key("a"), as_bytes("damaged"));
+  request_collection(*store, {});
+  for (int index = 0; index < 3; ++index)
+    EXPECT_THAT([this] { run_passes(1); }, throws_error(ErrorCode::kMalformedData, "shards/names/"));
+  EXPECT_EQ(read_text(content), "content");
+}
+
+TEST_P(ShardCollectionTest, ReadsARangeOfACompressedShard) {
+  std::string text;
+  while (text.size() < 300'000) text += fmt::format("line {}\n", text.size());
+  const Content content = put_bytes("text", as_bytes(text));
+  ASSERT_EQ(content.compression, Compression::kBlocks);
+  EXPECT_TRUE(read_text(content) == text);
+  EXPECT_EQ(read_text(content, Range{200'000, 200'020}), text.substr(200'000, 20));
+}
+
+INSTANTIATE_TEST_SUITE_P(Backends, ShardCollectionTest, testing::Values(Backend::kDirectory, Backend::kS3),
+                         format_backend_name);
+
+TEST(ShardRetentionTest, SelectsByCountAndAge) {
+  const auto select_names = [](const ShardRetentionRule& rule) {
+    std::vector<std::string> names;
+    for (const ShardEntry& shard : select_expired_shards(
+             {{"a", {}, WallTime(3s)}, {"b", {}, WallTime(1s)}, {"c"}, {"d", {}, WallTime(2s)}}, rule))
+      names.push_back(shard.object);
+    return names;
+  };
+  EXPECT_THAT(select_names({2}), ElementsAre("b", "c"));
+  EXPECT_THAT(select_names({0, WallTime(3s)}), ElementsAre("b", "d"));
+  EXPECT_THAT(select_names({2, WallTime(9s)}), ElementsAre("b"));
+  EXPECT_THAT(select_names({5}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace obt
