@@ -38,6 +38,9 @@ Json describe_nodes(const ApiCall& call, const NodeSnapshot& snapshot) {
     Json& node = nodes.emplace_back(Json{{"name", config.name}, {"role", to_string(config.role)}});
     if (const NodeSummary* summary = summaries[config.id]) {
       node.update({{"report_time", summary->update_time},
+                   {"version", summary->version.empty() ? Json() : Json(summary->version)},
+                   {"key_id", summary->key_id == KeyId{} ? Json() : Json(format_hex(summary->key_id))},
+                   {"plan_version", summary->plan_version},
                    {"has_current_plan", summary->plan_version == snapshot.plan->get_version()},
                    {"capacity_bytes", summary->capacity_bytes},
                    {"used_bytes", summary->used_bytes},

@@ -182,6 +182,7 @@ void OutboundFlow::handle_outcome(std::uint64_t token, BundleOutcome outcome) {
   const SentFragment& sent = outstanding.mapped();
   OBT_CHECK(outstanding_bytes_ >= sent.range.size());
   outstanding_bytes_ -= sent.range.size();
+  delivered_bytes_ += outcome == BundleOutcome::kDelivered ? sent.range.size() : sent.delivered.count_bytes();
   CustodyEntry* entry = ledger_.find_entry(sent.id);
   if (entry == nullptr) return;
   PeerProgress& progress = entry->peers[peer_];

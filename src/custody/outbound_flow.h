@@ -26,6 +26,7 @@ class OutboundFlow {
   std::weak_ordering compare_next_rank() { return queue_.compare_next_rank(); }
   bool is_sending() const { return queue_.has_payload_candidates(); }
   bool is_peer_full() const { return is_peer_full_; }
+  std::uint64_t get_delivered_bytes() const { return delivered_bytes_; }  // Payload, by the link's reports.
 
   void handle_contact_state(ContactState state);
   std::optional<OutboundBundle> take_bundle();
@@ -69,6 +70,7 @@ class OutboundFlow {
   std::uint64_t work_count_ = 0;
   std::optional<std::uint64_t> processed_work_count_;  // Unknown, like the credit, before the first status.
   std::uint64_t outstanding_bytes_ = 0;
+  std::uint64_t delivered_bytes_ = 0;
   std::map<std::uint64_t, SentFragment> outstanding_fragments_;  // By token, as are the next two.
   std::map<std::uint64_t, std::vector<TransferId>> outstanding_manifests_;
   std::map<std::uint64_t, SentFragment> blind_fragments_;

@@ -33,6 +33,14 @@ struct OutboundBundle {
   std::optional<std::uint64_t> following_bytes;  // Of the backlog after it. Known shortly before its end.
 };
 
+// Of one direction of a link.
+struct PacketCounts {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+
+  OBT_FIELDS(sent, received)
+};
+
 struct LinkStatus {
   NodeId peer = kNoNode;
   ContactState state = ContactState::kClosed;
@@ -51,6 +59,9 @@ struct LinkStatus {
   std::uint64_t sent_bytes = 0;
   std::uint64_t sent_feedback_bytes = 0;  // Beacons, reports and control messages, with their headers.
   std::uint64_t received_bytes = 0;
+  // Totals since the process started, from the first to the last packet that arrived in each contact.
+  PacketCounts inbound_packets;
+  PacketCounts outbound_packets;
 };
 
 struct RejectedPacketCounts {

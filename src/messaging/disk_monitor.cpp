@@ -137,7 +137,7 @@ void DiskMonitor::save_history() {
 
 void DiskMonitor::update_problems() {
   const std::string directory = context_.cluster.get_node(context_.self).data_directory;
-  if (history_.is_unchecked) {
+  if (history_.is_unchecked && has_missed_plan_start_) {
     context_.problems.report_problem(
         kEmptyDisk,
         {.message = fmt::format("the node started on the empty data directory {}, and has not yet learned "

@@ -51,6 +51,9 @@ class DiskMonitor {
   const PeerTable& peers_;
   MessageRouter& router_;
   DiskHistory history_;
+  // A node that starts before the first planned contact is expected to have an empty disk.
+  const bool has_missed_plan_start_ = context_.plan->get_contacts().empty() ||
+                                      context_.plan->get_contacts().front().start < context_.get_wall_time();
   bool is_boot_durable_ = false;
   std::map<NodeId, Witness> witnesses_;
   std::map<NodeId, DiskState> remembered_states_;

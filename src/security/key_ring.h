@@ -9,6 +9,7 @@ namespace obt {
 using PairKey = std::array<std::uint8_t, 32>;
 using Signature = std::array<std::uint8_t, 64>;
 using MessageTag = std::array<std::uint8_t, 16>;
+using KeyId = std::array<std::uint8_t, 4>;  // The first bytes of a public key.
 
 // Thread-safe.
 class KeyRing {
@@ -18,6 +19,7 @@ class KeyRing {
   // Empty for an unknown peer.
   virtual std::vector<PairKey> get_pair_keys(NodeId peer) const = 0;
   virtual std::uint64_t get_generation() const = 0;  // Changes when get_pair_keys() may have changed.
+  virtual KeyId get_key_id() const { return {}; }    // Of the key that this node sends and signs with.
   virtual Signature sign_message(ByteView message) const = 0;
   virtual bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const = 0;
   // Checks the keys that `signer` had before its rotations.

@@ -70,6 +70,11 @@ std::vector<PairKey> NodeKeyRing::get_pair_keys(NodeId peer) const {
   return pair_keys;
 }
 
+KeyId NodeKeyRing::get_key_id() const {
+  const std::lock_guard lock(mutex_);
+  return derive_key_id(keys_.own_keys.front().get_public_key());
+}
+
 Signature NodeKeyRing::sign_message(ByteView message) const {
   const std::lock_guard lock(mutex_);
   return keys_.own_keys.front().sign_message(message);

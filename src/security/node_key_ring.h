@@ -13,6 +13,8 @@ namespace obt {
 using KeySeed = std::array<std::uint8_t, 32>;
 using PublicKey = std::array<std::uint8_t, 32>;
 
+inline KeyId derive_key_id(const PublicKey& key) { return {key[0], key[1], key[2], key[3]}; }
+
 class KeyPair {
  public:
   explicit KeyPair(const KeySeed& seed);
@@ -41,6 +43,7 @@ class NodeKeyRing final : public KeyRing {
 
   std::vector<PairKey> get_pair_keys(NodeId peer) const override;
   std::uint64_t get_generation() const override { return generation_; }
+  KeyId get_key_id() const override;
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/problem.h"
+#include "security/key_ring.h"
 #include "wire/serialization.h"
 
 namespace obt {
@@ -29,9 +30,11 @@ struct NodeSummary {
   std::uint64_t push_backlog_bytes = 0;
   std::uint64_t pull_backlog_bytes = 0;
   std::vector<ProblemGroup> problems;
+  std::string version;  // Of obt. It is empty, like the following members, from a node of an older version.
+  KeyId key_id{};
 
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
-             pull_backlog_bytes, problems)
+             pull_backlog_bytes, problems, version, key_id)
 };
 
 }  // namespace obt

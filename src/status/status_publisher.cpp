@@ -14,6 +14,14 @@ constexpr Duration kBacklogUpdateInterval = 20ms;
 constexpr std::size_t kUpdatesPerCallback = 128;  // Keeps each callback far shorter than a pacing burst.
 constexpr Duration kMaximumDeadlineSleep = 60s;   // The wall clock may step.
 
+// A push that is still refused after this time is listed again, so that the ground learns that it persists.
+constexpr Duration kRefusalRepeatInterval = 3h;
+
+bool is_same_refusal(const TransferStatus& left, const TransferStatus& right) {
+  return left.name == right.name && left.content->size_bytes == right.content->size_bytes &&
+         left.content->sha256 == right.content->sha256 && left.reason.code == right.reason.code;
+}
+
 // Resets the fields that describe a pending transfer.
 void clear_progress(TransferStatus& status) {
   status.reason = {};
@@ -34,7 +42,9 @@ NodeSummary summarize_storage(const NodeContext& context, const StorageBudget& s
           .capacity_bytes = storage.get_capacity_bytes(),
           .used_bytes = storage.get_used_bytes(),
           .evictable_bytes = storage.get_evictable_bytes(),
-          .problems = context.problems.list_problems(kReportedExampleCount)};
+          .problems = context.problems.list_problems(kReportedExampleCount),
+          .version = OBT_VERSION,
+          .key_id = context.keys.get_key_id()};
 }
 
 StatusPublisher::StatusPublisher(NodeContext& context, MessageRouter& router, Ledger& ledger,
@@ -106,6 +116,24 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
   const TransferId id = status.id;
   catalog_.set_status(std::move(status));
   answer_waiting_callers(id);
+}
+
+TransferId StatusPublisher::publish_refusal(TransferStatus status) {
+  const WallTime now = context_.get_wall_time();
+  const TransferId id = status.id;
+  if (status.direction == Direction::kPush) {
+    std::optional<TransferStatus> previous = catalog_.find_status(refused_push_ids_[status.stream]);
+    if (previous && is_same_refusal(*previous, status) &&
+        now - *previous->final_time < kRefusalRepeatInterval) {
+      previous->reason = std::move(status.reason);
+      previous->deadline = status.deadline;
+      catalog_.amend_status(*previous);
+      return previous->id;
+    }
+    refused_push_ids_[status.stream] = id;
+  }
+  publish_final_status(std::move(status), now);
+  return id;
 }
 
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {

@@ -28,6 +28,8 @@ class StatusPublisher {
   TransferStatus describe_entry(const CustodyEntry& entry) const;
   // `status` has its final state. Sets the fields that follow from it.
   void publish_final_status(TransferStatus status, WallTime final_time);
+  // Returns the id of the refusal. A push that repeats its stream's latest refusal only updates that one.
+  TransferId publish_refusal(TransferStatus status);
   void publish_outcome(const PublicationOutcome& outcome);
   void finalize_status(TransferStatus status, TransferState state, std::uint64_t sequence, WallTime time);
   // Calls back with the transfer's status once all changes so far are durable.
@@ -59,6 +61,7 @@ class StatusPublisher {
   std::set<TransferId> stale_ids_;
   std::set<TransferId> background_ids_;
   std::set<std::pair<StreamKey, TransferId>> failed_transfers_;
+  std::map<std::string, TransferId> refused_push_ids_;  // The latest of each stream.
   std::multimap<TransferId, StatusCallback> waiting_callers_;
   std::set<std::pair<WallTime, TransferId>> deadlines_;
   LedgerScan scan_{context_.loop, ledger_,

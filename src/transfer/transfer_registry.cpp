@@ -80,13 +80,13 @@ void TransferRegistry::move_to_end(CustodyEntry& entry) {
   ledger_.save_entry(entry);
 }
 
-void TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
-                                      DeadlineStatus deadline_status) {
+TransferId TransferRegistry::record_refusal(const Manifest& manifest, Reason reason,
+                                            DeadlineStatus deadline_status) {
   TransferStatus status = describe_manifest(manifest);
   status.state = TransferState::kRefused;
   status.reason = std::move(reason);
   status.deadline_status = deadline_status;
-  statuses_.publish_final_status(std::move(status), context_.get_wall_time());
+  return statuses_.publish_refusal(std::move(status));
 }
 
 }  // namespace obt

@@ -18,7 +18,8 @@ class TransferRegistry {
   void revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change);
   void move_to_end(CustodyEntry& entry);  // Gives it the next submission index.
   // Records a transfer that is refused, and so is in no stream.
-  void record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
+  // Returns the id under which it is listed: see StatusPublisher::publish_refusal().
+  TransferId record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
 
   ObserverList<const CustodyEntry&> registration_observers;
 

@@ -118,6 +118,8 @@ void TransferSchedule::remove_entry(const CustodyEntry& entry) {
 std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest& manifest,
                                                                  std::uint64_t payload_bytes) {
   if (!manifest.deadline || manifest.if_infeasible != InfeasiblePolicy::kRefuse) return std::nullopt;
+  if (*manifest.deadline <= context_.get_wall_time())
+    return fmt::format("the deadline {} has already passed", format_time(*manifest.deadline));
   const Booking booking = predict_booking(
       manifest.direction,
       {manifest.id, manifest.stream, payload_bytes, payload_bytes, manifest.priority, manifest.deadline});

@@ -135,7 +135,11 @@ void Connection::update_receive_rate(MonotonicTime now) {
 }
 
 bool Connection::accept_packet(MonotonicTime now, std::uint64_t packet_number, std::size_t datagram_bytes) {
+  const std::uint64_t previous_end = received_packets_.get_end();
   if (!received_packets_.add_packet(packet_number)) return false;
+  status_.inbound_packets.sent +=
+      received_packets_.get_received_count() == 1 ? 1 : received_packets_.get_end() - previous_end;
+  ++status_.inbound_packets.received;
   if (packet_number + 1 == received_packets_.get_end()) {
     highest_read_time_ = now;
     // On the ground this node's CPU is often the bottleneck, so its socket buffer counts as the queue.
@@ -194,6 +198,11 @@ void Connection::handle_frames(MonotonicTime now, const LinkFrames& frames) {
 void Connection::handle_report(MonotonicTime now, const PathReport& report) {
   const std::optional<PathSample> sample = monitor_.handle_report(now, report);
   if (!sample) return;
+  if (const auto previous =
+          std::exchange(reported_packets_, {{sample->sent_count, sample->received_count}})) {
+    status_.outbound_packets.sent += sample->sent_count - previous->sent;
+    status_.outbound_packets.received += sample->received_count - previous->received;
+  }
   mtu_.handle_report(report);
   if (options_.kind == LinkKind::kSpace) packet_size_.add_sample(now, *sample);
   rate_controller_.handle_sample(now, *sample, schedule_.get_peer_interval());

@@ -98,7 +98,8 @@ class Connection {
   LinkStatus& status_;
 
   ReplayWindow received_packets_;
-  MonotonicTime highest_arrival_time_;  // Both are of the packet with the highest number.
+  std::optional<PacketCounts> reported_packets_;  // As of the peer's latest report.
+  MonotonicTime highest_arrival_time_;            // Both are of the packet with the highest number.
   MonotonicTime highest_read_time_;
   LargestDatagramFilter largest_datagram_;
   MonotonicTime receive_period_start_;

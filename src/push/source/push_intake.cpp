@@ -91,8 +91,9 @@ bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCall
   const std::optional<std::string> reason =
       schedule_.find_refusal_reason(manifest, manifest.content->payload_bytes);
   if (!reason) return false;
-  registry_.record_refusal(manifest, {ReasonCode::kDeadlineInfeasible, *reason}, DeadlineStatus::kInfeasible);
-  statuses_.reply_when_durable(manifest.id, callback);
+  const TransferId id = registry_.record_refusal(manifest, {ReasonCode::kDeadlineInfeasible, *reason},
+                                                 DeadlineStatus::kInfeasible);
+  statuses_.reply_when_durable(id, callback);
   return true;
 }
 
@@ -127,7 +128,7 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
       context_.get_time() - request.start_time < (is_in_pass ? kStorageTimeoutInContact : kStorageTimeout)) {
     return false;
   }
-  registry_.record_refusal(
+  const TransferId id = registry_.record_refusal(
       manifest,
       {ReasonCode::kStorageExhausted,
        fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
@@ -136,7 +137,7 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
                    std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
                    storage_.get_capacity_bytes())},
       DeadlineStatus::kNone);
-  statuses_.reply_when_durable(manifest.id, request.refusal_callback);
+  statuses_.reply_when_durable(id, request.refusal_callback);
   return true;
 }
 
