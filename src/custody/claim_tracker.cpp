@@ -18,10 +18,22 @@ Claim convert_to_claim(const CustodyEntry& entry, const Holding& holding) {
           .evicted = convert_to_ranges(holding.evicted_segments, *entry.descriptor)};
 }
 
+std::map<NodeId, IntervalSet> convert_to_second_copies(const CustodyEntry& entry, const CustodySignal& signal,
+                                                       std::size_t holding_index) {
+  if (!entry.descriptor) return {};
+  std::map<NodeId, IntervalSet> second_copies;
+  for (const SecondCopy& copy : signal.second_copies) {
+    if (!copy.holding_indices.contains_range({holding_index, holding_index + 1})) continue;
+    second_copies[copy.holder] = convert_to_ranges(
+        signal.holdings[holding_index].replicated_segments - copy.excluded_segments, *entry.descriptor);
+  }
+  return second_copies;
+}
+
 }  // namespace
 
 void ClaimTracker::handle_signal(const MessageOrigin& origin, const CustodySignal& signal) {
-  for (const Holding& holding : signal.holdings) apply_holding(origin, signal, holding);
+  for (std::size_t index = 0; index < signal.holdings.size(); ++index) apply_holding(origin, signal, index);
   if (origin.path != MessagePath::kPosted) observe_boot_id(origin.node, origin.boot_id);
   signal_observers.notify_observers(origin.node, signal);
 }
@@ -63,7 +75,8 @@ bool ClaimTracker::is_outdated(const MessageOrigin& origin, std::uint64_t versio
 }
 
 void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySignal& signal,
-                                 const Holding& holding) {
+                                 std::size_t holding_index) {
+  const Holding& holding = signal.holdings[holding_index];
   CustodyEntry* entry = ledger_.find_entry(holding.id);
   if (entry == nullptr || (context_.is_orbital(origin.node) && origin.node != entry->orbital_node)) return;
   PeerProgress& progress = entry->peers[origin.node];
@@ -71,6 +84,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     Claim claim = convert_to_claim(*entry, holding);
     claim.boot_id = origin.boot_id;
     claim.version = signal.version;
+    if (is_source(*entry)) claim.second_copies = convert_to_second_copies(*entry, signal, holding_index);
     progress.implied -= claim.ranges | claim.evicted;
     claim.ranges |= get_recently_implied_ranges(*entry, origin);
     // A posted signal may date from a gateway outage that has ended, so only an audit may confirm a loss.
@@ -105,11 +119,14 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   }
   const IntervalSet delivered = acknowledged & (progress.in_flight | progress.unconfirmed);
   progress.claim = std::move(claim);
+  if (is_source(entry)) {
+    record_losses(entry, custodian, lost);
+    audit_second_holders(entry, progress.claim);
+  }
 
   // Any custodian's acknowledgment ends the sending from orbit. On the ground, each hop needs its own.
-  const bool is_source = entry.direction == Direction::kPush && entry.orbital_node == context_.self;
   for (auto& [peer, peer_progress] : entry.peers) {
-    if (peer != custodian && !is_source) continue;
+    if (peer != custodian && !is_source(entry)) continue;
     peer_progress.in_flight -= progress.claim.ranges;
     peer_progress.resolve_ranges(progress.claim.ranges);
   }
@@ -121,6 +138,34 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
     acknowledgment_observers.notify_observers(custodian, entry, delivered);
   }
   return lost;
+}
+
+void ClaimTracker::record_losses(CustodyEntry& entry, NodeId custodian, const IntervalSet& withdrawn_ranges) {
+  PeerProgress& progress = entry.peers[custodian];
+  IntervalSet lost = progress.lost | withdrawn_ranges;
+  for (auto& [peer, other] : entry.peers) {
+    if (const auto copy = other.claim.second_copies.find(custodian); copy != other.claim.second_copies.end())
+      lost |= copy->second;
+    // A claim that names no second holder may depend on `custodian`.
+    if (other.claim.second_copies.empty()) other.claim.replicated -= withdrawn_ranges;
+  }
+  lost -= progress.claim.ranges - progress.claim.evicted;
+  if (std::exchange(progress.lost, lost) == lost) return;
+  ledger_.save_entry(entry);
+  ledger_.raise_event(entry, EntryEvent::kClaimChanged);
+}
+
+// `claim` may be older than a holder's report of a loss, so only that holder can confirm a rebuilt copy.
+void ClaimTracker::audit_second_holders(CustodyEntry& entry, const Claim& claim) {
+  for (const auto& [holder, ranges] : claim.second_copies) {
+    if ((ranges & entry.get_progress(holder).lost).empty()) continue;
+    entry.peers[holder].is_audit_due = true;
+    ledger_.raise_event(entry, EntryEvent::kAuditDue);
+  }
+}
+
+bool ClaimTracker::is_source(const CustodyEntry& entry) const {
+  return entry.direction == Direction::kPush && entry.orbital_node == context_.self;
 }
 
 void ClaimTracker::add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range) {
@@ -145,8 +190,7 @@ void ClaimTracker::revoke_claim(CustodyEntry& entry, NodeId custodian) {
 // may be at any gateway, also at one that is silent for now.
 void ClaimTracker::await_gateway_audit(CustodyEntry& entry, NodeId custodian,
                                        const IntervalSet& lost_ranges) {
-  if (lost_ranges.empty() || entry.orbital_node != context_.self || entry.direction != Direction::kPush)
-    return;
+  if (lost_ranges.empty() || !is_source(entry)) return;
   if (!context_.is_station(custodian) || peers_.select_gateway(entry.orbital_node) == kNoNode) return;
   const IntervalSet unclaimed = lost_ranges - entry.get_claimed_ranges();
   if (unclaimed.empty()) return;

@@ -26,9 +26,13 @@ class ClaimTracker {
  private:
   void announce_outdated_claims(const CustodyEntry& entry);
   bool is_outdated(const MessageOrigin& origin, std::uint64_t version, const Claim& known) const;
-  void apply_holding(const MessageOrigin& origin, const CustodySignal& signal, const Holding& holding);
+  void apply_holding(const MessageOrigin& origin, const CustodySignal& signal, std::size_t holding_index);
   // Returns the ranges that the custodian no longer claims.
   IntervalSet replace_claim(CustodyEntry& entry, NodeId custodian, Claim claim);
+  // Updates PeerProgress::lost after the custodian's claim was replaced by one without withdrawn_ranges.
+  void record_losses(CustodyEntry& entry, NodeId custodian, const IntervalSet& withdrawn_ranges);
+  void audit_second_holders(CustodyEntry& entry, const Claim& claim);
+  bool is_source(const CustodyEntry& entry) const;  // Whether `entry` is a push of this node.
   IntervalSet get_recently_implied_ranges(const CustodyEntry& entry, const MessageOrigin& origin) const;
   void await_gateway_audit(CustodyEntry& entry, NodeId custodian, const IntervalSet& lost_ranges);
 

@@ -22,10 +22,21 @@ const Content* CustodyEntry::find_content() const {
 IntervalSet CustodyEntry::get_single_copy_ranges(IntervalSet held_ranges) const {
   IntervalSet duplicated;
   for (const auto& [peer, progress] : peers) {
-    duplicated |= (held_ranges & progress.claim.ranges) | progress.claim.replicated;
+    duplicated |= (held_ranges & progress.claim.ranges) | get_replicated_ranges(progress.claim);
     held_ranges |= progress.claim.ranges;
   }
   return held_ranges - duplicated;
+}
+
+IntervalSet CustodyEntry::get_replicated_ranges(const Claim& claim) const {
+  IntervalSet named;
+  IntervalSet intact;
+  for (const auto& [holder, ranges] : claim.second_copies) {
+    const PeerProgress& progress = get_progress(holder);
+    named |= ranges;
+    if (!progress.is_claim_outdated) intact |= ranges - progress.lost;
+  }
+  return claim.replicated - (named - intact);
 }
 
 IntervalSet CustodyEntry::get_claimed_ranges() const {

@@ -13,19 +13,26 @@ struct Claim {
   IntervalSet ranges;
   IntervalSet replicated;
   IntervalSet standby;
-  IntervalSet evicted;  // By a station, and never signalled as replicated, so the source still has them.
+  // Toward the ground: evicted by a station and never signalled as replicated, so the source still has them.
+  // Toward orbit: the part of `ranges` that a station lacks, and claims only for its gateway.
+  IntervalSet evicted;
+  // Toward orbit: the parts of a station's `replicated`, by the ground node that holds their second copy.
+  std::map<NodeId, IntervalSet> second_copies;
 
   bool is_empty() const { return manifest_revision == 0 && ranges.empty(); }
   bool operator==(const Claim&) const = default;
-  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby, evicted)
+  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby, evicted, second_copies)
   OBT_VERSION_1_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby)
 };
 
-// The exchange of one transfer with one peer. Only `claim` is stored.
+// The exchange of one transfer with one peer. Only the members in OBT_FIELDS are stored.
 struct PeerProgress {
   Claim claim;
   bool is_claim_outdated = false;  // The peer has restarted since, so the claim permits no eviction.
   IntervalSet implied;             // The part of the claim that follows from the peer having sent it here.
+  // At the source of a push: the peer's latest signal lacks these ranges, although an earlier one had them
+  // or a station named the peer as their second holder.
+  IntervalSet lost;
 
   IntervalSet in_flight;    // Being read, queued or on the link.
   IntervalSet unconfirmed;  // Sent; a signal or an audit must tell whether the peer has it.
@@ -42,7 +49,8 @@ struct PeerProgress {
   bool is_custodian() const { return !claim.is_empty() || !unconfirmed.empty(); }  // Or may be one.
 
   void resolve_ranges(const IntervalSet& ranges);  // Removes them from `unconfirmed` and its parts.
-  OBT_FIELDS(claim)
+  OBT_FIELDS(claim, lost)
+  OBT_VERSION_1_FIELDS(claim)
 };
 
 // The state of other components in an entry's record: see StoredEntryTable.
@@ -86,6 +94,8 @@ struct CustodyEntry {
     return ranges;
   }
   IntervalSet get_claimed_ranges() const;
+  // claim.replicated, without the ranges whose every second holder has reported their loss or has restarted.
+  IntervalSet get_replicated_ranges(const Claim& claim) const;
   // The ranges of which exactly one copy is known, given those that this node holds.
   IntervalSet get_single_copy_ranges(IntervalSet held_ranges) const;
 

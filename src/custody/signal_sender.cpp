@@ -14,6 +14,16 @@ constexpr std::uint64_t kLinkBytesPerBacklogByte = 2;    // A backlog of signals
 constexpr std::uint64_t kMaximumPendingBytes = 256 * kMebibyte;
 constexpr std::size_t kMaximumPendingQueries = 32;
 
+// Names `holder` for the last holding of `signal`. Holdings with equal second copies share one item.
+void add_second_holder(CustodySignal& signal, NodeId holder, const IntervalSet& excluded_segments) {
+  auto copy = std::ranges::find_if(signal.second_copies, [&](const SecondCopy& other) {
+    return other.holder == holder && other.excluded_segments == excluded_segments;
+  });
+  if (copy == signal.second_copies.end())
+    copy = signal.second_copies.insert(copy, {{}, holder, excluded_segments});
+  copy->holding_indices.add_range({signal.holdings.size() - 1, signal.holdings.size()});
+}
+
 }  // namespace
 
 SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& peers, MessageRouter& router,
@@ -38,7 +48,7 @@ void SignalSender::schedule_signal(NodeId peer, const TransferId& id) {
 void SignalSender::prepare_signal(NodeId recipient, std::span<const TransferId> ids,
                                   std::function<void(CustodySignal&)> callback) {
   CustodySignal signal{.version = ++version_};
-  for (const TransferId& id : ids) signal.holdings.push_back(describe_holding(recipient, id));
+  for (const TransferId& id : ids) add_holding(recipient, id, signal);
   ledger_.commit_changes(
       [this, recipient, signal = std::move(signal), callback = std::move(callback)]() mutable {
         for (const Holding& holding : signal.holdings) {
@@ -62,19 +72,22 @@ void SignalSender::broadcast_status() {
   for (const NodeId peer : peers_.get_open_peers()) send_status(peer);
 }
 
-Holding SignalSender::describe_holding(NodeId recipient, const TransferId& id) {
+void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySignal& signal) {
   const CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr) return {.id = id, .is_released = context_.policy->is_released(id)};
+  if (entry == nullptr)
+    return signal.holdings.push_back({.id = id, .is_released = context_.policy->is_released(id)});
   Claim claim{.manifest_revision = entry->get_manifest_revision(), .ranges = ledger_.get_held_ranges(*entry)};
   context_.policy->complete_claim(*entry, recipient, claim);
-  Holding holding{.id = id, .manifest_revision = claim.manifest_revision};
-  if (!entry->descriptor) return holding;
+  Holding& holding =
+      signal.holdings.emplace_back(Holding{.id = id, .manifest_revision = claim.manifest_revision});
+  if (!entry->descriptor) return;
   ledger_.record_trace(TraceEventType::kSignalled, *entry, recipient, ledger_.get_held_ranges(*entry));
   holding.segments = convert_to_segments(claim.ranges, *entry->descriptor);
   holding.replicated_segments = convert_to_segments(claim.replicated, *entry->descriptor);
   holding.standby_segments = convert_to_segments(claim.standby, *entry->descriptor);
   holding.evicted_segments = convert_to_segments(claim.evicted, *entry->descriptor);
-  return holding;
+  for (const auto& [holder, ranges] : claim.second_copies)
+    add_second_holder(signal, holder, convert_to_segments(claim.replicated - ranges, *entry->descriptor));
 }
 
 std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {

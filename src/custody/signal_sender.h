@@ -30,7 +30,7 @@ class SignalSender {
     bool is_committing = false;
   };
 
-  Holding describe_holding(NodeId recipient, const TransferId& id);
+  void add_holding(NodeId recipient, const TransferId& id, CustodySignal& signal);
   std::uint64_t compute_credit_units(NodeId peer) const;
   std::map<NodeId, Duration> measure_silences(std::span<const NodeId> nodes) const;
   void flush_signals();

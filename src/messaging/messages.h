@@ -100,6 +100,16 @@ struct Holding {
              evicted_segments)
 };
 
+// Names a ground node that holds a second copy of the replicated_segments of some holdings.
+struct SecondCopy {
+  static constexpr bool kHasFixedLayout = true;
+  IntervalSet holding_indices;
+  NodeId holder = kNoNode;
+  IntervalSet excluded_segments;  // The replicated_segments that `holder` lacks; usually none.
+
+  OBT_FIELDS(holding_indices, holder, excluded_segments)
+};
+
 struct CustodySignal {
   static constexpr MessageType kType = MessageType::kCustodySignal;
   std::uint64_t version = 0;
@@ -108,8 +118,12 @@ struct CustodySignal {
   std::vector<Holding> holdings;
   // In a gateway's reply: the custodians that it does not hear. Duration::max() means gone for good.
   std::map<NodeId, Duration> silent_nodes;
+  std::vector<SecondCopy> second_copies;  // From a station to an orbital node.
+  // From a station to an orbital node: the station hears no other ground node, so the ranges that this signal
+  // adds to its claims are not acknowledged.
+  bool is_provisional = false;
 
-  OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes)
+  OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, is_provisional)
 };
 
 struct CustodyQuery {

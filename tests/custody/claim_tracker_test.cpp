@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "custody/custody_fixture.h"
+#include "wire/stored_value.h"
 
 namespace obt {
 namespace {
@@ -54,6 +55,66 @@ TEST_F(ClaimTrackerTest, ImpliedClaimSurvivesAnOvertakenSignalButNoRestart) {
   get_agent().claims.observe_boot_id(kGateway, BootId{2});
   receive_signal(2, /*version=*/1, /*segment_count=*/0);
   EXPECT_EQ(count_claimed_segments(), 0);
+}
+
+struct SecondHolderTest : CustodyFixture {
+  SecondHolderTest() : CustodyFixture(kSatellite) {}
+
+  // kStation signals eight segments as replicated.
+  void receive_replicated_claim(std::vector<SecondCopy> second_copies) {
+    get_agent().claims.handle_signal(
+        {kStation, BootId{1}},
+        {.version = ++version,
+         .holdings = {{.id = entry.id, .segments = Range{0, 8}, .replicated_segments = Range{0, 8}}},
+         .second_copies = std::move(second_copies)});
+  }
+
+  void receive_claim(NodeId custodian, std::uint64_t segment_count) {
+    get_agent().claims.handle_signal(
+        {custodian, BootId{1}},
+        {.version = ++version, .holdings = {{.id = entry.id, .segments = Range{0, segment_count}}}});
+  }
+
+  std::uint64_t count_replicated_segments() const {
+    const CustodyEntry stored = decode_entry_record(encode_stored_value(entry));
+    return stored.get_replicated_ranges(stored.get_progress(kStation).claim).count_bytes() / kSegmentBytes;
+  }
+
+  CustodyEntry& entry = add_entry();
+  std::uint64_t version = 0;
+};
+
+TEST_F(SecondHolderTest, ClaimLapsesWhereItsSecondHolderLacksTheRanges) {
+  receive_replicated_claim({{Range{0, 1}, kGateway}});
+  EXPECT_EQ(count_replicated_segments(), 8);
+  receive_claim(kOtherStation, /*segment_count=*/0);
+  EXPECT_EQ(count_replicated_segments(), 8);
+  receive_claim(kGateway, /*segment_count=*/3);
+  EXPECT_EQ(count_replicated_segments(), 3);
+}
+
+TEST_F(SecondHolderTest, AnotherSecondHolderKeepsItsPartOfTheClaim) {
+  receive_replicated_claim({{Range{0, 1}, kGateway}, {Range{0, 1}, kOtherStation, /*excluded_segments=*/Range{5, 8}}});
+  receive_claim(kGateway, /*segment_count=*/0);
+  EXPECT_EQ(count_replicated_segments(), 5);
+}
+
+TEST_F(SecondHolderTest, OnlyTheSecondHolderConfirmsARebuiltCopy) {
+  receive_claim(kGateway, /*segment_count=*/8);
+  receive_claim(kGateway, /*segment_count=*/0);
+  receive_replicated_claim({{Range{0, 1}, kGateway}});
+  EXPECT_EQ(count_replicated_segments(), 0);
+  EXPECT_TRUE(entry.get_progress(kGateway).is_audit_due);
+  receive_claim(kGateway, /*segment_count=*/8);
+  EXPECT_EQ(count_replicated_segments(), 8);
+}
+
+TEST_F(SecondHolderTest, ClaimWithoutASecondHolderLapsesAfterAnyLoss) {
+  receive_claim(kGateway, /*segment_count=*/8);
+  receive_replicated_claim({});
+  EXPECT_EQ(count_replicated_segments(), 8);
+  receive_claim(kGateway, /*segment_count=*/2);
+  EXPECT_EQ(count_replicated_segments(), 2);
 }
 
 }  // namespace

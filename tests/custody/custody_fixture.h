@@ -14,8 +14,9 @@ namespace obt {
 struct CustodyFixture : testing::Test {
   static constexpr NodeId kSatellite = 1;
   static constexpr NodeId kOtherSatellite = 2;
-  static constexpr NodeId kStation = 3;  // The node under test.
+  static constexpr NodeId kStation = 3;
   static constexpr NodeId kGateway = 4;
+  static constexpr NodeId kOtherStation = 5;
   static constexpr std::uint32_t kSegmentBytes = kMinimumSegmentBytes;
 
   // It accepts everything and sends nothing.
@@ -31,10 +32,11 @@ struct CustodyFixture : testing::Test {
 
   struct Process final : DatagramSocket {
     explicit Process(CustodyFixture& fixture)
-        : loop(fixture.scheduler, kStation),
-          link_threads({fixture.cluster, loop, *this}, kStation, loop),
+        : loop(fixture.scheduler, fixture.self),
+          keys(create_seeded_key_set(fixture.self, 1)),
+          link_threads({fixture.cluster, loop, *this}, fixture.self, loop),
           store(open_custody_store({.directory = "/data", .use_ingest_threads = false}, fixture.disk, loop)),
-          agent({{fixture.cluster, kStation, BootId{}, keys, loop, random, link_threads, problems},
+          agent({{fixture.cluster, fixture.self, BootId{}, keys, loop, random, link_threads, problems},
                  *store,
                  nullptr,
                  std::make_shared<ContactPlan>(0, std::vector<Contact>()),
@@ -45,13 +47,15 @@ struct CustodyFixture : testing::Test {
 
     SimulatedEventLoop loop;
     SeededRandom random{1};
-    NodeKeyRing keys{create_seeded_key_set(kStation, 1)};
+    NodeKeyRing keys;
     SingleLoopThreads link_threads;
     ProblemRegistry problems;
     PassivePolicy policy;
     std::unique_ptr<CustodyStore> store;
     CustodyAgent agent;
   };
+
+  explicit CustodyFixture(NodeId tested_node = kStation) : self(tested_node) {}
 
   CustodyAgent& get_agent() { return process->agent; }
   Ledger& get_ledger() { return process->agent.ledger; }
@@ -64,10 +68,12 @@ struct CustodyFixture : testing::Test {
     return entry;
   }
 
+  const NodeId self;
   ClusterConfig cluster{.nodes = {{.id = kSatellite, .role = Role::kOrbital},
                                   {.id = kOtherSatellite, .role = Role::kOrbital},
                                   {.id = kStation, .role = Role::kStation},
-                                  {.id = kGateway, .role = Role::kArchive}}};
+                                  {.id = kGateway, .role = Role::kArchive},
+                                  {.id = kOtherStation, .role = Role::kStation}}};
   VirtualScheduler scheduler;
   SimulatedFileSystem disk{1};
   std::optional<Process> process{std::in_place, *this};

@@ -60,6 +60,29 @@ TEST_P(SimulatedCustodyTest, RestartedGatewayRebuildsACopyThatWasLostWhileItWasD
   expect_all_visible();
 }
 
+// The satellite learns over kOtherStation that the second copy is lost, and does not hear kStation.
+TEST_P(SimulatedCustodyTest, OrbitKeepsRangesWhoseSecondHolderReportedTheirLoss) {
+  scenario.nodes.front().storage_bytes = 6 * kBytesPerSecond;
+  add_push(5 * kBytesPerSecond);
+  add_pass(kStation, 1s, 5s);
+  add_pass(kOtherStation, 12s, 15s);
+  add_push(3 * kBytesPerSecond, 16s);  // It fits only if the satellite evicts what kStation acknowledged.
+  add_pass(kOtherStation, 60s, 75s);
+  const ScenarioEvent station_loss{8s, EventAction::kWipe, kStation, 20s};
+  const std::map<NodeId, std::vector<ScenarioEvent>> events_by_second_holder = {
+      {kArchive, {station_loss, {8s, EventAction::kWipe, kArchive, 1s}}},
+      {kOtherStation,
+       {{500ms, EventAction::kKill, kArchive, 30s},
+        station_loss,
+        {8s, EventAction::kWipe, kOtherStation, 1s}}}};
+  for (const auto& [second_holder, events] : events_by_second_holder) {
+    scenario.events = events;
+    const Report report = run_fleet();
+    EXPECT_EQ(to_string(report.rows[0].state), "visible") << "second_holder=" << second_holder;
+    EXPECT_EQ(to_string(report.rows[1].state), "refused") << "second_holder=" << second_holder;
+  }
+}
+
 TEST_P(SimulatedCustodyTest, SingleCopyBytesIncludeWhatCannotBeRebuiltYet) {
   evict_part_of_first_push();
   scenario.events = {{10s, EventAction::kKill, kOtherStation, 30s}, {20s, EventAction::kWipe, kStation, 30s}};

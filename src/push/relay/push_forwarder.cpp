@@ -143,7 +143,9 @@ void PushForwarder::handle_dropped_ranges(const CustodyEntry& entry, const Inter
     OBT_CHECK((ranges & pins_.get(entry.id).pinned).empty());
     pins_.edit(entry).evicted |= ranges;
   } else if (pins_.contains(entry.id)) {
-    pins_.edit(entry).pinned -= ranges;
+    // A discarded range stays pinned: its source may evict it on an earlier signal, also after it arrives
+    // again.
+    if (cause != TraceEventType::kDiscarded) pins_.edit(entry).pinned -= ranges;
     pins_.edit(entry).standby -= ranges;
   }
 }
@@ -163,7 +165,8 @@ IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) co
   const bool is_archive_available = gateway != kNoNode && peers_.can_publish(gateway);
   const bool is_handover = is_draining_ && gateway != kNoNode;
   if (entry.is_closed() || (is_archive_available && !is_handover)) return {};
-  const IntervalSet& required = is_handover ? pins_.get(entry.id).pinned : ledger_.get_held_ranges(entry);
+  IntervalSet required = ledger_.get_held_ranges(entry);
+  if (is_handover) required &= pins_.get(entry.id).pinned;
   return required - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     if (!topology_.is_live(peer)) return IntervalSet();
     if (context_.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
@@ -171,13 +174,14 @@ IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) co
   });
 }
 
-// The ranges that another ground node in contact keeps until the transfer is final.
+// The ranges that `peer` keeps until the transfer is final, if it is a ground node in contact.
+IntervalSet PushForwarder::get_second_copy(NodeId peer, const PeerProgress& progress) const {
+  if (!peers_.is_open(peer) || context_.is_orbital(peer) || progress.is_claim_outdated) return {};
+  return context_.is_gateway(peer) ? progress.claim.ranges : progress.claim.replicated;
+}
+
 IntervalSet PushForwarder::get_second_copies(const CustodyEntry& entry) const {
-  return entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-    if (!peers_.is_open(peer) || context_.is_orbital(peer) || progress.is_claim_outdated)
-      return IntervalSet();
-    return context_.is_gateway(peer) ? progress.claim.ranges : progress.claim.replicated;
-  });
+  return entry.unite_ranges(std::bind_front(&PushForwarder::get_second_copy, this));
 }
 
 // An unpinned range was never signalled as replicated, so its source still has it.
@@ -245,11 +249,16 @@ void PushForwarder::complete_claim(const CustodyEntry& entry, NodeId recipient, 
     return;
   }
   claim.replicated &= get_second_copies(entry);
+  for (const auto& [peer, progress] : entry.peers) {
+    if (IntervalSet ranges = claim.replicated & get_second_copy(peer, progress); !ranges.empty())
+      claim.second_copies[peer] = std::move(ranges);
+  }
   // Custody of an evicted range has passed to the gateway, and lasts until another gateway replaces it.
   claim.ranges |= entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     const bool is_counted = context_.is_gateway(peer) && (topology_.is_live(peer) || !has_gateway());
     return is_counted ? progress.claim.ranges : IntervalSet();
   });
+  claim.evicted = claim.ranges - ledger_.get_held_ranges(entry);
 }
 
 }  // namespace obt

@@ -52,6 +52,7 @@ class PushForwarder {
   void handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range);
   IntervalSet get_unforwarded_ranges(const CustodyEntry& entry) const;
   IntervalSet get_unreplicated_ranges(const CustodyEntry& entry) const;
+  IntervalSet get_second_copy(NodeId peer, const PeerProgress& progress) const;
   IntervalSet get_second_copies(const CustodyEntry& entry) const;
   IntervalSet get_pin_candidates(const CustodyEntry& entry) const;
   void pin_ranges(const CustodyEntry& entry, const IntervalSet& ranges);
