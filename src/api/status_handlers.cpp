@@ -1,6 +1,7 @@
 // Requests that read the catalog.
 
 #include "api/handlers.h"
+#include "plan/pass.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -19,10 +20,9 @@ void add_next_pass(JsonWriter& transfer, const TransferStatus& status, const Nod
                    const NodeNameLookup& get_node_name) {
   if (is_final(status.state)) return;
   std::optional<JsonWriter> next_pass;
-  for (const Contact& contact :
-       snapshot.plan->list_upcoming_contacts(status.orbital_node, snapshot.time, 1)) {
-    next_pass.emplace().add_field("station", get_node_name(contact.station));
-    next_pass->add_field("start", contact.start);
+  for (const Pass& pass : list_upcoming_passes(*snapshot.plan, status.orbital_node, snapshot.time, 1)) {
+    next_pass.emplace().add_field("station", get_node_name(pass.station));
+    next_pass->add_field("start", pass.start);
   }
   transfer.add_field("next_pass", next_pass);
 }

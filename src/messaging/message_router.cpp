@@ -1,5 +1,7 @@
 #include "messaging/message_router.h"
 
+#include "plan/pass.h"
+
 namespace obt {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr std::size_t kMaximumMailboxBytes = 32 * kMebibyte;
 constexpr std::size_t kEnvelopeBatchBytes = 16 * kKibibyte;
 constexpr Duration kMaximumRelayDelay = 2s;
 constexpr std::size_t kLinkBytesPerRelayedByte = 2;  // Relayed messages may take half of an uplink.
-constexpr std::size_t kNextContactCount = 8;
+constexpr std::size_t kNextPassCount = 8;
 constexpr std::size_t kNextStationCount = 4;
 
 }  // namespace
@@ -52,8 +54,8 @@ bool MessageRouter::is_ground_path(NodeId destination) const {
 std::set<NodeId> MessageRouter::list_next_stations(NodeId orbital_node) const {
   std::set<NodeId> stations;
   const WallTime now = context_.loop.get_wall_time();
-  for (const Contact& contact : context_.plan->list_upcoming_contacts(orbital_node, now, kNextContactCount)) {
-    if (stations.size() < kNextStationCount) stations.insert(contact.station);
+  for (const Pass& pass : list_upcoming_passes(*context_.plan, orbital_node, now, kNextPassCount)) {
+    if (stations.size() < kNextStationCount) stations.insert(pass.station);
   }
   return stations;
 }

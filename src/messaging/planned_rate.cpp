@@ -5,8 +5,8 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kSampledContactCount = 4;
-constexpr std::size_t kSampledRowCount = 64;  // A pass whose rate changes has many rows.
+constexpr std::size_t kRateSamplePassCount = 4;
+constexpr std::size_t kDurationSamplePassCount = 16;
 constexpr BitRate kTypicalDownlink = BitRate::from_mbps(300);
 constexpr BitRate kTypicalUplink = BitRate::from_mbps(20);
 
@@ -14,17 +14,18 @@ constexpr BitRate kTypicalUplink = BitRate::from_mbps(20);
 
 BitRate estimate_planned_rate(const NodeContext& context, NodeId node, Direction direction) {
   std::optional<BitRate> lowest_rate;
-  for (const Contact& contact :
-       context.plan->list_upcoming_contacts(node, context.get_wall_time(), kSampledContactCount)) {
-    const BitRate rate = direction == Direction::kPush ? contact.downlink : contact.uplink;
+  for (const Pass& pass :
+       list_upcoming_passes(*context.plan, node, context.get_wall_time(), kRateSamplePassCount)) {
+    const BitRate rate =
+        compute_mean_rate(pass, direction == Direction::kPush ? &Contact::downlink : &Contact::uplink);
     if (rate > BitRate{}) lowest_rate = std::min(rate, lowest_rate.value_or(rate));
   }
   return lowest_rate.value_or(direction == Direction::kPush ? kTypicalDownlink : kTypicalUplink);
 }
 
 Duration estimate_pass_duration(const NodeContext& context, NodeId node) {
-  const std::vector<Pass> passes = group_passes(
-      ContactPlan(0, context.plan->list_upcoming_contacts(node, context.get_wall_time(), kSampledRowCount)));
+  const std::vector<Pass> passes =
+      list_upcoming_passes(*context.plan, node, context.get_wall_time(), kDurationSamplePassCount);
   Duration total_duration{};
   for (const Pass& pass : passes) total_duration += pass.end - pass.start;
   return passes.empty() ? 0s : total_duration / std::ssize(passes);

@@ -1,5 +1,7 @@
 #include "node/heap_prefaulter.h"
 
+#include "plan/pass.h"
+
 namespace obt {
 namespace {
 
@@ -11,10 +13,11 @@ constexpr std::uint64_t kMaximumOrbitalBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMinimumStationBytes =
     20 * kMebibyte;  // Below it, the socket buffer covers the stalls.
 constexpr std::uint64_t kMaximumStationBytes = 84 * kMebibyte;
-constexpr std::size_t kSearchedContactCount = 64;
+constexpr std::size_t kSearchedPassCount = 64;
 
-std::uint64_t compute_buffered_bytes(const Contact& contact) {
-  return compute_capacity_bytes(contact.downlink, kBufferedDuration);
+std::uint64_t compute_buffered_bytes(const Pass& pass) {
+  return compute_capacity_bytes(std::ranges::max(pass.rows, {}, &Contact::downlink).downlink,
+                                kBufferedDuration);
 }
 
 }  // namespace
@@ -34,19 +37,17 @@ void HeapPrefaulter::prepare_next_pass() {
       context.is_orbital(context.self) ? kMinimumOrbitalBytes : kMinimumStationBytes;
   const std::uint64_t backlog_bytes = estimate_backlog_bytes();
   const WallTime now = agent_.get_wall_time();
-  const std::vector<Contact> contacts =
-      context.plan->list_upcoming_contacts(context.self, now, kSearchedContactCount);
-  if (contacts.empty() || backlog_bytes < minimum_bytes) return;
+  const std::vector<Pass> passes = list_upcoming_passes(*context.plan, context.self, now, kSearchedPassCount);
+  if (passes.empty() || backlog_bytes < minimum_bytes) return;
 
-  const auto contact = std::ranges::find_if(
-      contacts, [&](std::uint64_t size_bytes) { return size_bytes >= minimum_bytes; },
-      compute_buffered_bytes);
-  if (contact == contacts.end()) return timer_.arm_after(contacts.back().end - now);
-  if (contact->start > now + kLeadTime) return timer_.arm_after(contact->start - kLeadTime - now);
-  timer_.arm_after(contact->end - now);
+  const auto pass = std::ranges::find_if(
+      passes, [&](std::uint64_t size_bytes) { return size_bytes >= minimum_bytes; }, compute_buffered_bytes);
+  if (pass == passes.end()) return timer_.arm_after(passes.back().end - now);
+  if (pass->start > now + kLeadTime) return timer_.arm_after(pass->start - kLeadTime - now);
+  timer_.arm_after(pass->end - now);
   // A pass that is under way already uses that memory.
-  if (contact->start > now && !has_space_contact())
-    prefault_memory(std::min(backlog_bytes, compute_buffered_bytes(*contact)));
+  if (pass->start > now && !has_space_contact())
+    prefault_memory(std::min(backlog_bytes, compute_buffered_bytes(*pass)));
 }
 
 bool HeapPrefaulter::has_space_contact() const {

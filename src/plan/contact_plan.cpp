@@ -51,6 +51,54 @@ ContactPlan::ContactPlan(std::uint64_t version, std::vector<Contact> contacts)
       entries.push_back({index, ends_last ? index : entries.back().latest_end_index});
     }
   }
+  index_passes();
+}
+
+void ContactPlan::index_passes() {
+  struct LatestPass {
+    std::size_t pass_index = 0;
+    std::uint32_t last_row_index = 0;
+  };
+  std::vector<PassIndexEntry> passes;
+  std::map<std::pair<NodeId, NodeId>, LatestPass> latest_passes;
+  next_row_indices_.resize(contacts_.size());
+  for (std::uint32_t index = 0; index < contacts_.size(); ++index) {
+    const Contact& row = contacts_[index];
+    const auto [item, is_first] = latest_passes.try_emplace({row.node, row.station});
+    LatestPass& latest = item->second;
+    if (is_first || passes[latest.pass_index].end < row.start) {
+      latest = {passes.size(), index};
+      passes.push_back({index, row.end});
+    } else {
+      next_row_indices_[std::exchange(latest.last_row_index, index)] = index;
+      passes[latest.pass_index].end = std::max(passes[latest.pass_index].end, row.end);
+    }
+  }
+  for (PassIndexEntry pass : passes) {
+    const Contact& row = contacts_[pass.first_row_index];
+    for (const NodeId participant : {row.node, row.station}) {
+      std::vector<PassIndexEntry>& entries = pass_index_[participant];
+      pass.latest_end = entries.empty() ? pass.end : std::max(pass.end, entries.back().latest_end);
+      entries.push_back(pass);
+    }
+  }
+}
+
+std::vector<Contact> ContactPlan::list_upcoming_pass_rows(NodeId participant, WallTime time,
+                                                          std::size_t pass_limit) const {
+  const auto entries = pass_index_.find(participant);
+  if (entries == pass_index_.end()) return {};
+  std::vector<Contact> rows;
+  auto pass = std::ranges::upper_bound(entries->second, time, {}, &PassIndexEntry::latest_end);
+  for (; pass != entries->second.end() && pass_limit > 0; ++pass) {
+    if (pass->end <= time) continue;
+    --pass_limit;
+    rows.push_back(contacts_[pass->first_row_index]);
+    for (std::uint32_t index = next_row_indices_[pass->first_row_index]; index != 0;
+         index = next_row_indices_[index])
+      rows.push_back(contacts_[index]);
+  }
+  return rows;
 }
 
 std::vector<Contact> ContactPlan::list_upcoming_contacts(NodeId participant, WallTime time,

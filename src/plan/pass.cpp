@@ -1,5 +1,7 @@
 #include "plan/pass.h"
 
+#include <cmath>
+
 namespace obt {
 
 std::vector<Pass> group_passes(const ContactPlan& plan) { return group_passes(plan.get_contacts()); }
@@ -22,6 +24,11 @@ std::vector<Pass> group_passes(std::span<const Contact> rows_by_start) {
   return passes;
 }
 
+std::vector<Pass> list_upcoming_passes(const ContactPlan& plan, NodeId participant, WallTime time,
+                                       std::size_t limit) {
+  return group_passes(plan.list_upcoming_pass_rows(participant, time, limit));
+}
+
 std::vector<Contact> list_pass_rows(std::span<const Pass> passes) {
   std::vector<Contact> rows;
   for (const Pass& pass : passes) rows.insert(rows.end(), pass.rows.begin(), pass.rows.end());
@@ -42,6 +49,15 @@ double compute_pass_bytes(const Pass& pass, BitRate Contact::*rate) {
   double size_bytes = 0;
   for (const Contact& row : pass.rows) size_bytes += compute_capacity_bytes(row.*rate, row.end - row.start);
   return size_bytes;
+}
+
+BitRate compute_mean_rate(const Pass& pass, BitRate Contact::*rate) {
+  double bits_per_second = 0;
+  for (const Contact& row : pass.rows) {
+    const double weight = to_seconds(row.end - row.start) / to_seconds(pass.end - pass.start);
+    bits_per_second += weight * static_cast<double>((row.*rate).bits_per_second);
+  }
+  return {static_cast<std::uint64_t>(std::round(bits_per_second))};
 }
 
 }  // namespace obt

@@ -110,7 +110,7 @@ void CapacityModel::learn_from_pass(const Pass& pass) {
   const WallTime heard_until = history.is_open ? pass.end : std::min(pass.end, history.close_time);
   if (heard_until <= heard_from) {
     // Silence is no evidence against a pass that was planned without an uplink.
-    if (pass.rows.front().uplink > BitRate{}) add_sample(availability_, 0);
+    if (compute_mean_rate(pass, &Contact::uplink) > BitRate{}) add_sample(availability_, 0);
     return;
   }
   add_sample(lateness_seconds_, to_seconds(heard_from - pass.start));

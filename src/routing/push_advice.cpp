@@ -9,8 +9,8 @@ namespace {
 
 constexpr double kIngestBytesPerSecond = 500e6;
 constexpr Duration kIngestLatency = 1s;
-constexpr std::size_t kMaximumCandidateRowCount = 4096;
-constexpr std::size_t kMaximumEtaRowCount = 256;
+constexpr std::size_t kMaximumCandidatePassCount = 4096;
+constexpr std::size_t kMaximumEtaPassCount = 256;
 // A push that barely fits, or that has no other pass soon, waits long if its first pass is short or fails.
 constexpr double kShortPassProbability = 0.3;
 constexpr double kShortPassSizeFactor = 1.1;
@@ -30,8 +30,7 @@ class Advisor {
       : cluster_(cluster),
         plan_(plan),
         request_(request),
-        passes_(
-            group_passes(plan.list_upcoming_contacts(request.node, request.now, kMaximumCandidateRowCount))),
+        passes_(list_upcoming_passes(plan, request.node, request.now, kMaximumCandidatePassCount)),
         ingest_time_(kIngestLatency + from_seconds(request.size_bytes / kIngestBytesPerSecond)) {}
 
   // The wait falls while no pass is open, so the best time is just before a pass or at an end of the window.
@@ -64,7 +63,7 @@ class Advisor {
   std::optional<WallTime> compute_eta(WallTime ready_time, double size_bytes) const {
     const std::unique_ptr<Scheduler> scheduler = create_scheduler(cluster_, request_.node);
     scheduler->set_plan(std::make_shared<ContactPlan>(
-        0, plan_.list_upcoming_contacts(request_.node, ready_time, kMaximumEtaRowCount)));
+        0, plan_.list_upcoming_pass_rows(request_.node, ready_time, kMaximumEtaPassCount)));
     const TransferDemand demand{.size_bytes = request_.payload_bytes,
                                 .remaining_bytes = static_cast<std::uint64_t>(size_bytes)};
     return scheduler->compute_schedule(ready_time, Direction::kPush, {&demand, 1}).bookings.front().eta;

@@ -94,7 +94,8 @@ TEST_F(SecondHolderTest, ClaimLapsesWhereItsSecondHolderLacksTheRanges) {
 }
 
 TEST_F(SecondHolderTest, AnotherSecondHolderKeepsItsPartOfTheClaim) {
-  receive_replicated_claim({{Range{0, 1}, kGateway}, {Range{0, 1}, kOtherStation, /*excluded_segments=*/Range{5, 8}}});
+  receive_replicated_claim(
+      {{Range{0, 1}, kGateway}, {Range{0, 1}, kOtherStation, /*excluded_segments=*/Range{5, 8}}});
   receive_claim(kGateway, /*segment_count=*/0);
   EXPECT_EQ(count_replicated_segments(), 5);
 }

@@ -40,6 +40,18 @@ TEST(ContactPlanTest, IndexAgreesWithALinearScan) {
   }
 }
 
+TEST(ContactPlanTest, PassIndexAgreesWithALinearScan) {
+  const ContactPlan plan = create_random_plan();
+  for (NodeId participant = 1; participant <= 11; ++participant) {
+    for (WallTime time = kOrigin; time < kOrigin + 26h; time += 10min) {
+      std::vector<Pass> expected = group_passes(plan.select_contacts(participant));
+      std::erase_if(expected, [&](const Pass& pass) { return pass.end <= time; });
+      expected.resize(std::min<std::size_t>(expected.size(), 5));
+      ASSERT_EQ(list_upcoming_passes(plan, participant, time, 5), expected);
+    }
+  }
+}
+
 TEST(ContactPlanTest, EncodesExactlyInFewBytes) {
   const ContactPlan plan = create_random_plan();
   const Bytes bytes = encode_plan(plan);

@@ -1,5 +1,7 @@
 #include "push/sink/ground_survey.h"
 
+#include "plan/pass.h"
+
 namespace obt {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr Duration kRepeatInterval = 1s;
 constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
 constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
-constexpr std::size_t kMaximumSearchedContacts = 256;
+constexpr std::size_t kMaximumSearchedPasses = 256;
 
 }  // namespace
 
@@ -105,10 +107,10 @@ bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& h
       is_silence_older ? header.recorded_time : now - silence - kSilenceDetectionDelay;
   const WallTime start_time =
       header.start_time < std::max(header.recorded_time, kEarliestSetClock) ? now : header.start_time;
-  const std::vector<Contact> contacts = context_.plan->list_upcoming_contacts(
-      orbital_node, std::max(silence_start, header.recorded_time), kMaximumSearchedContacts);
-  return std::ranges::any_of(contacts, [&](const Contact& contact) {
-    return contact.station == station && contact.start > header.recorded_time && contact.end <= start_time;
+  const std::vector<Pass> passes = list_upcoming_passes(
+      *context_.plan, orbital_node, std::max(silence_start, header.recorded_time), kMaximumSearchedPasses);
+  return std::ranges::any_of(passes, [&](const Pass& pass) {
+    return pass.station == station && pass.start > header.recorded_time && pass.end <= start_time;
   });
 }
 

@@ -1,5 +1,6 @@
 #include "push/source/chain_writer.h"
 
+#include "plan/pass.h"
 #include "store/node_records.h"
 
 namespace obt {
@@ -11,7 +12,7 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kMaximumPassCheckInterval = 30s;  // The plan may change, and the wall clock may step.
 // After this many passes without a push, only those that reach no gateway are recorded.
 constexpr std::size_t kMaximumIdlePassCount = 100;
-constexpr std::size_t kCheckedContactCount = 16;
+constexpr std::size_t kCheckedPassCount = 16;
 
 }  // namespace
 
@@ -82,14 +83,13 @@ void ChainWriter::record_passes() {
   pass_timer_.arm_after(kMaximumPassCheckInterval);
   const WallTime since = std::min(std::exchange(pass_check_time_, now), now);
   bool is_record_due = durability_ != Durability::kUnwritten && now < record_.recorded_time;
-  for (const Contact& contact :
-       context_.plan->list_upcoming_contacts(context_.self, since, kCheckedContactCount)) {
-    const WallTime midpoint = contact.start + (contact.end - contact.start) / 2;
+  for (const Pass& pass : list_upcoming_passes(*context_.plan, context_.self, since, kCheckedPassCount)) {
+    const WallTime midpoint = pass.start + (pass.end - pass.start) / 2;
     if (midpoint > now) {
       pass_timer_.arm_after(std::min(midpoint - now, kMaximumPassCheckInterval));
     } else if (midpoint > since) {
       is_record_due |=
-          ++idle_pass_count_ <= kMaximumIdlePassCount || gateway_times_[contact.station] < contact.start;
+          ++idle_pass_count_ <= kMaximumIdlePassCount || gateway_times_[pass.station] < pass.start;
     }
   }
   if (is_record_due) store_lineage();
