@@ -286,7 +286,7 @@ paths:
       summary: Make a station hand over its data and take no new custody.
       parameters: [{name: cancel, in: query, schema: {type: boolean, default: false}}]
       responses:
-        "200": {description: "`node`, `draining` and `remaining_bytes`", content: {application/json: {}}}
+        "200": {description: "`node`, `draining` and `remaining_bytes`; `pending` until the archive has recorded the drain", content: {application/json: {}}}
         default: *error
   /v1/inhibit:
     post:

@@ -31,6 +31,8 @@ class ReplyList {
     callback_ = callback;
   }
 
+  std::optional<Error> error;  // The request's thread reads it once the list is complete.
+
  private:
   std::vector<TransferStatus> statuses_;
   std::size_t pending_count_ = 0;
@@ -75,7 +77,12 @@ bool submit_item(const ApiCall& call, const BatchItem& item, const std::shared_p
   if (!item.content) {
     call.node.get_catalog().load_idempotency_key(item.submission.idempotency_key);
     call.node.run_on_engine([&](Engine& engine) {
-      engine.submit_pull(item.destination, item.submission, ReplyList::append_slot(replies));
+      const StatusCallback callback = ReplyList::append_slot(replies);
+      engine.submit_pull(item.destination, item.submission, callback,
+                         [replies, callback](const Error& error) {
+                           replies->error = error;
+                           callback({});
+                         });
     });
     return may_miss_deadline;
   }
@@ -97,8 +104,10 @@ HttpResponse submit_batch(const ApiCall& call) {
   const std::vector<BatchItem> items = parse_items(call);
   const auto replies = std::make_shared<ReplyList>();
   const auto wait_for_replies = [&] {
-    return call.node.call_engine<std::vector<TransferStatus>>(
+    auto statuses = call.node.call_engine<std::vector<TransferStatus>>(
         [&](Engine&, const auto& callback) { replies->call_when_complete(callback); });
+    if (replies->error) throw Error(*replies->error);
+    return statuses;
   };
   for (const BatchItem& item : items) {
     // A refusal ends the batch. Otherwise a retry could accept that item after its successors.

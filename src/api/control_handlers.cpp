@@ -33,8 +33,9 @@ HttpResponse abandon_transfer(const ApiCall& call) {
   const bool targets_predecessors = get_boolean_parameter(call.query, "predecessors");
   if (call.get_transfer().is_missing && !targets_predecessors) return delete_file(call);
   const TransferId id = call.get_transfer().id;
-  auto status = call.node.call_engine<TransferStatus>([&](Engine& engine, const auto& callback) {
-    targets_predecessors ? engine.abandon_predecessors(id, callback) : engine.abandon_transfer(id, callback);
+  auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
+    targets_predecessors ? engine.abandon_predecessors(id, callbacks...)
+                         : engine.abandon_transfer(id, callbacks...);
   });
   if (!is_final(status.state)) {
     status = call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status);
@@ -47,8 +48,8 @@ HttpResponse abandon_transfer(const ApiCall& call) {
 HttpResponse set_priority(const ApiCall& call) {
   const TransferId id = call.get_transfer().id;
   const auto priority = parse_parameter(call.query, "priority", parse_integer<std::int32_t>);
-  const auto status = call.node.call_engine<TransferStatus>(
-      [&](Engine& engine, const auto& callback) { engine.set_priority(id, priority, callback); });
+  const auto status = call.request_status(
+      [&](Engine& engine, const auto&... callbacks) { engine.set_priority(id, priority, callbacks...); });
   spdlog::info("event=priority_requested id={} priority={}", to_string(id), priority);
   return make_json_response(describe_transfer(status, call.get_name_lookup()));
 }
@@ -83,17 +84,20 @@ HttpResponse decommission_node(const ApiCall& call) {
   if (node == kNoNode) throw Error(ErrorCode::kInvalidArgument, "the parameter node is required");
   const auto error = call.node.call_engine<std::optional<Error>>(
       [&](Engine& engine, const auto& callback) { engine.decommission_node(node, callback); });
-  if (error) throw Error(ErrorCode::kUnavailable, "the object store did not record it: {}", error->what());
+  if (error) throw Error(*error);
   return make_json_response({{"node", call.get_name_lookup()(node)}, {"decommissioned", true}});
 }
 
 HttpResponse set_draining(const ApiCall& call) {
   const bool is_draining = !get_boolean_parameter(call.query, "cancel");
-  call.node.run_on_engine([&](Engine& engine) { engine.set_draining(is_draining); });
+  bool is_pending = false;
+  call.node.run_on_engine([&](Engine& engine) { is_pending = engine.set_draining(is_draining); });
   const NodeSummary summary = call.get_snapshot().nodes.front();
-  return make_json_response({{"node", call.node.get_self().name},
-                             {"draining", is_draining},
-                             {"remaining_bytes", summary.used_bytes - summary.evictable_bytes}});
+  Json document{{"node", call.node.get_self().name},
+                {"draining", is_draining},
+                {"remaining_bytes", summary.used_bytes - summary.evictable_bytes}};
+  if (is_pending) document["pending"] = true;
+  return make_json_response(document);
 }
 
 }  // namespace obt

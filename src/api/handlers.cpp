@@ -28,6 +28,14 @@ NodeSnapshot ApiCall::get_snapshot() const {
       [](Engine& engine, const auto& callback) { callback(engine.get_snapshot()); });
 }
 
+TransferStatus ApiCall::request_status(
+    const std::function<void(Engine&, StatusCallback, ErrorCallback)>& operation) const {
+  auto reply = node.call_engine<std::variant<TransferStatus, Error>>(
+      [&](Engine& engine, const auto& callback) { operation(engine, callback, callback); });
+  if (const Error* error = std::get_if<Error>(&reply)) throw Error(*error);
+  return std::get<TransferStatus>(std::move(reply));
+}
+
 void ApiCall::wait_until_caught_up() const {
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     const NodeSnapshot snapshot = get_snapshot();

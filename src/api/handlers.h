@@ -19,6 +19,9 @@ struct ApiCall {
   std::string id_text;  // The {id} of the path.
 
   NodeSnapshot get_snapshot() const;
+  // Runs `operation` on the engine. Returns the status, or throws the error, that it calls back with.
+  TransferStatus request_status(
+      const std::function<void(Engine&, StatusCallback, ErrorCallback)>& operation) const;
   void wait_until_caught_up() const;  // Throws kUnavailable after a timeout.
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.

@@ -75,8 +75,9 @@ HttpResponse pull_shard(const ApiCall& call) {
   const Submission submission = parse_submission(call.query);
   const NodeId destination = get_pull_destination(call);
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
-  const auto status = call.node.call_engine<TransferStatus>(
-      [&](Engine& engine, const auto& callback) { engine.submit_pull(destination, submission, callback); });
+  const auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
+    engine.submit_pull(destination, submission, callbacks...);
+  });
   check_pull_reply(status, submission, destination);
   return make_submission_response(call, status);
 }

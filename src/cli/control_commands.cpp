@@ -53,10 +53,13 @@ ExitStatus run_drain(ClientSession& session, const DrainOptions& options) {
   const MonotonicTime deadline = parse_wait_deadline(options.timeout);
   const bool should_wait = (options.should_wait || !options.timeout.empty()) && !options.should_cancel;
   Json result = session.client.post_json("/v1/drain", query);
-  const auto is_waiting = [&] { return should_wait && result["remaining_bytes"] != 0; };
+  const auto is_waiting = [&] {
+    return should_wait && (result["remaining_bytes"] != 0 || result.contains("pending"));
+  };
   if (is_waiting()) {
     fmt::print(stderr,
-               "Waiting for an archive node to take {}. `obt status` gives the reason for each transfer.\n",
+               "Waiting for an archive node to take {} and record the drain. `obt status` gives the reason "
+               "for each transfer.\n",
                format_bytes(result["remaining_bytes"]));
   }
   while (is_waiting() && std::chrono::steady_clock::now() < deadline) {

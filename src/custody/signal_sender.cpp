@@ -101,9 +101,9 @@ std::map<NodeId, Duration> SignalSender::measure_silences(std::span<const NodeId
   std::map<NodeId, Duration> silences;
   for (const NodeId node : nodes) {
     if (peers_.is_open(node)) continue;
-    const bool is_gone =
+    const bool is_decommissioned =
         context_.cluster.find_node(node) == nullptr || context_.policy->is_decommissioned(node);
-    silences[node] = is_gone ? Duration::max() : peers_.get_observed_silence(node);
+    silences[node] = is_decommissioned ? Duration::max() : peers_.get_observed_silence(node);
   }
   return silences;
 }

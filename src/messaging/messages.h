@@ -58,6 +58,17 @@ struct Envelope {
   OBT_FIELDS(origin, destination, origin_boot_id, is_posted, message, tag)
 };
 
+enum class ServiceState { kInService, kDrained, kDecommissioned, kMaximum = kDecommissioned };
+
+// Whether a node may hold data that others must wait for. The highest version counts.
+struct ServiceRecord {
+  ServiceState state = ServiceState::kInService;
+  std::uint64_t version = 0;
+
+  bool operator==(const ServiceRecord&) const = default;
+  OBT_FIELDS(state, version)
+};
+
 struct PeerStatus {
   static constexpr MessageType kType = MessageType::kPeerStatus;
   std::uint64_t credit_units = 0;  // Units are kLoadUnitBytes.
@@ -73,8 +84,11 @@ struct PeerStatus {
   // From gateways only.
   bool cannot_publish = false;
 
+  // Of the station in a ground contact: what it claims, or from the gateway what the command log has.
+  std::optional<ServiceRecord> service;
+
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate, processed_work_count)
+             replication_rate, processed_work_count, service)
 };
 
 struct StatusRequest {

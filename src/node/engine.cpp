@@ -83,13 +83,17 @@ class NodeEngine final : public Engine {
     get_push_intake().cancel_push(writer);
   }
 
-  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override {
-    get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback));
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback) override {
+    get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback),
+                                     std::move(error_callback));
   }
-  void abandon_transfer(const TransferId& id, StatusCallback callback) override {
-    get_endpoint("abandon").abandon_transfer(id, std::move(callback));
+  void abandon_transfer(const TransferId& id, StatusCallback callback,
+                        ErrorCallback error_callback) override {
+    get_endpoint("abandon").abandon_transfer(id, std::move(callback), std::move(error_callback));
   }
-  void abandon_predecessors(const TransferId& id, StatusCallback callback) override {
+  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+                            ErrorCallback error_callback) override {
     const std::optional<TransferStatus> status = catalog_.find_status(id);
     if (status && !is_final(status->state) && status->direction == Direction::kPush && !status->position) {
       throw Error(
@@ -98,13 +102,14 @@ class NodeEngine final : public Engine {
           "0.2.0; abandon its predecessors by their ids",
           to_string(id));
     }
-    get_endpoint("abandon").abandon_predecessors(id, std::move(callback));
+    get_endpoint("abandon").abandon_predecessors(id, std::move(callback), std::move(error_callback));
   }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));
   }
-  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override {
-    get_endpoint("priority").set_priority(id, priority, std::move(callback));
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                    ErrorCallback error_callback) override {
+    get_endpoint("priority").set_priority(id, priority, std::move(callback), std::move(error_callback));
   }
 
   void load_plan(const SharedPlan& plan, const PlanIssuer::LoadCallback& callback) override {
@@ -121,8 +126,8 @@ class NodeEngine final : public Engine {
     if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");
     archive_monitor_->accept_store(std::move(completion));
   }
-  void set_draining(bool is_draining) override {
-    get_role<StationRole>("drain", "a station").set_draining(is_draining);
+  bool set_draining(bool is_draining) override {
+    return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
   void set_inhibited(bool is_inhibited, std::function<void()> callback) override {
     if (agent_.context.is_gateway(agent_.context.self))

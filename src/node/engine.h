@@ -61,14 +61,18 @@ class Engine {
   virtual void cancel_push(const std::shared_ptr<PushWriter>& writer) = 0;
 
   // On an orbital node, orbital_node is the node itself. On an archive node, this orders a shard for it.
-  virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) = 0;
+  virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                           ErrorCallback error_callback) = 0;
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
-  virtual void abandon_transfer(const TransferId& id, StatusCallback callback) = 0;
+  virtual void abandon_transfer(const TransferId& id, StatusCallback callback,
+                                ErrorCallback error_callback) = 0;
   // Abandons whatever is not final before the transfer in its stream. The transfer itself continues.
-  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback) = 0;
+  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback,
+                                    ErrorCallback error_callback) = 0;
   // Archive nodes only. Completes with the error of the object store, if any.
   virtual void decommission_node(NodeId node, EventLoop::Completion completion) = 0;
-  virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) = 0;
+  virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                            ErrorCallback error_callback) = 0;
   // Archive nodes only. Calls back with the new plan's version, or with nullopt if it cannot be ordered after
   // the fleet's plan, because neither the store nor a station is reachable.
   virtual void load_plan(const SharedPlan& plan,
@@ -79,7 +83,8 @@ class Engine {
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
-  virtual void set_draining(bool is_draining) = 0;
+  // Returns whether the gateways have yet to record that it is drained.
+  virtual bool set_draining(bool is_draining) = 0;
   // Stops or resumes all transmissions on space links at once, and calls back when that is durable.
   virtual void set_inhibited(bool is_inhibited, std::function<void()> callback) = 0;
   // Call it after nodes were added to the ClusterConfig that the environment refers to.

@@ -3,12 +3,6 @@
 #include "push/relay/survey_responder.h"
 
 namespace obt {
-namespace {
-
-constexpr Duration kForwardedCommandTimeout = 5s;
-constexpr Duration kForwardedCommandPollInterval = 50ms;
-
-}  // namespace
 
 GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
@@ -17,7 +11,9 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, services.encoder_thread_count),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
                catalog_, services.passes),
-      decommissions_(agent_.context, agent_.peers, archive.get_object_store()),
+      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems,
+                   *archive.get_object_store()),
+      decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
       indexer_(agent_.context.loop, agent_.context.problems, catalog_, archive.get_object_store()),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
                    catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_, indexer_),
@@ -30,22 +26,32 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              archive.get_object_store()),
       pulls_(
           agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
-          sources_, shards_,
+          sources_, shards_, command_log_,
           [this](NodeId node, const BootId& boot_id) {
             return chains_.is_history_known(node, boot_id) ? std::nullopt
                                                            : std::optional(chains_.explain_wait(node));
           },
           std::bind_front(&ArchiveMonitor::has_remembered_archive, &archive_monitor_)),
-      commands_(agent_.context, agent_.peers, agent_.router, agent_.ledger,
+      commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_) {
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
-  sources_.report_observers.add_observer(std::bind_front(&CommandDispatcher::send_commands, &commands_));
+  connect_commands();
   connect_pushes();
   connect_pulls();
+}
+
+void GatewayRole::connect_commands() {
+  executor_.predecessor_observers.add_observer([this](CustodyEntry& entry) {
+    entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
+                                        : pulls_.abandon_predecessors(entry);
+  });
+  command_log_.service_observers.add_observer(
+      [this](const std::string&) { agent_.signals.broadcast_status(); });
+  decommissions_.change_observers.add_observer([this] { pulls_.handle_decommission_change(); });
 }
 
 void GatewayRole::connect_pushes() {
@@ -70,11 +76,6 @@ void GatewayRole::connect_pushes() {
   publication_.missing_base_observers.add_observer(
       std::bind_front(&BaseTracker::handle_missing_base, &bases_));
   sources_.report_observers.add_observer(std::bind_front(&BaseTracker::send_requests, &bases_));
-  agent_.router.add_handler<PredecessorAbandonment>(
-      [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
-        CustodyEntry* entry = agent_.ledger.find_entry(message.id);
-        if (entry != nullptr && agent_.context.is_gateway(origin.node)) apply_predecessor_abandonment(*entry);
-      });
 }
 
 void GatewayRole::connect_pulls() {
@@ -114,72 +115,38 @@ void GatewayRole::connect_pulls() {
   archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
 }
 
-void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {
+void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                              ErrorCallback error_callback) {
   if (!agent_.context.is_orbital(orbital_node)) {
     throw Error(ErrorCode::kInvalidArgument, "{} is not an orbital node",
                 agent_.context.get_name(orbital_node));
   }
   Manifest request = factory_.create_manifest(orbital_node, Direction::kPull, submission);
   if (statuses_.reply_if_repeated(submission, callback)) return;
-  pulls_.submit_ground_request(std::move(request), submission.idempotency_key, std::move(callback));
+  pulls_.submit_ground_request(std::move(request), submission.idempotency_key, std::move(callback),
+                               std::move(error_callback));
 }
 
-void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback) {
-  if (forward_to_owner(id, {.is_abandonment_requested = true}, callback)) return;
-  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) {
-    entry->is_abandonment_requested = true;
-    agent_.ledger.save_entry(*entry);
-    agent_.ledger.raise_event(*entry, EntryEvent::kRequestChanged);
-    const bool is_decidable = entry->manifest || failures_.has_source_lost(*entry);
-    if (entry->direction == Direction::kPush && is_decidable)
-      return statuses_.reply_when_final(id, std::move(callback));
-  }
-  statuses_.reply_when_durable(id, std::move(callback));
+void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback,
+                                   ErrorCallback error_callback) {
+  executor_.submit_command({CommandType::kAbandon, id}, std::move(callback), std::move(error_callback));
 }
 
-void GatewayRole::abandon_predecessors(const TransferId& id, StatusCallback callback) {
-  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) apply_predecessor_abandonment(*entry);
-  for (const NodeId gateway : agent_.peers.get_open_gateways())
-    agent_.router.send_message(gateway, PredecessorAbandonment{id});
-  statuses_.reply_when_durable(id, std::move(callback));
+void GatewayRole::abandon_predecessors(const TransferId& id, StatusCallback callback,
+                                       ErrorCallback error_callback) {
+  executor_.submit_command({CommandType::kAbandonPredecessors, id}, std::move(callback),
+                           std::move(error_callback));
 }
 
-void GatewayRole::apply_predecessor_abandonment(CustodyEntry& entry) {
-  entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
-                                      : pulls_.abandon_predecessors(entry);
+void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                               ErrorCallback error_callback) {
+  executor_.submit_command({CommandType::kSetPriority, id, priority}, std::move(callback),
+                           std::move(error_callback));
 }
 
-void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) {
-  if (forward_to_owner(id, {.requested_priority = priority}, callback)) return;
-  if (CustodyEntry* entry = agent_.ledger.find_entry(id)) {
-    entry->requested_priority = priority;
-    agent_.ledger.save_entry(*entry);
-    agent_.ledger.raise_event(*entry, EntryEvent::kRequestChanged);
-  }
-  statuses_.reply_when_durable(id, std::move(callback));
-}
-
-bool GatewayRole::forward_to_owner(const TransferId& id, TransferCommand command,
-                                   const StatusCallback& callback) {
-  const std::optional<TransferStatus> status = catalog_.find_status(id);
-  if (!status || is_final(status->state) || get_gateway(status->orbital_node) == agent_.context.self)
-    return false;
-  command.manifest.id = id;
-  agent_.router.send_message(get_gateway(status->orbital_node), CommandList{{command}});
-  reply_when_applied(command, *status, agent_.get_time() + kForwardedCommandTimeout, callback);
-  return true;
-}
-
-// Waits for the owner's mirrored status to show the command.
-void GatewayRole::reply_when_applied(const TransferCommand& command, const TransferStatus& previous_status,
-                                     MonotonicTime expiry, const StatusCallback& callback) {
-  const TransferStatus status = catalog_.find_status(command.manifest.id).value_or(previous_status);
-  const bool is_applied = command.requested_priority
-                              ? status.priority == command.requested_priority
-                              : status.reason.code == ReasonCode::kAbandonmentRequested;
-  if (is_final(status.state) || is_applied || agent_.get_time() >= expiry) return callback(status);
-  agent_.context.loop.schedule_callback(agent_.get_time() + kForwardedCommandPollInterval,
-                                        [=, this] { reply_when_applied(command, status, expiry, callback); });
+void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
+  if (agent_.context.is_station(peer))
+    status.service = command_log_.get_service(agent_.context.get_name(peer));
 }
 
 std::vector<NodeSummary> GatewayRole::list_summaries() const {

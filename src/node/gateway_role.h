@@ -13,6 +13,7 @@
 #include "push/sink/recovered_files.h"
 #include "status/fleet_mirror.h"
 #include "transfer/command_dispatcher.h"
+#include "transfer/command_executor.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -21,13 +22,16 @@ class GatewayRole final : public TransferEndpoint {
  public:
   GatewayRole(const RoleServices& services, Archive& archive);
 
-  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override;
-  void abandon_transfer(const TransferId& id, StatusCallback callback) override;
-  void abandon_predecessors(const TransferId& id, StatusCallback callback) override;
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback) override;
+  void abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback error_callback) override;
+  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+                            ErrorCallback error_callback) override;
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }
-  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                    ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
   bool is_catching_up() const override {
     return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs() ||
@@ -41,10 +45,11 @@ class GatewayRole final : public TransferEndpoint {
   std::uint64_t get_credit_bytes(NodeId) const override {
     return agent_.context.store.get_available_disk_bytes();
   }
+  void complete_status(NodeId peer, PeerStatus& status) const override;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
     rebuilder_.complete_claim(entry, recipient, claim);
   }
-  bool is_decommissioned(NodeId node) const override { return decommissions_.is_gone(node); }
+  bool is_decommissioned(NodeId node) const override { return decommissions_.is_decommissioned(node); }
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const override;
   SendRank get_rank(const CustodyEntry& entry, NodeId peer) const override {
@@ -57,11 +62,7 @@ class GatewayRole final : public TransferEndpoint {
   void offer_to_owner(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
-  void apply_predecessor_abandonment(CustodyEntry& entry);
-  // If another gateway owns the pending transfer, passes the command to it, replies and returns true.
-  bool forward_to_owner(const TransferId& id, TransferCommand command, const StatusCallback& callback);
-  void reply_when_applied(const TransferCommand& command, const TransferStatus& previous_status,
-                          MonotonicTime expiry, const StatusCallback& callback);
+  void connect_commands();
 
   // In gateway_status.cpp.
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
@@ -84,6 +85,7 @@ class GatewayRole final : public TransferEndpoint {
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardServer shards_;
   SourceTracker sources_;
+  CommandLog command_log_;
   DecommissionList decommissions_;
   FailureDetector failures_{agent_.context, agent_.peers, agent_.ledger, agent_.claims,
                             agent_.auditor, sources_,     decommissions_};
@@ -109,6 +111,7 @@ class GatewayRole final : public TransferEndpoint {
       agent_.context, agent_.peers, agent_.ledger, catalog_, shards_.get_object_store(), [this] {
         return is_catching_up();
       }};
+  CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
   CommandDispatcher commands_;
   FleetMirror mirror_;
   LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,

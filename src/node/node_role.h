@@ -35,10 +35,14 @@ class NodeRole : public CustodyPolicy {
 // The operations that users have on both ends of a transfer. See Engine.
 class TransferEndpoint : public NodeRole {
  public:
-  virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) = 0;
-  virtual void abandon_transfer(const TransferId& id, StatusCallback callback) = 0;
-  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback) = 0;
-  virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) = 0;
+  virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                           ErrorCallback error_callback) = 0;
+  virtual void abandon_transfer(const TransferId& id, StatusCallback callback,
+                                ErrorCallback error_callback) = 0;
+  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback,
+                                    ErrorCallback error_callback) = 0;
+  virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                            ErrorCallback error_callback) = 0;
 };
 
 }  // namespace obt

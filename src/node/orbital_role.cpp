@@ -22,7 +22,9 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
   agent_.router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList& list) {
     if (!agent_.context.is_gateway(origin.node)) return;
-    for (const auto& [id, reason] : std::exchange(push_failures_, {})) statuses_.schedule_update(id);
+    if (!list.is_partial) {
+      for (const auto& [id, reason] : std::exchange(push_failures_, {})) statuses_.schedule_update(id);
+    }
     for (const TransferCommand& command : list.commands) handle_command(command);
   });
   agent_.claims.signal_observers.add_observer(
@@ -30,7 +32,8 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) { statuses_.schedule_updates(); });
 }
 
-void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) {
+void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                              ErrorCallback) {
   if (orbital_node != agent_.context.self) {
     throw Error(ErrorCode::kInvalidArgument, "only an archive node can request a pull for node {}",
                 agent_.context.get_name(orbital_node));
@@ -38,7 +41,7 @@ void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission,
   inbox_.submit_pull(submission, callback);
 }
 
-void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback) {
+void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback) {
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   const bool is_open = entry != nullptr && !entry->is_closed();
   if (is_open && entry->direction == Direction::kPull) {
@@ -51,7 +54,7 @@ void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback
 }
 
 // The archive abandons the pushes that this disk lacks.
-void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback callback) {
+void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback callback, ErrorCallback) {
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   if (entry == nullptr || entry->is_closed()) return statuses_.reply_when_durable(id, std::move(callback));
   std::vector<CustodyEntry*> predecessors;
@@ -82,7 +85,8 @@ void OrbitalRole::abandon_push(CustodyEntry& entry) {
   agent_.ledger.release_payload(entry);
 }
 
-void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) {
+void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                               ErrorCallback) {
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   if (entry != nullptr && !entry->is_closed()) {
     registry_.revise_manifest(*entry, [&](Manifest& manifest) { manifest.priority = priority; });
@@ -141,11 +145,13 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
     return;
   CustodyEntry* entry = agent_.ledger.find_entry(manifest.id);
   if (entry == nullptr || entry->is_closed()) return;
+  push_failures_.erase(entry->id);
   if (entry->direction == Direction::kPush && command.failure) push_failures_[entry->id] = *command.failure;
   statuses_.schedule_update(entry->id);
   // A command that waited in a mailbox must not undo a later change.
   if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {
-    set_priority(entry->id, *command.requested_priority, [](const TransferStatus&) {});
+    set_priority(
+        entry->id, *command.requested_priority, [](const TransferStatus&) {}, nullptr);
   }
   if (command.is_abandonment_requested && entry->direction == Direction::kPull) inbox_.abandon_pull(*entry);
 }

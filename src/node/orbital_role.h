@@ -19,10 +19,13 @@ class OrbitalRole final : public TransferEndpoint {
   explicit OrbitalRole(const RoleServices& services);
 
   PushIntake& get_push_intake() { return intake_; }
-  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback) override;
-  void abandon_transfer(const TransferId& id, StatusCallback callback) override;
-  void abandon_predecessors(const TransferId& id, StatusCallback callback) override;
-  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback) override;
+  void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
+                   ErrorCallback error_callback) override;
+  void abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback error_callback) override;
+  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+                            ErrorCallback error_callback) override;
+  void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
+                    ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
 
  private:

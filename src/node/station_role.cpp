@@ -45,6 +45,12 @@ StationRole::StationRole(const RoleServices& services)
   });
 }
 
+bool StationRole::set_draining(bool is_draining) {
+  forwarder_.set_draining(is_draining);
+  drain_.set_draining(is_draining);
+  return drain_.is_drain_pending();
+}
+
 std::vector<NodeSummary> StationRole::list_summaries() const {
   NodeSummary summary = summarize_storage(agent_.context, agent_.storage);
   summary.push_backlog_bytes = forwarder_.get_backlog_bytes();
@@ -52,11 +58,15 @@ std::vector<NodeSummary> StationRole::list_summaries() const {
 }
 
 std::uint64_t StationRole::get_acceptable_bytes(NodeId peer, Direction direction) const {
-  if (forwarder_.is_draining() && direction == Direction::kPush) return 0;
+  if ((forwarder_.is_draining() || drain_.is_out_of_service()) && direction == Direction::kPush) return 0;
   const std::uint64_t obtainable_bytes = agent_.storage.get_obtainable_bytes();
   if (direction == Direction::kPull || agent_.context.is_orbital(peer)) return obtainable_bytes;
   return std::min(obtainable_bytes, subtract_saturating(forwarder_.get_pinnable_bytes(),
                                                         agent_.context.store.get_pending_bytes()));
+}
+
+bool StationRole::admit_manifest(const Manifest& manifest) {
+  return !drain_.is_out_of_service() || is_pull_reply(manifest);
 }
 
 bool StationRole::admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) {
@@ -73,6 +83,7 @@ std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
 
 void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.gateway = get_gateway(peer);
+  if (agent_.context.is_gateway(peer)) status.service = drain_.get_report();
   status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
   BitRate rate = replicator_.get_saturated_rate();
   for (const NodeId gateway : agent_.peers.get_open_gateways()) {

@@ -5,6 +5,7 @@
 
 #include "node/node_role.h"
 #include "pull/cache/shard_cache.h"
+#include "push/relay/drain_reporter.h"
 #include "push/relay/push_forwarder.h"
 #include "push/relay/signal_merger.h"
 
@@ -14,11 +15,11 @@ class StationRole final : public NodeRole {
  public:
   explicit StationRole(const RoleServices& services);
 
-  void set_draining(bool is_draining) { forwarder_.set_draining(is_draining); }
+  bool set_draining(bool is_draining);  // See Engine.
   std::vector<NodeSummary> list_summaries() const override;
 
  private:
-  bool admit_manifest(const Manifest&) override { return true; }
+  bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
   bool is_released(const TransferId& id) const override { return released_ids_.contains(id); }
   std::uint64_t get_credit_bytes(NodeId peer) const override;
@@ -52,6 +53,8 @@ class StationRole final : public NodeRole {
                          agent_.router,  agent_.ledger, agent_.flows};
   PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
                            agent_.receiver, agent_.flows, topology_,     replicator_};
+  DrainReporter drain_{agent_.context, agent_.peers,   agent_.ledger,
+                       agent_.storage, agent_.signals, forwarder_.is_draining()};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardCache shard_cache_{agent_.context, agent_.peers,   agent_.router, agent_.ledger,
                           agent_.storage, agent_.signals, replies_,      demands_};

@@ -22,12 +22,12 @@ void TicketQueue::remove_ticket(const TransferId& id) {
   if (const auto ticket = tickets_.extract(id)) ids_by_number_.erase({ticket.mapped().number, id});
 }
 
-std::optional<TransferId> TicketQueue::take_next_pull(const PullPredicate& has_had_turn) {
+std::optional<TransferId> TicketQueue::take_next_pull(const PullPredicate& is_dequeued) {
   const std::optional<TransferId> id = find_first_pull();
   if (!id) return std::nullopt;
   const Ticket& ticket = tickets_.at(*id);
   if (ticket.previous_number > last_number_ || ticket.number <= last_number_) return std::nullopt;
-  if (ticket.previous_request && !has_had_turn(*ticket.previous_request)) return std::nullopt;
+  if (ticket.previous_request && !is_dequeued(*ticket.previous_request)) return std::nullopt;
   last_number_ = ticket.number;
   remove_ticket(*id);
   return id;

@@ -19,8 +19,8 @@ class TicketQueue {
   void remove_ticket(const TransferId& id);
   // Removes and returns the pull whose turn has come. A ticket that the queue has already passed stops it,
   // until the archive reports that pull's outcome or gives it a higher number.
-  // A restored store repeats numbers, so has_had_turn must also hold for the pull that the ticket follows.
-  std::optional<TransferId> take_next_pull(const PullPredicate& has_had_turn);
+  // A restored store repeats numbers, so is_dequeued must also hold for the pull that the ticket follows.
+  std::optional<TransferId> take_next_pull(const PullPredicate& is_dequeued);
 
   bool contains(const TransferId& id) const { return tickets_.contains(id); }
   std::uint64_t get_number(const TransferId& id) const { return tickets_.at(id).number; }

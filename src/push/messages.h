@@ -45,14 +45,6 @@ struct SurveyReply {
   OBT_FIELDS(nonce, orbital_node, manifests, last_id)
 };
 
-// From a gateway to the push's owner: an operator has abandoned its predecessors.
-struct PredecessorAbandonment {
-  static constexpr MessageType kType = MessageType::kPredecessorAbandonment;
-  TransferId id;
-
-  OBT_FIELDS(id)
-};
-
 // From a gateway to an orbital node: the store has lost the base of push `id`.
 struct BaseRequest {
   static constexpr MessageType kType = MessageType::kBaseRequest;

@@ -41,6 +41,7 @@ std::string_view to_string(ReasonCode code) {
     case kBaseLost: return "base_lost";
     case kOutOfOrder: return "out_of_order";
     case kTransmitterInhibited: return "transmitter_inhibited";
+    case kNodeDecommissioned: return "node_decommissioned";
     case kUnknown: break;
   }
   // clang-format on

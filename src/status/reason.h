@@ -43,7 +43,8 @@ enum class ReasonCode {
   kBaseLost,
   kOutOfOrder,
   kTransmitterInhibited,
-  kMaximum = kTransmitterInhibited,
+  kNodeDecommissioned,
+  kMaximum = kNodeDecommissioned,
 };
 
 std::string_view to_string(ReasonCode code);

@@ -21,6 +21,9 @@ struct Submission {
 };
 
 using StatusCallback = std::function<void(const TransferStatus&)>;
+// Runs instead of a StatusCallback if it is unknown whether the request will take effect. It is safe to
+// repeat.
+using ErrorCallback = std::function<void(const Error&)>;
 // A status instead of a writer means that the push is refused, or that its idempotency key is known.
 using PushStart = std::variant<std::shared_ptr<PushWriter>, TransferStatus>;
 

@@ -1,103 +1,80 @@
 #include "transfer/command_dispatcher.h"
 
-#include <ranges>
-
 namespace obt {
 namespace {
 
-constexpr Duration kPostDelay = 20ms;
-constexpr Duration kRepeatInterval = 3s;
+constexpr Duration kSendDelay = 20ms;
+constexpr Duration kVerdictInterval = 3s;
 
 }  // namespace
 
-CommandDispatcher::CommandDispatcher(NodeContext& context, PeerTable& peers, MessageRouter& router,
-                                     Ledger& ledger, FailureLookup find_failure)
-    : context_(context),
-      peers_(peers),
-      router_(router),
+CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                                     SourceTracker& sources, FailureLookup find_failure)
+    : router_(router),
       ledger_(ledger),
-      find_failure_(std::move(find_failure)) {
+      sources_(sources),
+      find_failure_(std::move(find_failure)),
+      poster_(peers, router),
+      commands_(loop, {kMaximumCommandsPerMessage, kSendDelay, MailboxPoster::kRefreshInterval},
+                std::bind_front(&CommandDispatcher::send_commands, this)),
+      verdicts_(loop, {kMaximumCommandsPerMessage, kSendDelay, kVerdictInterval},
+                std::bind_front(&CommandDispatcher::send_verdicts, this)) {
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&CommandDispatcher::update_command, this));
-  ledger_.release_observers.add_observer(std::bind_front(&CommandDispatcher::remove_command, this));
-  router_.add_handler<CommandList>(std::bind_front(&CommandDispatcher::handle_forwarded_commands, this));
+  sources.knowledge_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, this));
+  sources.report_observers.add_observer(
+      [this](NodeId orbital_node) { commands_.send_next_batch(orbital_node); });
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
+    for (Outbox<TransferId>* outbox : {&commands_, &verdicts_})
+      outbox->remove_item(entry.orbital_node, entry.id);
+  });
 }
 
-void CommandDispatcher::update_command(CustodyEntry& entry) {
-  if (entry.manifest && entry.requested_priority == entry.manifest->priority) {
-    entry.requested_priority.reset();
-    ledger_.save_entry(entry);
-  }
-  if (!find_command(entry)) return remove_command(entry);
-  commanded_ids_[entry.orbital_node].insert(entry.id);
-  post_timer_.arm_after(kPostDelay);
+void CommandDispatcher::update_command(const CustodyEntry& entry) {
+  // The offer of a ground request carries its commands, until the node has adopted and signed it.
+  const bool is_open = entry.manifest && !entry.is_closed() && entry.manifest->signer == entry.orbital_node;
+  const bool has_command =
+      is_open &&
+      (entry.requested_priority || (entry.direction == Direction::kPull && entry.is_abandonment_requested));
+  const bool has_verdict = is_open && needs_verdict(entry);
+  if (!has_command) commands_.remove_item(entry.orbital_node, entry.id);
+  if (!has_verdict) verdicts_.remove_item(entry.orbital_node, entry.id);
+  if (!has_command && !has_verdict) return queued_messages_.erase(entry.id);
+  const Bytes message = encode_tagged(compose_list({entry.id}));
+  if (std::exchange(queued_messages_.edit(entry), message) != message)
+    (has_command ? commands_ : verdicts_).add_item(entry.orbital_node, entry.id);
 }
 
-void CommandDispatcher::remove_command(const CustodyEntry& entry) {
-  const auto ids = commanded_ids_.find(entry.orbital_node);
-  if (ids != commanded_ids_.end() && ids->second.erase(entry.id) > 0 && ids->second.empty())
-    commanded_ids_.erase(ids);
+// If the node reports a failure that the ground no longer has, a command without `failure` withdraws it.
+bool CommandDispatcher::needs_verdict(const CustodyEntry& entry) const {
+  const SourceKnowledge& knowledge = sources_.get_knowledge(entry.id);
+  if (entry.direction != Direction::kPush || knowledge.is_orphaned) return false;
+  const std::optional<SourceStatus>& status = knowledge.source_status;
+  return find_failure_(entry.id) || (status && status->state == TransferState::kFailed);
 }
 
-// The offer of a ground request carries its commands, until the node has adopted and signed it.
-std::optional<TransferCommand> CommandDispatcher::find_command(const CustodyEntry& entry) const {
-  if (!entry.manifest || entry.is_closed() || entry.manifest->signer != entry.orbital_node)
-    return std::nullopt;
-  const std::optional<Reason> failure = find_failure_(entry.id);
-  const bool is_pull_abandonment = entry.direction == Direction::kPull && entry.is_abandonment_requested;
-  if (!is_pull_abandonment && !entry.requested_priority && !failure) return std::nullopt;
-  return TransferCommand{*entry.manifest, entry.is_abandonment_requested, entry.requested_priority, failure};
-}
-
-CommandList CommandDispatcher::list_commands(NodeId orbital_node) const {
-  CommandList list;
-  const auto ids = commanded_ids_.find(orbital_node);
-  if (ids == commanded_ids_.end()) return list;
-  for (const TransferId& id : ids->second | std::views::take(kMaximumCommandsPerMessage)) {
-    if (std::optional<TransferCommand> command = find_command(*ledger_.find_entry(id)))
-      list.commands.push_back(std::move(*command));
+CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) const {
+  CommandList list{.is_partial = true};
+  for (const TransferId& id : ids) {
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    list.commands.push_back(
+        {*entry.manifest, entry.is_abandonment_requested, entry.requested_priority, find_failure_(id)});
   }
   return list;
 }
 
-void CommandDispatcher::handle_forwarded_commands(const MessageOrigin& origin, const CommandList& list) {
-  if (!context_.is_gateway(origin.node)) return;
-  for (const TransferCommand& command : list.commands) {
-    CustodyEntry* entry = ledger_.find_entry(command.manifest.id);
-    if (entry == nullptr) continue;
-    entry->is_abandonment_requested = entry->is_abandonment_requested || command.is_abandonment_requested;
-    if (command.requested_priority) entry->requested_priority = command.requested_priority;
-    ledger_.save_entry(*entry);
-    ledger_.raise_event(*entry, EntryEvent::kRequestChanged);
+// Every gateway that knows the transfer posts its commands, because the owner may hang.
+void CommandDispatcher::send_commands(NodeId orbital_node, const std::vector<TransferId>& ids) {
+  if (!router_.has_path(orbital_node)) {
+    poster_.post_message(orbital_node, compose_list(ids));
+    return;
   }
+  poster_.forget_message(orbital_node);
+  router_.send_message(orbital_node, compose_list(ids));
 }
 
-// Sends a changed list at once, an unchanged one rarely, and an empty one only to withdraw the last.
-void CommandDispatcher::send_commands(NodeId orbital_node) {
-  const CommandList list = list_commands(orbital_node);
-  if (list.commands.empty()) {
-    if (sent_lists_.erase(orbital_node) == 0) return;
-  } else {
-    auto& [sent_list, send_time] = sent_lists_[orbital_node];
-    Bytes encoded_list = encode_tagged(list);
-    if (sent_list == encoded_list && context_.get_time() - send_time < kRepeatInterval) return;
-    sent_list = std::move(encoded_list);
-    send_time = context_.get_time();
-  }
-  router_.send_message(orbital_node, list);
-}
-
-void CommandDispatcher::post_commands() {
-  for (const NodeId orbital_node : commanded_ids_ | std::views::keys) {
-    if (peers_.select_gateway(orbital_node) != context_.self) continue;
-    if (router_.has_path(orbital_node)) {
-      poster_.forget_message(orbital_node);
-      send_commands(orbital_node);
-    } else {
-      poster_.post_message(orbital_node, list_commands(orbital_node));
-    }
-  }
-  if (!commanded_ids_.empty()) post_timer_.arm_after(MailboxPoster::kRefreshInterval);
+void CommandDispatcher::send_verdicts(NodeId orbital_node, const std::vector<TransferId>& ids) {
+  if (sources_.is_in_contact(orbital_node)) router_.send_message(orbital_node, compose_list(ids));
 }
 
 }  // namespace obt

@@ -1,8 +1,9 @@
 // Carries abandonments, priority changes and failure verdicts from the ground to orbital nodes.
 #pragma once
 
-#include "custody/ledger.h"
 #include "messaging/mailbox_poster.h"
+#include "messaging/outbox.h"
+#include "status/source_tracker.h"
 #include "transfer/messages.h"
 
 namespace obt {
@@ -11,28 +12,26 @@ class CommandDispatcher {
  public:
   using FailureLookup = std::function<std::optional<Reason>(const TransferId&)>;
 
-  CommandDispatcher(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                    FailureLookup find_failure);
+  CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                    SourceTracker& sources, FailureLookup find_failure);
 
-  void update_command(CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
-  void send_commands(NodeId orbital_node);   // Call it regularly while the node is in contact.
+  void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
 
  private:
-  std::optional<TransferCommand> find_command(const CustodyEntry& entry) const;
-  CommandList list_commands(NodeId orbital_node) const;
-  void remove_command(const CustodyEntry& entry);
-  void handle_forwarded_commands(const MessageOrigin& origin, const CommandList& list);
-  void post_commands();
+  bool needs_verdict(const CustodyEntry& entry) const;
+  CommandList compose_list(const std::vector<TransferId>& ids) const;
+  void send_commands(NodeId orbital_node, const std::vector<TransferId>& ids);
+  void send_verdicts(NodeId orbital_node, const std::vector<TransferId>& ids);
 
-  NodeContext& context_;
-  PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;
+  const SourceTracker& sources_;
   FailureLookup find_failure_;
-  MailboxPoster poster_{peers_, router_};
-  std::map<NodeId, std::set<TransferId>> commanded_ids_;  // By orbital node. No set is empty.
-  std::map<NodeId, std::pair<Bytes, MonotonicTime>> sent_lists_;
-  Timer post_timer_{context_.loop, [this] { post_commands(); }};
+  MailboxPoster poster_;
+  // Verdicts last until an operator acts, so they have their own outbox and delay no command.
+  Outbox<TransferId> commands_;
+  Outbox<TransferId> verdicts_;
+  EntryTable<Bytes> queued_messages_{ledger_};
 };
 
 }  // namespace obt

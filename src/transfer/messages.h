@@ -17,12 +17,24 @@ struct TransferCommand {
   OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure)
 };
 
-// From gateways only.
+// From a gateway to an orbital node, or to another gateway.
 struct CommandList {
   static constexpr MessageType kType = MessageType::kCommandList;
   std::vector<TransferCommand> commands;
+  bool is_partial = false;  // Otherwise the list also withdraws the failures of the pushes that it omits.
+  bool is_logged =
+      false;  // The command log has a new record. Otherwise the receiving gateway logs `commands`.
 
-  OBT_FIELDS(commands)
+  OBT_FIELDS(commands, is_partial, is_logged)
+};
+
+// Between gateways: an operator has abandoned the predecessors of `id`.
+struct PredecessorAbandonment {
+  static constexpr MessageType kType = MessageType::kPredecessorAbandonment;
+  TransferId id;
+  bool is_logged = false;
+
+  OBT_FIELDS(id, is_logged)
 };
 
 }  // namespace obt

@@ -82,8 +82,9 @@ class HostileFleet : private LinkClient {
   TransferStatus pull_object() {
     TransferStatus result;
     get_engine(kSatellite)
-        .submit_pull(kSatellite, {.stream = "stream", .name = "object"},
-                     [&](const TransferStatus& status) { result = status; });
+        .submit_pull(
+            kSatellite, {.stream = "stream", .name = "object"},
+            [&](const TransferStatus& status) { result = status; }, nullptr);
     run_for(100ms);
     return result;
   }

@@ -72,12 +72,15 @@ void SimulatedClient::schedule_operator_actions() {
 void SimulatedClient::change_priority(const PriorityChange& change) {
   const std::optional<TransferStatus>& reply = context_.observation.transfers[change.row_index].reply;
   if (!reply) return;
-  send_request(change.node, [&change, id = reply->id](SimulatedNode& target, const Completion& completion) {
-    Engine& engine = target.get_engine();
-    if (!engine.get_catalog().find_status(id)) return completion();
-    spdlog::info("client sets the priority of row {} to {}", change.row_index + 1, change.priority);
-    engine.set_priority(id, change.priority, [completion](const TransferStatus&) { completion(); });
-  });
+  send_request(
+      change.node, [this, &change, id = reply->id](SimulatedNode& target, const Completion& completion) {
+        Engine& engine = target.get_engine();
+        if (!engine.get_catalog().find_status(id)) return completion();
+        spdlog::info("client sets the priority of row {} to {}", change.row_index + 1, change.priority);
+        engine.set_priority(
+            id, change.priority, [completion](const TransferStatus&) { completion(); },
+            create_retry(completion, [this, &change] { change_priority(change); }));
+      });
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
@@ -96,10 +99,12 @@ void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status
         context_.observation.transfers.at(*row_index).abandon_request_time;
     request_time = request_time.value_or(context_.get_time());
   }
-  send_request(node, [status](SimulatedNode& target, const Completion& completion) {
+  send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client abandons {}", status.name);
     try {
-      target.get_engine().abandon_transfer(status.id, [completion](const TransferStatus&) { completion(); });
+      target.get_engine().abandon_transfer(
+          status.id, [completion](const TransferStatus&) { completion(); },
+          create_retry(completion, [=, this] { abandon_transfer(node, status); }));
     } catch (const Error& error) {
       spdlog::info("abandoning {} was rejected: {}", status.name, error.what());
       completion();
@@ -121,11 +126,12 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
         row.stream == status.stream)
       observed.abandon_request_time = observed.abandon_request_time.value_or(context_.get_time());
   }
-  send_request(node, [status](SimulatedNode& target, const Completion& completion) {
+  send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client abandons the predecessors of {}", status.name);
     try {
-      target.get_engine().abandon_predecessors(status.id,
-                                               [completion](const TransferStatus&) { completion(); });
+      target.get_engine().abandon_predecessors(
+          status.id, [completion](const TransferStatus&) { completion(); },
+          create_retry(completion, [=, this] { abandon_predecessors(node, status); }));
     } catch (const Error& error) {
       spdlog::info("that was rejected: {}", error.what());
       completion();
@@ -174,8 +180,7 @@ void SimulatedClient::schedule_submission(std::size_t row_index) {
     };
     spdlog::info("client submits row {}", row_index + 1);
     if (transfer.direction == Direction::kPush) return submit_push(node, row_index, handle_reply);
-    node.get_engine().submit_pull(
-        transfer.node, create_submission(context_.scenario, row_index, kSimulationEpoch), handle_reply);
+    submit_pull(node, row_index, handle_reply);
   };
   const NodeId submitter = transfer.ordered_by == kNoNode ? transfer.node : transfer.ordered_by;
   context_.scheduler.schedule_at(transfer.time, [=, this] {
@@ -183,6 +188,22 @@ void SimulatedClient::schedule_submission(std::size_t row_index) {
       context_.observation.transfers[row_index].overlap_time = context_.get_time();
     send_request(submitter, request);
   });
+}
+
+ErrorCallback SimulatedClient::create_retry(const Completion& completion,
+                                            const std::function<void()>& repeat_request) {
+  return [=, this](const Error& error) {
+    spdlog::info("client will repeat its request: {}", error.what());
+    completion();
+    context_.scheduler.schedule_after(kRetryInterval, repeat_request);
+  };
+}
+
+void SimulatedClient::submit_pull(SimulatedNode& node, std::size_t row_index,
+                                  const Engine::StatusCallback& callback) {
+  node.get_engine().submit_pull(context_.scenario.transfers[row_index].node,
+                                create_submission(context_.scenario, row_index, kSimulationEpoch), callback,
+                                [=, this, &node](const Error&) { submit_pull(node, row_index, callback); });
 }
 
 void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,

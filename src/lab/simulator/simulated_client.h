@@ -29,6 +29,8 @@ class SimulatedClient {
                     std::uint64_t attempted_start_count = 0);
   void change_priority(const PriorityChange& change);
   void schedule_submission(std::size_t row_index);
+  ErrorCallback create_retry(const Completion& completion, const std::function<void()>& repeat_request);
+  void submit_pull(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void submit_push(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void write_push(SimulatedNode& node, std::size_t row_index, const std::shared_ptr<PushWriter>& writer,
                   const Engine::StatusCallback& callback);

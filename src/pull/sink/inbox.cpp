@@ -144,11 +144,11 @@ void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
 }
 
 void Inbox::advance_stream(const std::string& stream) {
-  const auto has_had_turn = [this](const TransferId& id) {
+  const auto is_dequeued = [this](const TransferId& id) {
     const CustodyEntry* entry = ledger_.find_entry(id);
     return has_outcome(id) || (entry != nullptr && !awaits_ticket(*entry->manifest));
   };
-  while (const std::optional<TransferId> id = tickets_.take_next_pull(stream, has_had_turn))
+  while (const std::optional<TransferId> id = tickets_.take_next_pull(stream, is_dequeued))
     order_pull(*ledger_.find_entry(*id), tickets_.get_queue(stream).get_last_number());
 }
 

@@ -27,8 +27,8 @@ std::optional<TransferId> TicketStore::append_request(const std::string& stream,
 }
 
 std::optional<TransferId> TicketStore::take_next_pull(const std::string& stream,
-                                                      const TicketQueue::PullPredicate& has_had_turn) {
-  const std::optional<TransferId> id = streams_[stream].queue.take_next_pull(has_had_turn);
+                                                      const TicketQueue::PullPredicate& is_dequeued) {
+  const std::optional<TransferId> id = streams_[stream].queue.take_next_pull(is_dequeued);
   if (id) save_stream(stream);
   return id;
 }

@@ -21,7 +21,7 @@ class TicketStore {
     streams_[stream].queue.remove_ticket(id);
   }
   std::optional<TransferId> take_next_pull(const std::string& stream,
-                                           const TicketQueue::PullPredicate& has_had_turn);
+                                           const TicketQueue::PullPredicate& is_dequeued);
   const TicketQueue& get_queue(const std::string& stream) const;
 
  private:

@@ -11,6 +11,7 @@ constexpr Duration kRepeatInterval = 2s;
 constexpr Duration kWindowTime = 250ms;
 constexpr std::uint64_t kMinimumWindowBytes = kKibibyte;
 constexpr std::uint64_t kMaximumWindowBytes = 32 * kKibibyte;
+constexpr std::int64_t kAbandonmentRank = INT64_MIN;
 
 }  // namespace
 
@@ -29,8 +30,8 @@ OfferSender::OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& 
 }
 
 void OfferSender::add_offer(const CustodyEntry& entry, std::uint64_t ticket_number) {
-  const OfferKey key(-std::int64_t{entry.requested_priority.value_or(entry.manifest->priority)},
-                     ticket_number, entry.id);
+  const std::int64_t priority = entry.requested_priority.value_or(entry.manifest->priority);
+  const OfferKey key(entry.is_abandonment_requested ? kAbandonmentRank : -priority, ticket_number, entry.id);
   std::set<OfferKey>& unknown_pulls = nodes_[entry.orbital_node].unknown_pulls;
   unknown_pulls.erase(std::exchange(keys_[entry.id], key));
   unknown_pulls.insert(key);
@@ -67,7 +68,7 @@ void OfferSender::send_offers() {
     if (router_.has_path(orbital_node)) {
       poster_.forget_message(orbital_node);
       send_to_contact(orbital_node, offers);
-    } else if (!offers.unknown_pulls.empty() && peers_.select_gateway(orbital_node) == context_.self) {
+    } else if (!offers.unknown_pulls.empty()) {
       post_to_stations(orbital_node, offers);
     }
     offers.updated_ids.clear();
@@ -106,15 +107,20 @@ void OfferSender::post_to_stations(NodeId orbital_node, const NodeOffers& offers
   std::uint64_t used_bytes = 0;
   PullOfferList list;
   PrefetchList prefetch_list{.orbital_node = orbital_node};
+  const bool is_owner = peers_.select_gateway(orbital_node) == context_.self;
   for (const OfferKey& key : offers.unknown_pulls) {
+    // Every gateway posts abandonments, because the mailbox may hold the offer of an owner that hangs.
+    if (!is_owner && std::get<0>(key) != kAbandonmentRank) break;
     if (used_bytes >= window_bytes || list.offers.size() == kMaximumPullsPerList) break;
     const CustodyEntry& entry = *ledger_.find_entry(std::get<TransferId>(key));
     used_bytes += encode_tagged(list.offers.emplace_back(describer_(entry))).size();
     if (!entry.is_abandonment_requested)
       prefetch_list.items.push_back({.id = entry.id, .ranges = entry.get_payload_range()});
   }
-  for (const NodeId station : poster_.post_message(orbital_node, list))
-    router_.send_message(station, prefetch_list);
+  if (list.offers.empty()) return;
+  for (const NodeId station : poster_.post_message(orbital_node, list)) {
+    if (is_owner) router_.send_message(station, prefetch_list);
+  }
 }
 
 std::uint64_t OfferSender::compute_window_bytes(NodeId orbital_node) const {

@@ -15,7 +15,8 @@ class OfferSender {
   OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
               Describer describer, NodePredicate may_offer);
 
-  // The pull is offered until remove_offer() or its release: higher priorities first, then in ticket order.
+  // The pull is offered until remove_offer() or its release: abandonments and higher priorities first, then
+  // in ticket order.
   void add_offer(const CustodyEntry& entry, std::uint64_t ticket_number);
   void remove_offer(const CustodyEntry& entry);
   // Offers a pull that the node knows once, if the node is in contact and the uplink's share allows it.

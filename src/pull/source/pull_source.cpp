@@ -1,6 +1,7 @@
 #include "pull/source/pull_source.h"
 
 #include "custody/bundle_receiver.h"
+#include "custody/custody_policy.h"
 
 namespace obt {
 namespace {
@@ -19,8 +20,8 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
-                       const SourceTracker& sources, ShardServer& shards, HistoryGate history_gate,
-                       std::function<bool()> is_store_confirmed)
+                       const SourceTracker& sources, ShardServer& shards, CommandLog& commands,
+                       HistoryGate history_gate, std::function<bool()> is_store_confirmed)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -30,6 +31,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
       catalog_(catalog),
       sources_(sources),
       shards_(shards),
+      commands_(commands),
       history_gate_(std::move(history_gate)),
       is_store_confirmed_(std::move(is_store_confirmed)) {
   restore_state();
@@ -51,6 +53,9 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
   shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
     statuses_.schedule_update(entry.id);
     offers_.send_update(entry);
+  });
+  commands.end_observers.add_observer([this] {
+    for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
   });
   offers_.sent_observers.add_observer(std::bind_front(&PullSource::confirm_offers, this));
   poll_timer_.arm_after(kPollInterval);
@@ -75,14 +80,15 @@ void PullSource::restore_state() {
 }
 
 void PullSource::submit_ground_request(Manifest request, const std::string& idempotency_key,
-                                       StatusCallback callback) {
+                                       StatusCallback callback, ErrorCallback error_callback) {
   if (ledger_.get_entries().size() >= kMaximumEntryCount) {
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
                 kMaximumEntryCount);
   }
   request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
   TicketIssuer& issuer = get_node(request.orbital_node).issuer;
-  issuer.submit_ground_request(std::move(request), idempotency_key, std::move(callback));
+  issuer.submit_ground_request(std::move(request), idempotency_key, std::move(callback),
+                               std::move(error_callback));
 }
 
 void PullSource::abandon_predecessors(const CustodyEntry& entry) {
@@ -93,7 +99,10 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
     ledger_.save_entry(predecessor);
     ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
   }
-  if (!find_ticket(entry)) node.waived_boot_id = node.reported_boot_id;
+  if (!find_ticket(entry)) {
+    node.waived_boot_id = node.reported_boot_id;
+    node.is_next_boot_waived = !node.reported_boot_id;
+  }
   resume_requests(entry.orbital_node);
 }
 
@@ -101,6 +110,7 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   NodePulls& node = get_node(orbital_node);
   PullLogFollower& follower = node.issuer.get_follower();
   node.reported_boot_id = boot_id;
+  if (std::exchange(node.is_next_boot_waived, false)) node.waived_boot_id = boot_id;
   node.awaits_report = false;
   if (!find_history_wait(orbital_node) && follower.is_idle())
     node.loss_detector.check_inbox(boot_id, follower.get_position().next_index);
@@ -155,7 +165,19 @@ void PullSource::submit_request(const CustodyEntry& entry) {
   } else if (!may_order_requests(entry.orbital_node) || book.is_blocked(entry.id)) {
     shards_.reply_without_ticket(entry);
   }
+  apply_decommission(entry);
   update_offer(entry);
+}
+
+// A pull's node decides its abandonment. A decommissioned node cannot, so the log does.
+void PullSource::apply_decommission(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPull || !entry.manifest) return;
+  statuses_.schedule_background_update(entry.id);
+  if (entry.is_abandonment_requested && context_.policy->is_decommissioned(entry.orbital_node)) {
+    get_node(entry.orbital_node)
+        .issuer.add_outcome(*entry.manifest, TransferState::kAbandoned, /*sequence=*/0,
+                            context_.get_wall_time());
+  }
 }
 
 void PullSource::resume_requests(NodeId orbital_node) {
@@ -170,7 +192,8 @@ bool PullSource::has_read_logs() const {
 
 bool PullSource::may_serve_pulls(NodeId orbital_node) const {
   const auto node = nodes_.find(orbital_node);
-  return node != nodes_.end() && node->second.issuer.get_follower().is_at_end();
+  return node != nodes_.end() && node->second.issuer.get_follower().is_at_end() &&
+         commands_.has_reached_end();
 }
 
 // Notices of other gateways can be lost. If every ground node is heard, none hides a request.

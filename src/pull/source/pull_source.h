@@ -6,6 +6,7 @@
 #include "pull/source/inbox_loss_detector.h"
 #include "pull/source/offer_sender.h"
 #include "pull/source/ticket_issuer.h"
+#include "transfer/command_log.h"
 
 namespace obt {
 
@@ -16,10 +17,13 @@ class PullSource final : private TicketListener {
 
   PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
-             ShardServer& shards, HistoryGate history_gate, std::function<bool()> is_store_confirmed);
+             ShardServer& shards, CommandLog& commands, HistoryGate history_gate,
+             std::function<bool()> is_store_confirmed);
 
-  void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback);
+  void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback,
+                             ErrorCallback error_callback);
   void abandon_predecessors(const CustodyEntry& entry);
+  void handle_decommission_change() { decommission_scan_.start(); }
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
   void handle_demand(const Demand& demand);
@@ -28,7 +32,7 @@ class PullSource final : private TicketListener {
 
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
   bool has_read_logs() const;
-  // False while the node's log has unread records, which may hold the outcomes of the known tickets.
+  // False while unread records may hold outcomes or abandonments of the known tickets.
   bool may_serve_pulls(NodeId orbital_node) const;
 
   ObserverList<NodeId> log_end_observers;  // may_serve_pulls() has become true.
@@ -42,6 +46,7 @@ class PullSource final : private TicketListener {
     InboxLossDetector loss_detector;
     std::optional<BootId> reported_boot_id;
     std::optional<BootId> waived_boot_id;  // An operator has ended the history wait of this process.
+    bool is_next_boot_waived = false;      // That command was read before the first report.
     bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
   };
 
@@ -58,6 +63,7 @@ class PullSource final : private TicketListener {
   void poll_logs();
   void submit_request(const CustodyEntry& entry);
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
+  void apply_decommission(const CustodyEntry& entry);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
@@ -75,6 +81,7 @@ class PullSource final : private TicketListener {
   Catalog& catalog_;
   const SourceTracker& sources_;
   ShardServer& shards_;
+  const CommandLog& commands_;
   HistoryGate history_gate_;
   std::function<bool()> is_store_confirmed_;
   OfferSender offers_{context_,
@@ -87,6 +94,8 @@ class PullSource final : private TicketListener {
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   std::uint64_t poll_count_ = 0;
+  LedgerScan decommission_scan_{context_.loop, ledger_,
+                                std::bind_front(&PullSource::apply_decommission, this)};
   Timer poll_timer_{context_.loop, [this] { poll_logs(); }};
 };
 

@@ -1,4 +1,5 @@
 // Explains pending pulls to operators on the ground.
+#include "custody/custody_policy.h"
 #include "pull/source/pull_source.h"
 
 namespace obt {
@@ -22,6 +23,12 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.state = TransferState::kQueued;
     status.reason = {ReasonCode::kAbandonmentRequested,
                      fmt::format("{}; it takes effect at the node's next contact", kAbandonmentReason)};
+  } else if (context_.policy->is_decommissioned(entry.orbital_node)) {
+    status.state = TransferState::kFailed;
+    status.reason = {
+        ReasonCode::kNodeDecommissioned,
+        fmt::format("{} is decommissioned; the pull resumes if it is heard again, or run: obt abandon {}",
+                    context_.get_name(entry.orbital_node), to_string(entry.id))};
   } else if (const std::optional<Reason> failure = shards_.find_failure(entry)) {
     status.state = TransferState::kFailed;
     status.reason = *failure;

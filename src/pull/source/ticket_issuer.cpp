@@ -52,8 +52,9 @@ void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t numbe
 }
 
 void TicketIssuer::submit_ground_request(Manifest request, std::string idempotency_key,
-                                         StatusCallback callback) {
-  ground_requests_.add_request(std::move(request), std::move(idempotency_key), std::move(callback));
+                                         StatusCallback callback, ErrorCallback error_callback) {
+  ground_requests_.add_request(std::move(request), std::move(idempotency_key), std::move(callback),
+                               std::move(error_callback));
   follower_.schedule_proposal();
 }
 
@@ -168,7 +169,8 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
 void TicketIssuer::complete_record(PullRecord& record) const {
   shards_.look_up_contents(record.tickets);
   const auto has_content = [](const IssuedTicket& ticket) { return ticket.content.has_value(); };
-  if (was_store_confirmed_ || std::ranges::any_of(record.tickets, has_content)) return;
+  if (was_store_confirmed_ || std::ranges::any_of(record.tickets, has_content))
+    return ground_requests_.begin_append();
   throw Error(
       ErrorCode::kUnavailable,
       "the store lacks the requested objects, and no station has confirmed that it is the fleet's store");
@@ -176,6 +178,7 @@ void TicketIssuer::complete_record(PullRecord& record) const {
 
 void TicketIssuer::apply_records(const PullLogSegment& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
+  ground_requests_.record_store_result(std::nullopt);
   if (segment.is_rolled_back) handle_rollback();
   if (segment.records.empty()) return;
   const auto put_record = [this](const std::string& stream, const auto& value) {
@@ -233,17 +236,14 @@ void TicketIssuer::handle_rollback() {
   }
 }
 
-void TicketIssuer::handle_store_error(const Error& error, const PullRecord& uncertain_record) {
+void TicketIssuer::handle_store_error(const Error& error, const PullRecord&) {
   context_.problems.report_problem(
       kPullLogUnavailable,
       {.subject = context_.get_name(orbital_node_),
        .node = orbital_node_,
        .message = fmt::format("new pulls wait for the archive's store: {}", error.what()),
        .remedy = "Restore this archive node's access to the store."});
-  // A request may be the retry of one that an earlier process logged, so none is refused before the log is
-  // read.
-  if (!follower_.has_reached_end() && uncertain_record.empty()) return;
-  ground_requests_.handle_store_error(error, uncertain_record);
+  ground_requests_.record_store_result(error);
 }
 
 void TicketIssuer::forget_proposals(const TransferId& id) {

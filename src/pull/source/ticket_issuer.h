@@ -40,7 +40,8 @@ class TicketIssuer final : private PullLogClient {
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
 
-  void submit_ground_request(Manifest request, std::string idempotency_key, StatusCallback callback);
+  void submit_ground_request(Manifest request, std::string idempotency_key, StatusCallback callback,
+                             ErrorCallback error_callback);
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
   void add_lost_pull(const TransferId& id);

@@ -43,8 +43,7 @@ void BaseTracker::handle_missing_base(CustodyEntry& entry) {
                      fmt::format("the store has lost {}", describe_base(*entry.manifest)),
                      "wait for the node to send it again, or copy the file back to its path in objects/",
                      to_string(entry.id)});
-  decommissions_.schedule_refresh();
-  if (decommissions_.is_gone(entry.orbital_node)) return fail_push(entry);
+  if (decommissions_.is_decommissioned(entry.orbital_node)) return fail_push(entry);
   send_requests(entry.orbital_node);
 }
 

@@ -41,18 +41,10 @@ bool ChainService::is_history_known(NodeId orbital_node, const BootId& boot_id) 
 }
 
 Reason ChainService::explain_wait(NodeId orbital_node) const {
-  return explain_silent_nodes(orbital_node)
+  return survey_.find_wait_reason(orbital_node)
       .value_or(Reason{ReasonCode::kWaitingForReport,
                        fmt::format("waiting for {} to confirm the order of its transfers",
                                    context_.get_name(orbital_node))});
-}
-
-std::optional<Reason> ChainService::explain_silent_nodes(NodeId orbital_node) const {
-  const std::vector<NodeId> silent_nodes = survey_.list_awaited_silent_nodes(orbital_node);
-  if (silent_nodes.empty()) return std::nullopt;
-  return Reason{ReasonCode::kWaitingForSilentNode,
-                fmt::format("waiting for {}, which may hold earlier transfers that {} lost with its disk",
-                            format_node_names(context_, silent_nodes), context_.get_name(orbital_node))};
 }
 
 void ChainService::handle_report(const MessageOrigin& origin, const ChainReport& report) {
@@ -62,7 +54,7 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   node.lineage = report.lineage;
   publisher_.set_disk_history(origin.node, report.closed_chains, report.lineage);
   const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
-  node.was_told_to_wait |= is_new_boot;  // Perhaps by another gateway or an earlier process.
+  node.has_sent_wait_reason |= is_new_boot;  // Perhaps by another gateway or an earlier process.
   send_notice(origin.node);
   if (!is_new_boot) return;
   publisher_.refresh_outcomes(origin.node, [this, orbital_node = origin.node] { send_notice(orbital_node); });
@@ -74,9 +66,9 @@ void ChainService::send_notice(NodeId orbital_node) {
   if (node.lineage.empty()) return;
   const std::optional<ChainSummary> summary = publisher_.exchange_lineage(orbital_node, node.lineage);
   if (!summary) return;
-  const ChainNotice notice{*summary, explain_silent_nodes(orbital_node)};
-  const bool was_told_to_wait = std::exchange(node.was_told_to_wait, notice.wait_reason.has_value());
-  if (was_told_to_wait || notice.wait_reason || is_chain_closed(node.lineage.back().chain, *summary) ||
+  const ChainNotice notice{*summary, survey_.find_wait_reason(orbital_node)};
+  const bool has_sent_wait_reason = std::exchange(node.has_sent_wait_reason, notice.wait_reason.has_value());
+  if (has_sent_wait_reason || notice.wait_reason || is_chain_closed(node.lineage.back().chain, *summary) ||
       apply_summary(node.lineage, *summary) != node.lineage)
     router_.send_message(orbital_node, notice);
 }
@@ -84,7 +76,7 @@ void ChainService::send_notice(NodeId orbital_node) {
 void ChainService::handle_wait_change(NodeId orbital_node) {
   for (const TransferId& id : nodes_[orbital_node].waiting_ids) statuses_.schedule_update(id);
   const std::string name = context_.get_name(orbital_node);
-  const std::optional<Reason> reason = explain_silent_nodes(orbital_node);
+  const std::optional<Reason> reason = survey_.find_wait_reason(orbital_node);
   if (!reason) return context_.problems.clear_problem(kStreamsAwaitNode, name);
   context_.problems.report_problem(
       kStreamsAwaitNode,

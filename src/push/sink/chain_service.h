@@ -20,14 +20,13 @@ class ChainService {
   struct NodeState {
     BootId boot_id{};
     Lineage lineage;  // As last reported.
-    bool was_told_to_wait = false;
+    bool has_sent_wait_reason = false;
     std::set<TransferId> waiting_ids;  // The first pushes of the streams that wait for a chain to open.
   };
 
   void handle_report(const MessageOrigin& origin, const ChainReport& report);
   void send_notice(NodeId orbital_node);
   void handle_wait_change(NodeId orbital_node);
-  std::optional<Reason> explain_silent_nodes(NodeId orbital_node) const;
 
   NodeContext& context_;
   MessageRouter& router_;

@@ -3,25 +3,34 @@
 #include <spdlog/spdlog.h>
 
 #include "config/removed_node.h"
-#include "object_store/record_format.h"
 
 namespace obt {
 namespace {
 
 constexpr const char* kListKey = "decommissioned";  // Its children are named after the nodes.
-constexpr Duration kRefreshDelay = 2s;
-
-std::string format_key(const std::string& name) { return fmt::format("{}/{}", kListKey, name); }
+constexpr std::uint64_t kMaximumReportedVersion =
+    UINT32_MAX;  // A faulty station cannot exhaust the versions.
 
 }  // namespace
 
-DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers,
-                                   std::shared_ptr<ObjectStore> store)
-    : context_(context), peers_(peers), store_(std::move(store)) {
-  peers_.contact_observers.add_observer([this](NodeId node, ContactState state) {
+DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers, MessageRouter& router,
+                                   CommandLog& log, ObjectStore& store)
+    : context_(context),
+      peers_(peers),
+      router_(router),
+      log_(log),
+      listing_job_(context.loop, context.problems, {.subject = kListKey, .action = "list decommissioned/"},
+                   [this, &store] { return prepare_listing(store); }) {
+  peers.contact_observers.add_observer([this](NodeId node, ContactState state) {
     if (state == ContactState::kOpen) handle_node_heard(node);
   });
-  read_timer_.arm_after(0s);
+  peers.status_observers.add_observer([this](NodeId node, const PeerStatus& status) {
+    if (context_.is_station(node) && status.service && status.service->version <= kMaximumReportedVersion)
+      submit_service(node, *status.service);
+    handle_node_heard(node);
+  });
+  log_.service_observers.add_observer(std::bind_front(&DecommissionList::handle_service_change, this));
+  log_.end_observers.add_observer([this] { listing_job_.schedule_attempt(); });
 }
 
 void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
@@ -30,56 +39,65 @@ void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} cannot decommission itself; stop it and ask another archive node", name);
   }
-  returned_names_.erase(name);
-  context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, name, time = context_.get_wall_time()] {
-        store_->replace_record(format_key(name), encode_record(time));
-      },
-      [this, name, completion = std::move(completion)](const std::optional<Error>& error) {
-        ++version_;
-        if (!error && names_.insert(name).second) {
-          spdlog::warn("event=node_decommissioned node={}", name);
-          change_observers.notify_observers();
-        }
-        completion(error);
-      });
+  log_.submit_command(
+      {.type = CommandType::kSetService, .node_name = name, .service = {ServiceState::kDecommissioned}},
+      std::move(completion));
 }
 
 void DecommissionList::handle_node_heard(NodeId node) {
+  const ServiceRecord service = get_service(node);
+  if (service.state != ServiceState::kDecommissioned) return;
+  spdlog::warn("event=decommissioned_node_returned node={}", context_.get_name(node));
+  submit_service(node, {ServiceState::kInService, service.version + 1});
+}
+
+bool DecommissionList::is_decommissioned(NodeId node) const {
+  const NodeConfig* config = context_.cluster.find_node(node);
+  return config != nullptr &&
+         (is_removed_node(*config) ||
+          (get_service(node).state == ServiceState::kDecommissioned && !peers_.is_open(node)));
+}
+
+bool DecommissionList::is_out_of_service(NodeId node) const {
+  return is_decommissioned(node) ||
+         (get_service(node).state == ServiceState::kDrained && !peers_.is_open(node));
+}
+
+ServiceRecord DecommissionList::get_service(NodeId node) const {
   const std::string name = context_.get_name(node);
-  if (names_.erase(name) == 0) return;
-  spdlog::warn("event=decommissioned_node_returned node={}", name);
-  ++version_;
-  returned_names_.insert(name);
-  read_timer_.arm_after(0s);
+  const ServiceRecord logged = log_.get_service(name);
+  const auto submitted = submitted_services_.find(node);
+  if (submitted != submitted_services_.end() && submitted->second.version > logged.version)
+    return submitted->second;
+  const bool is_listed = logged.version == 0 && listed_names_.contains(name);
+  return is_listed ? ServiceRecord{ServiceState::kDecommissioned} : logged;
+}
+
+void DecommissionList::submit_service(NodeId node, const ServiceRecord& service) {
+  if (service.version <= get_service(node).version) return;
+  submitted_services_[node] = service;
+  log_.submit_command(
+      {.type = CommandType::kSetService, .node_name = context_.get_name(node), .service = service});
   change_observers.notify_observers();
 }
 
-bool DecommissionList::is_gone(NodeId node) const {
-  const NodeConfig* config = context_.cluster.find_node(node);
-  return config != nullptr &&
-         (is_removed_node(*config) || (names_.contains(config->name) && !peers_.is_open(node)));
+// A contact stays open for seconds after its peer has died, so only a reply shows that the node is alive.
+void DecommissionList::handle_service_change(const std::string& name) {
+  const auto node = std::ranges::find(context_.cluster.nodes, name, &NodeConfig::name);
+  if (node != context_.cluster.nodes.end() && get_service(node->id).state == ServiceState::kDecommissioned) {
+    spdlog::warn("event=node_decommissioned node={}", name);
+    if (peers_.is_open(node->id)) router_.send_message(node->id, StatusRequest{});
+  }
+  change_observers.notify_observers();
 }
 
-void DecommissionList::schedule_refresh() { read_timer_.arm_after(kRefreshDelay); }
-
-void DecommissionList::read_store() {
-  if (std::exchange(is_reading_, true)) return schedule_refresh();
-  const auto names = std::make_shared<std::set<std::string>>();
-  const auto read_names = [this, names, returned_names = returned_names_] {
-    for (const std::string& name : returned_names) store_->remove_record(format_key(name));
-    for (const std::string& name : store_->list_children(kListKey)) names->insert(name);
-  };
-  const auto apply_names = [this, names, version = version_](const std::optional<Error>& error) {
-    is_reading_ = false;
-    if (error || version != version_) return schedule_refresh();
-    returned_names_.clear();
-    if (std::exchange(names_, *names) != *names) change_observers.notify_observers();
-    if (std::exchange(has_read_store_, true)) return;
-    for (const NodeId node : peers_.get_open_peers()) handle_node_heard(node);
-  };
-  context_.loop.submit_work(WorkLane::kRequest, read_names, apply_names);
+JobAttempt DecommissionList::prepare_listing(ObjectStore& store) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  return {[&store, names] { *names = store.list_children(kListKey); },
+          [this, names] {
+            listed_names_ = {names->begin(), names->end()};
+            for (const std::string& name : *names) handle_service_change(name);
+          }};
 }
 
 }  // namespace obt

@@ -1,34 +1,37 @@
-// The nodes that an operator has declared gone for good. Gateways share the list through the object store.
+// The nodes that nothing waits for: those that an operator has declared lost, and drained stations.
 #pragma once
 
-#include "messaging/peer_table.h"
-#include "object_store/object_store.h"
+#include "core/retried_job.h"
+#include "messaging/message_router.h"
+#include "transfer/command_log.h"
 
 namespace obt {
 
 class DecommissionList {
  public:
-  DecommissionList(const NodeContext& context, PeerTable& peers, std::shared_ptr<ObjectStore> store);
+  DecommissionList(const NodeContext& context, PeerTable& peers, MessageRouter& router, CommandLog& log,
+                   ObjectStore& store);
 
-  void add_node(NodeId node, EventLoop::Completion completion);  // Completes once that is durable.
-  void handle_node_heard(NodeId node);                           // A node that returns is in service again.
-  void schedule_refresh();  // Call it while waiting for a node, which another gateway may decommission.
-  bool is_gone(NodeId node) const;
+  void add_node(NodeId node, EventLoop::Completion completion);  // Completes once the store has the command.
+  void handle_node_heard(NodeId node);                           // It ends the node's decommission.
+  bool is_decommissioned(NodeId node) const;
+  bool is_out_of_service(NodeId node) const;  // Decommissioned, or drained and silent.
 
   ObserverList<> change_observers;
 
  private:
-  void read_store();
+  ServiceRecord get_service(NodeId node) const;
+  void submit_service(NodeId node, const ServiceRecord& service);
+  void handle_service_change(const std::string& name);
+  JobAttempt prepare_listing(ObjectStore& store);
 
   const NodeContext& context_;
-  PeerTable& peers_;
-  std::shared_ptr<ObjectStore> store_;
-  std::set<std::string> names_;
-  std::set<std::string> returned_names_;  // Their records are yet to be removed.
-  std::uint64_t version_ = 0;             // Counts local changes, which outdate a running read.
-  bool has_read_store_ = false;
-  bool is_reading_ = false;
-  Timer read_timer_{context_.loop, [this] { read_store(); }};
+  const PeerTable& peers_;
+  MessageRouter& router_;
+  CommandLog& log_;
+  std::map<NodeId, ServiceRecord> submitted_services_;  // They count before the log has them.
+  std::set<std::string> listed_names_;                  // Release 23e9e9e stored its decommissions as a list.
+  RetriedJob listing_job_;
 };
 
 }  // namespace obt

@@ -8,7 +8,6 @@ namespace obt {
 namespace {
 
 constexpr ProblemKind kCopyAwaitsNode{"copy_awaits_node", Severity::kCritical};
-constexpr Duration kRefreshInterval = 2s;
 
 }  // namespace
 
@@ -40,7 +39,7 @@ FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger&
 }
 
 bool FailureDetector::has_source_lost(const CustodyEntry& entry) const {
-  return sources_.get_knowledge(entry.id).is_orphaned || decommissions_.is_gone(entry.orbital_node);
+  return sources_.get_knowledge(entry.id).is_orphaned || decommissions_.is_decommissioned(entry.orbital_node);
 }
 
 std::optional<Reason> FailureDetector::find_failure(const TransferId& id) const {
@@ -96,7 +95,7 @@ std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry
       missing -= progress.claim.ranges;
       has_manifest |=
           progress.claim.manifest_revision != 0 && !invalid_manifest_holders_.get(entry.id).contains(node);
-    } else if (!decommissions_.is_gone(node)) {
+    } else if (!decommissions_.is_out_of_service(node)) {
       silent_nodes.push_back(node);
     }
   }
@@ -122,6 +121,11 @@ std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry
   const std::optional<SourceStatus>& source = sources_.get_knowledge(entry.id).source_status;
   const std::string cause =
       source && !source->loss_cause.empty() ? fmt::format(" ({})", source->loss_cause) : "";
+  if (decommissions_.is_decommissioned(entry.orbital_node)) {
+    return Reason{ReasonCode::kDataLost,
+                  fmt::format("{} is decommissioned, and no ground node has a copy of {}",
+                              context_.get_name(entry.orbital_node), lost_part)};
+  }
   return Reason{ReasonCode::kDataLost, fmt::format("{} has lost {}{}, and no ground node has a copy",
                                                    context_.get_name(entry.orbital_node), lost_part, cause)};
 }
@@ -133,17 +137,10 @@ void FailureDetector::set_waiting(const CustodyEntry& entry, const std::optional
     return;
   }
   waiting_ids_.insert(entry.id);
-  refresh_timer_.arm_after(0s);
   context_.problems.report_problem(
       kCopyAwaitsNode, {to_string(entry.id), entry.orbital_node,
                         fmt::format("push {} is {}", to_string(entry.id), reason->text),
                         "restore each of those nodes, or declare it gone for good with obt decommission"});
-}
-
-void FailureDetector::refresh_decommissions() {
-  if (waiting_ids_.empty()) return;
-  decommissions_.schedule_refresh();
-  refresh_timer_.arm_after(kRefreshInterval);
 }
 
 }  // namespace obt

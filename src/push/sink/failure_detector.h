@@ -33,7 +33,6 @@ class FailureDetector {
   };
 
   void evaluate_entry(CustodyEntry& entry);
-  void refresh_decommissions();
   std::optional<Reason> explain_missing_ranges(const CustodyEntry& entry) const;
   void set_waiting(const CustodyEntry& entry, const std::optional<Reason>& reason);
 
@@ -48,7 +47,6 @@ class FailureDetector {
   EntryTable<std::optional<Reason>> permanent_failures_{ledger_};
   EntryTable<std::set<NodeId>> invalid_manifest_holders_{ledger_};
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&FailureDetector::evaluate_entry, this)};
-  Timer refresh_timer_{context_.loop, [this] { refresh_decommissions(); }};
 };
 
 }  // namespace obt

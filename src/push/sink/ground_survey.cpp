@@ -1,11 +1,11 @@
 #include "push/sink/ground_survey.h"
 
 #include "plan/pass.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {
 
-constexpr Duration kRepeatInterval = 1s;
 // A node counts as silent once its contact has been closed, or a query has been open, for this long.
 constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
@@ -28,25 +28,24 @@ GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, Message
     for (auto& [orbital_node, survey] : surveys_) {
       if (!survey.open_queries.contains(node)) continue;
       survey.open_queries.at(node).start_time = context_.get_time();
-      send_query(node, survey.open_queries.at(node));
+      queries_.add_item(node, orbital_node);
       evaluation_timer_.arm_after(0s);
     }
   });
 }
 
 void GroundSurvey::start_survey(const SurveyRequest& request) {
-  Survey& survey = surveys_[request.orbital_node];
-  survey.request = request;
+  surveys_[request.orbital_node].request = request;
   for (const NodeId node : peers_.list_other_ground_nodes())
-    send_query(node,
-               survey.open_queries[node] = {{++last_nonce_, request.orbital_node}, context_.get_time()});
+    open_query(node, request.orbital_node, std::nullopt);
   evaluation_timer_.arm_after(0s);
-  repeat_timer_.arm_after(kRepeatInterval);
 }
 
 void GroundSurvey::cancel_survey(NodeId orbital_node) {
   const auto survey = surveys_.extract(orbital_node);
-  if (survey && !survey.mapped().awaited_silent_nodes.empty()) wait_observers.notify_observers(orbital_node);
+  if (!survey) return;
+  for (const auto& [node, query] : survey.mapped().open_queries) queries_.remove_item(node, orbital_node);
+  if (!survey.mapped().awaited_silent_nodes.empty()) wait_observers.notify_observers(orbital_node);
 }
 
 std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node) const {
@@ -54,16 +53,31 @@ std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node)
   return survey == surveys_.end() ? std::vector<NodeId>() : survey->second.awaited_silent_nodes;
 }
 
-void GroundSurvey::send_query(NodeId node, const SurveyQuery& query) {
-  if (peers_.is_open(node)) router_.send_message(node, query);
+// An unrecorded pass is no evidence of a lost disk: the node may only have been switched off.
+std::optional<Reason> GroundSurvey::find_wait_reason(NodeId orbital_node) const {
+  const std::vector<NodeId> silent_nodes = list_awaited_silent_nodes(orbital_node);
+  if (silent_nodes.empty()) return std::nullopt;
+  const std::string name = context_.get_name(orbital_node);
+  const std::string cause = surveys_.at(orbital_node).request.scope == SurveyScope::kUnrecordedPasses
+                                ? fmt::format(
+                                      "has not reported whether it received transfers in a planned pass that "
+                                      "{} has no record of, for example because it was off",
+                                      name)
+                                : fmt::format("may hold earlier transfers that {} lost with its disk", name);
+  return Reason{ReasonCode::kWaitingForSilentNode,
+                fmt::format("waiting for {}, which {}", format_node_names(context_, silent_nodes), cause)};
 }
 
-void GroundSurvey::repeat_queries() {
-  for (const auto& [orbital_node, survey] : surveys_) {
-    for (const auto& [node, query] : survey.open_queries) send_query(node, query);
-    decommissions_.schedule_refresh();
-    repeat_timer_.arm_after(kRepeatInterval);
-  }
+void GroundSurvey::open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id) {
+  surveys_.at(orbital_node).open_queries[node] = {{++last_nonce_, orbital_node, after_id},
+                                                  context_.get_time()};
+  queries_.add_item(node, orbital_node);
+}
+
+void GroundSurvey::send_queries(NodeId node, const std::vector<NodeId>& orbital_nodes) {
+  if (!peers_.is_open(node)) return;
+  for (const NodeId orbital_node : orbital_nodes)
+    router_.send_message<SurveyQuery>(node, surveys_.at(orbital_node).open_queries.at(node));
 }
 
 GroundSurvey::OpenQuery* GroundSurvey::find_query(NodeId node, const SurveyReply& reply) {
@@ -80,9 +94,8 @@ void GroundSurvey::handle_reply(const MessageOrigin& origin, const SurveyReply& 
   receiver_.receive_manifests(origin.node, reply.manifests, [this, node = origin.node, page] {
     OpenQuery* query = find_query(node, page);
     if (query == nullptr) return;
-    if (page.last_id > query->after_id)
-      return send_query(node,
-                        *query = {{++last_nonce_, page.orbital_node, page.last_id}, context_.get_time()});
+    if (page.last_id > query->after_id) return open_query(node, page.orbital_node, page.last_id);
+    queries_.remove_item(node, page.orbital_node);
     surveys_.at(page.orbital_node).open_queries.erase(node);
     evaluation_timer_.arm_after(0s);
   });
@@ -121,7 +134,7 @@ void GroundSurvey::evaluate_surveys() {
     bool have_all_answered = true;
     bool is_reply_due = false;
     for (const auto& [node, query] : survey.open_queries) {
-      if (decommissions_.is_gone(node)) continue;
+      if (decommissions_.is_out_of_service(node)) continue;
       have_all_answered = false;
       const Duration time_to_silence = peers_.is_open(node)
                                            ? query.start_time + kReplyTime - context_.get_time()

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "custody/bundle_receiver.h"
+#include "messaging/outbox.h"
 #include "publication/publisher.h"
 #include "push/messages.h"
 #include "push/sink/decommission_list.h"
@@ -18,6 +19,7 @@ class GroundSurvey {
   void start_survey(const SurveyRequest& request);
   void cancel_survey(NodeId orbital_node);
   std::vector<NodeId> list_awaited_silent_nodes(NodeId orbital_node) const;
+  std::optional<Reason> find_wait_reason(NodeId orbital_node) const;  // Set while that list is not empty.
 
   ObserverList<NodeId> wait_observers;  // That list has changed for the orbital node.
 
@@ -31,8 +33,8 @@ class GroundSurvey {
     std::vector<NodeId> awaited_silent_nodes;
   };
 
-  void send_query(NodeId node, const SurveyQuery& query);
-  void repeat_queries();
+  void open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id);
+  void send_queries(NodeId node, const std::vector<NodeId>& orbital_nodes);
   void handle_reply(const MessageOrigin& origin, const SurveyReply& reply);
   OpenQuery* find_query(NodeId node, const SurveyReply& reply);
   bool is_awaited(const SurveyRequest& request, NodeId silent_node) const;
@@ -49,7 +51,9 @@ class GroundSurvey {
   std::map<NodeId, Survey> surveys_;
   std::uint64_t last_nonce_ = 0;
   Timer evaluation_timer_{context_.loop, [this] { evaluate_surveys(); }};
-  Timer repeat_timer_{context_.loop, [this] { repeat_queries(); }};
+  // Its items are the orbital nodes that a ground node has yet to answer for.
+  Outbox<NodeId> queries_{
+      context_.loop, {.batch_size = SIZE_MAX}, std::bind_front(&GroundSurvey::send_queries, this)};
 };
 
 }  // namespace obt

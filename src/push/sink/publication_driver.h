@@ -48,7 +48,9 @@ class PublicationDriver final : private PublisherClient {
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
   }
-  bool is_decommissioned(NodeId orbital_node) const override { return decommissions_.is_gone(orbital_node); }
+  bool is_decommissioned(NodeId orbital_node) const override {
+    return decommissions_.is_decommissioned(orbital_node);
+  }
   void start_survey(const SurveyRequest& request) override { survey_.start_survey(request); }
   void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
   void handle_chain_decisions(NodeId orbital_node) override;

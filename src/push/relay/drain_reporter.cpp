@@ -1,0 +1,75 @@
+#include "push/relay/drain_reporter.h"
+
+#include <ranges>
+
+#include "store/node_records.h"
+
+namespace obt {
+namespace {
+
+constexpr std::string_view kStateRecord = "service";
+constexpr Duration kHandoverCheckInterval = 500ms;
+
+}  // namespace
+
+DrainReporter::DrainReporter(NodeContext& context, PeerTable& peers, const Ledger& ledger,
+                             const StorageBudget& storage, SignalSender& signals, bool is_draining)
+    : context_(context),
+      ledger_(ledger),
+      storage_(storage),
+      signals_(signals),
+      is_draining_(is_draining),
+      state_(read_node_record<StoredState>(context.store, kStateRecord)) {
+  peers.status_observers.add_observer([this](NodeId peer, const PeerStatus& status) {
+    if (!context_.is_gateway(peer)) return;
+    has_gateway_status_ = true;
+    if (!status.service || (logged_service_ && status.service->version <= logged_service_->version)) return;
+    logged_service_ = status.service;
+    update_report();
+  });
+}
+
+void DrainReporter::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  update_report();
+}
+
+// Gateways whose statuses lack `service` record no drains.
+bool DrainReporter::is_drain_pending() const {
+  if (!logged_service_) return is_draining_ && !has_gateway_status_;
+  return is_draining_ && (logged_service_ != state_.report || state_.report.state != ServiceState::kDrained);
+}
+
+bool DrainReporter::is_handover_complete() const {
+  const auto is_known_to_gateway = [this](const CustodyEntry& entry) {
+    return !entry.manifest || std::ranges::any_of(entry.peers, [&](const auto& item) {
+      return context_.is_gateway(item.first) && item.second.claim.manifest_revision != 0;
+    });
+  };
+  return storage_.get_used_bytes() == storage_.get_evictable_bytes() &&
+         context_.store.get_pending_bytes() == 0 &&
+         std::ranges::all_of(ledger_.get_entries() | std::views::values, is_known_to_gateway);
+}
+
+void DrainReporter::update_report() {
+  if (!logged_service_) return;
+  const StoredState previous_state = state_;
+  ServiceRecord& report = state_.report;
+  const bool is_drained = is_draining_ && (report.state == ServiceState::kDrained || is_handover_complete());
+  if (is_draining_ && !is_drained) update_timer_.arm_after(kHandoverCheckInterval);
+  const ServiceState actual_state = is_drained ? ServiceState::kDrained : ServiceState::kInService;
+  if (logged_service_->version >= report.version) report = *logged_service_;
+  const bool is_logged = report == logged_service_ && report.state == actual_state;
+  state_.is_out_of_service =
+      is_drained || (!is_logged && (state_.is_out_of_service || report.state == ServiceState::kDrained));
+  if (report.state != actual_state) report = {actual_state, report.version + 1};
+  if (state_ == previous_state) return;
+  // A report that a crash could erase would let the station accept data while it is listed as drained.
+  put_node_record(context_.store, kStateRecord, state_);
+  context_.store.request_commit([this, report = state_.report] {
+    durable_report_ = report;
+    signals_.broadcast_status();
+  });
+}
+
+}  // namespace obt

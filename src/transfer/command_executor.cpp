@@ -1,0 +1,132 @@
+#include "transfer/command_executor.h"
+
+namespace obt {
+
+using enum CommandType;
+
+CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, Ledger& ledger,
+                                 Catalog& catalog, StatusPublisher& statuses, CommandLog& log)
+    : peers_(peers), router_(router), ledger_(ledger), catalog_(catalog), statuses_(statuses), log_(log) {
+  ledger_.subscribe({EntryEvent::kCreated, EntryEvent::kManifestChanged},
+                    std::bind_front(&CommandExecutor::update_entry, this));
+  log_.transfer_observers.add_observer(std::bind_front(&CommandExecutor::handle_logged_commands, this));
+  log_.append_observers.add_observer(std::bind_front(&CommandExecutor::notify_gateways, this));
+  statuses_.final_observers.add_observer(
+      [this](const TransferStatus& status) { log_.erase_commands(status.id); });
+  router_.add_handler<CommandList>(std::bind_front(&CommandExecutor::handle_command_list, this));
+  router_.add_handler<PredecessorAbandonment>(
+      [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
+        if (peers_.get_open_gateways().contains(origin.node) && !message.is_logged)
+          log_.submit_command({kAbandonPredecessors, message.id});
+      });
+}
+
+void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallback callback,
+                                     ErrorCallback error_callback) {
+  const CustodyEntry* entry = ledger_.find_entry(command.id);
+  const std::optional<TransferStatus> status =
+      entry != nullptr ? statuses_.describe_entry(*entry) : catalog_.find_status(command.id);
+  if (!status || is_final(status->state))
+    return statuses_.reply_when_durable(command.id, std::move(callback));
+  log_.submit_command(command,
+                      [this, command, status, callback = std::move(callback),
+                       error_callback = std::move(error_callback)](const std::optional<Error>& error) {
+                        error ? error_callback(*error) : reply_to_command(command, *status, callback);
+                      });
+}
+
+void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferStatus status,
+                                       const StatusCallback& callback) {
+  const CustodyEntry* entry = ledger_.find_entry(command.id);
+  if (entry == nullptr && !catalog_.has_final_status(command.id)) {
+    // The status is mirrored from the owner, which has yet to read the command.
+    status = catalog_.find_status(command.id).value_or(status);
+    if (command.type == kSetPriority) status.priority = command.priority;
+    if (command.type == kAbandon) {
+      status.state = TransferState::kQueued;
+      status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
+    }
+    if (catalog_.find_status(command.id)) catalog_.set_status(status);
+    return callback(status);
+  }
+  const bool is_decidable = entry != nullptr && entry->direction == Direction::kPush &&
+                            (entry->manifest || status.state == TransferState::kFailed);
+  if (command.type == kAbandon && is_decidable) return statuses_.reply_when_final(command.id, callback);
+  statuses_.reply_when_durable(command.id, callback);
+}
+
+void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids) {
+  for (const TransferId& id : ids) {
+    CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr) continue;
+    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) confirm_priority(*entry);
+    update_entry(*entry);
+  }
+  catalog_.load_statuses(ids, [this, ids] {
+    for (const TransferId& id : ids) {
+      if (catalog_.has_final_status(id)) log_.erase_commands(id);
+    }
+  });
+}
+
+void CommandExecutor::update_entry(CustodyEntry& entry) {
+  const auto take_new_command = [&](CommandType type) -> const LoggedCommand* {
+    const LoggedCommand* command = log_.find_command(entry.id, type);
+    if (command == nullptr || !applied_commands_.edit(entry).nonces.insert(command->nonce).second)
+      return nullptr;
+    ledger_.save_entry(entry);
+    ledger_.raise_event(entry, EntryEvent::kRequestChanged);
+    return command;
+  };
+  if (take_new_command(kAbandon) != nullptr) entry.is_abandonment_requested = true;
+  if (const LoggedCommand* command = take_new_command(kSetPriority)) {
+    entry.requested_priority = command->priority;
+    applied_commands_.edit(entry).manifest_revision = entry.get_manifest_revision();
+  }
+  // An equal priority alone is no confirmation, because an earlier command may still be on its way to the
+  // node.
+  if (entry.get_manifest_revision() > applied_commands_.get(entry.id).manifest_revision &&
+      entry.requested_priority == entry.manifest->priority)
+    confirm_priority(entry);
+
+  if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
+    predecessor_observers.notify_observers(entry);
+}
+
+// Without the record, a gateway that reads the log later would undo a newer change that was made in orbit.
+void CommandExecutor::confirm_priority(CustodyEntry& entry) {
+  entry.requested_priority.reset();
+  ledger_.save_entry(entry);
+  ledger_.raise_event(entry, EntryEvent::kRequestChanged);
+  if (const LoggedCommand* command = log_.find_command(entry.id, kSetPriority))
+    log_.submit_command({.type = kConfirmPriority, .id = entry.id, .confirmed_nonce = command->nonce});
+}
+
+// The notice repeats the commands, because an owner on release 23e9e9e does not read the log.
+void CommandExecutor::notify_gateways(const CommandRecord& record) {
+  for (const NodeId gateway : peers_.get_open_gateways()) {
+    CommandList list{.is_logged = true};
+    for (const LoggedCommand& command : record.commands) {
+      const Manifest manifest{.id = command.id};
+      if (command.type == kAbandon)
+        list.commands.push_back({.manifest = manifest, .is_abandonment_requested = true});
+      if (command.type == kSetPriority)
+        list.commands.push_back({.manifest = manifest, .requested_priority = command.priority});
+      if (command.type == kAbandonPredecessors)
+        router_.send_message(gateway, PredecessorAbandonment{.id = command.id, .is_logged = true});
+    }
+    router_.send_message(gateway, list);
+  }
+}
+
+void CommandExecutor::handle_command_list(const MessageOrigin& origin, const CommandList& list) {
+  if (!peers_.get_open_gateways().contains(origin.node)) return;
+  if (list.is_logged) return log_.schedule_read();
+  for (const TransferCommand& command : list.commands) {
+    if (command.is_abandonment_requested) log_.submit_command({kAbandon, command.manifest.id});
+    if (command.requested_priority)
+      log_.submit_command({kSetPriority, command.manifest.id, *command.requested_priority});
+  }
+}
+
+}  // namespace obt

@@ -1,0 +1,44 @@
+// Logs the commands that operators give this gateway for transfers, and applies every gateway's to the
+// ledger.
+#pragma once
+
+#include "custody/entry_table.h"
+#include "status/status_publisher.h"
+#include "transfer/command_log.h"
+#include "transfer/messages.h"
+
+namespace obt {
+
+class CommandExecutor {
+ public:
+  CommandExecutor(const PeerTable& peers, MessageRouter& router, Ledger& ledger, Catalog& catalog,
+                  StatusPublisher& statuses, CommandLog& log);
+
+  // `callback` runs once the store has the command, or the transfer is final. Throws kNotFound.
+  void submit_command(const LoggedCommand& command, StatusCallback callback, ErrorCallback error_callback);
+
+  ObserverList<CustodyEntry&> predecessor_observers;  // The entry's predecessors are to be abandoned.
+
+ private:
+  void handle_logged_commands(const std::vector<TransferId>& ids);
+  void update_entry(CustodyEntry& entry);
+  void confirm_priority(CustodyEntry& entry);
+  void reply_to_command(const LoggedCommand& command, TransferStatus status, const StatusCallback& callback);
+  void notify_gateways(const CommandRecord& record);
+  void handle_command_list(const MessageOrigin& origin, const CommandList& list);
+
+  struct AppliedCommands {
+    std::set<std::uint64_t> nonces;
+    std::uint64_t manifest_revision = 0;  // When requested_priority was set.
+  };
+
+  const PeerTable& peers_;
+  MessageRouter& router_;
+  Ledger& ledger_;
+  Catalog& catalog_;
+  StatusPublisher& statuses_;
+  CommandLog& log_;
+  EntryTable<AppliedCommands> applied_commands_{ledger_};
+};
+
+}  // namespace obt
