@@ -51,8 +51,9 @@ std::uint64_t count_record_bytes(CustodyStore& store) {
   std::uint64_t size_bytes = 0;
   for (const RecordTable table :
        {RecordTable::kNode, RecordTable::kCustody, RecordTable::kStream, RecordTable::kPublisher}) {
-    store.visit_records(table,
-                        [&](ByteView key, ByteView value) { size_bytes += key.size() + value.size(); });
+    store.visit_records(table, [&](ByteView key, ByteView value) {
+      if (!as_text(key).starts_with("pass/")) size_bytes += key.size() + value.size();
+    });
   }
   return size_bytes;
 }
@@ -62,11 +63,11 @@ std::uint64_t count_record_bytes(CustodyStore& store) {
 void print_mean_usage_destructively(double day, Role role, const ClusterConfig& cluster,
                                     SimulatedNodes& all_nodes) {
   std::vector<SimulatedNode*> nodes;
-  std::vector<std::vector<PassRecord>> pass_lists;
+  std::vector<PassHistory::Records> pass_lists;
   for (auto& [id, node] : all_nodes) {
     if (node.get_config().role != role) continue;
     nodes.push_back(&node);
-    if (node.is_running()) pass_lists.push_back(node.get_engine().get_snapshot().passes);
+    if (node.is_running()) pass_lists.push_back(node.get_engine().get_pass_history().get_records());
   }
   const std::size_t running_heap_bytes = get_heap_bytes();
   for (SimulatedNode* node : nodes) node->stop_process();
@@ -91,13 +92,9 @@ void print_mean_usage_destructively(double day, Role role, const ClusterConfig& 
   std::uint64_t transfer_count = 0;
   for (const auto& store : stores)
     transfer_count += catalogs.emplace_back(*store, cluster, loop, problems).get_last_serial();
-  std::list<PassLog::History> pass_histories;
+  const std::list<PassHistory::Records> pass_histories(pass_lists.begin(), pass_lists.end());
   std::uint64_t pass_count = 0;
-  for (const std::vector<PassRecord>& passes : pass_lists) {
-    PassLog::History& history = pass_histories.emplace_back();
-    for (const PassRecord& pass : passes) history[{pass.start, pass.node, pass.station}] = pass;
-    pass_count += passes.size();
-  }
+  for (const PassHistory::Records& passes : pass_histories) pass_count += passes.size();
   const std::uint64_t history_bytes = get_heap_bytes() - store_heap_bytes;
 
   const std::uint64_t divisor = nodes.size() * kKibibyte;

@@ -1,59 +1,57 @@
 # Prometheus alert rules for obt. Scrape /metrics of every ground node under the job name "obt".
+# The nodes decide what is a problem, so each rule merges their reports of obt_problem into one alert.
 groups:
   - name: obt
     rules:
+      # A failed scrape counts only while no node names an unreachable one.
       - alert: ObtNodeDown
-        expr: up{job="obt"} == 0
+        expr: >-
+          max by (node) (obt_problem{kind=~"node_unreachable|tcp_connect_failed"})
+          or (up{job="obt"} == 0 unless on () obt_problem{kind=~"node_unreachable|tcp_connect_failed"})
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} does not answer."}
+        annotations: {summary: "{{ or $labels.node $labels.instance }} does not answer."}
       - alert: ObtStreamBlocked
-        expr: max by (node, stream) (obt_problem{kind="blocked_stream"})
+        expr: max by (node, stream, transfer, archive) (obt_blocked_stream_info)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "A failed transfer blocks stream {{ $labels.stream }} of {{ $labels.node }}."
-          description: "obt status, on an archive node, prints the command that unblocks it."
+          description: "Supply its file again, or run: obt abandon {{ $labels.transfer }} --node {{ $labels.archive }}"
       # Every kind of problem that has no alert of its own. The metric supplies the severity.
       - alert: ObtProblem
         expr: >-
           max by (kind, severity, node) (obt_problem{
-          kind!~"blocked_stream|transfer_refused|deadline_at_risk|storage_nearly_full",
-          kind!~"missed_pass|data_with_one_copy|plan_running_out"})
+          kind!~"node_unreachable|tcp_connect_failed|blocked_stream|transfer_refused|deadline_at_risk",
+          kind!~"storage_nearly_full|missed_pass|data_with_one_copy|plan_running_out"})
         for: 1m
         annotations:
           summary: "{{ $labels.node }} has the problem {{ $labels.kind }}."
           description: "obt status, on an archive node, prints its cause and its remedy."
       - alert: ObtTransferRefused
-        expr: delta(obt_transfers{state="refused"}[6h]) > 0
-        labels: {severity: warning}
-        annotations: {summary: "A transfer was refused in the last 6 hours. See obt status --state refused."}
+        expr: max by (node, severity) (obt_problem{kind="transfer_refused"})
+        annotations: {summary: "{{ $labels.node }} refused a transfer in the last 6 hours."}
       - alert: ObtDeadlineAtRisk
-        expr: obt_deadlines_at_risk > 0
+        expr: max by (node, severity) (obt_problem{kind="deadline_at_risk"})
         for: 1m
-        labels: {severity: warning}
-        annotations: {summary: "A transfer is late or cannot meet its deadline."}
+        annotations: {summary: "A transfer of {{ $labels.node }} is late or cannot meet its deadline."}
       - alert: ObtStorageNearlyFull
-        expr: (obt_storage_used_bytes - obt_storage_evictable_bytes) / obt_storage_capacity_bytes > 0.9
+        expr: max by (node, severity) (obt_problem{kind="storage_nearly_full"})
         for: 5m
-        labels: {severity: warning}
         annotations: {summary: "Over 90% of the storage of {{ $labels.node }} cannot be evicted."}
       - alert: ObtPassMissed
-        expr: obt_missed_passes > 0
+        expr: max by (node, severity) (obt_problem{kind="missed_pass"})
         for: 2m
-        labels: {severity: warning}
-        annotations: {summary: "A planned pass of the last 6 hours had no contact."}
+        annotations: {summary: "The latest planned pass of {{ $labels.node }} had no contact."}
       - alert: ObtDataWithOneCopy
-        expr: obt_single_copy_age_seconds > 6 * 3600
+        expr: max by (node, severity) (obt_problem{kind="data_with_one_copy"})
         for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "A push older than 6 hours has bytes on one machine only."}
+        annotations: {summary: "A push of {{ $labels.node }} older than 6 hours has bytes on one machine only."}
       - alert: ObtDataResent
-        expr: increase(obt_orbital_repair_bytes_total[6h]) > 0
+        expr: sum(increase(obt_orbital_repair_bytes_total[6h])) > 0
         labels: {severity: warning}
         annotations: {summary: "An orbital node resent acknowledged data, because a custodian lost it or fell silent."}
       - alert: ObtPlanRunningOut
-        expr: obt_plan_remaining_seconds < 24 * 3600
+        expr: max by (severity) (obt_problem{kind="plan_running_out"})
         for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "The contact plan ends within a day. Run obt plan load."}
+        annotations: {summary: "The contact plan ends soon. Load the next with obt plan load."}

@@ -6,6 +6,8 @@ namespace {
 void register_commands(Command root) {
   register_submit_commands(root);
   register_status_commands(root);
+  register_passes_command(root);
+  register_doctor_command(root);
   register_control_commands(root);
   register_file_commands(root);
   register_archive_commands(root);

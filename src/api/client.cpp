@@ -59,7 +59,7 @@ Json ApiClient::post_json(const std::string& path, const QueryParameters& query)
 
 bool ApiClient::is_healthy() {
   try {
-    return get_json("/health").at("status") == "ok";
+    return get_json("/health").contains("status");
   } catch (const Error&) {
     return false;
   }

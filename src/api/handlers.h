@@ -77,12 +77,15 @@ HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
 
 // monitoring_handlers.cpp
+FleetView collect_fleet_view(const ApiCall& call);
 Overview collect_overview(const ApiCall& call);
+std::optional<CatalogSearch> parse_search(const ApiCall& call);
 HttpResponse check_health(const ApiCall& call);
 HttpResponse show_metrics(const ApiCall& call);
 HttpResponse show_dashboard(const ApiCall& call);
 HttpResponse show_openapi_description(const ApiCall& call);
 HttpResponse show_overview(const ApiCall& call);
+HttpResponse list_passes(const ApiCall& call);
 HttpResponse list_links(const ApiCall& call);
 
 }  // namespace obt

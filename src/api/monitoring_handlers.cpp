@@ -1,75 +1,100 @@
 // Requests of monitoring systems and of the dashboard.
+#include <ranges>
+
 #include "api/handlers.h"
+#include "api/node_json.h"
+#include "api/pass_json.h"
 #include "api/prometheus_metrics.h"
 #include "api/web_pages.h"
-#include "config/removed_node.h"
 
 namespace obt {
 namespace {
 
-constexpr std::ptrdiff_t kMaximumPastPassCount = 1500;
-constexpr std::ptrdiff_t kMaximumFuturePassCount = 500;
+constexpr Duration kRecentPassDuration = 6h;
+constexpr std::size_t kTimelinePassCount = 1500;
+constexpr std::size_t kDefaultPassCount = 1000;
+constexpr std::array<std::string_view, 2> kPassOrderNames = {"newest", "lost"};
 
-// Only an archive node knows the passes of other nodes.
-std::vector<TimelinePass> list_passes(const ApiCall& call, const NodeSnapshot& snapshot, NodeId participant) {
-  const NodeConfig& self = call.node.get_self();
-  return build_timeline(snapshot, std::max(call.node.get_start_time(), snapshot.pass_history_start),
-                        self.role == Role::kArchive ? participant : self.id);
-}
-
-std::span<const TimelinePass> select_nearest_passes(const Overview& overview) {
-  const std::vector<TimelinePass>& passes = overview.passes;
-  const auto next = std::ranges::upper_bound(passes, overview.snapshot.time, {}, &TimelinePass::get_start);
-  return {std::ranges::prev(next, kMaximumPastPassCount, passes.begin()),
-          std::ranges::next(next, kMaximumFuturePassCount, passes.end())};
-}
-
-// An archive node also lists the nodes that have not reported.
-Json describe_nodes(const ApiCall& call, const NodeSnapshot& snapshot) {
-  const NodeConfig& self = call.node.get_self();
-  std::map<NodeId, const NodeSummary*> summaries;
-  for (const NodeSummary& summary : snapshot.nodes) summaries.emplace(summary.node, &summary);
-  const auto configs = call.node.read_cluster([&](const ClusterConfig& cluster) {
-    return self.role == Role::kArchive ? cluster.nodes : std::vector{self};
+std::vector<PassRecord> query_passes(const ApiCall& call, const PassQuery& query) {
+  return call.node.call_engine<std::vector<PassRecord>>([query](Engine& engine, const auto& callback) {
+    callback(engine.get_pass_history().list_passes(query));
   });
-  Json nodes = Json::array();
-  for (const NodeConfig& config : configs) {
-    if (is_removed_node(config)) continue;
-    Json& node = nodes.emplace_back(Json{{"name", config.name}, {"role", to_string(config.role)}});
-    if (const NodeSummary* summary = summaries[config.id]) {
-      node.update({{"report_time", summary->update_time},
-                   {"version", summary->version.empty() ? Json() : Json(summary->version)},
-                   {"key_id", summary->key_id == KeyId{} ? Json() : Json(format_hex(summary->key_id))},
-                   {"plan_version", summary->plan_version},
-                   {"has_current_plan", summary->plan_version == snapshot.plan->get_version()},
-                   {"capacity_bytes", summary->capacity_bytes},
-                   {"used_bytes", summary->used_bytes},
-                   {"evictable_bytes", summary->evictable_bytes},
-                   {"push_backlog_bytes", summary->push_backlog_bytes},
-                   {"pull_backlog_bytes", summary->pull_backlog_bytes}});
-    }
+}
+
+// Monitoring must work while the catalog's disk fails, which is a listed problem.
+std::vector<TransferStatus> list_newest_pushes(const Catalog& catalog) {
+  try {
+    return catalog.list_newest_pushes();
+  } catch (const Error&) {
+    return {};
   }
-  return nodes;
+}
+
+// From `node` and `search`.
+std::optional<std::set<NodeId>> parse_participants(const ApiCall& call) {
+  if (const NodeId node = call.get_node_parameter(); node != kNoNode) return std::set{node};
+  const std::optional<CatalogSearch> search = parse_search(call);
+  if (!search) return std::nullopt;
+  const auto nodes = std::views::keys(search->nodes);
+  return std::set<NodeId>(nodes.begin(), nodes.end());
+}
+
+PassRecord find_pass(const ApiCall& call) {
+  const PassId id = parse_parameter(call.query, "pass", parse_pass_id);
+  return call.node.call_engine<PassRecord>(
+      [id, name = call.node.get_self().name](Engine& engine, const auto& callback) {
+        const PassHistory::Records& records = engine.get_pass_history().get_records();
+        if (!records.contains(id))
+          throw Error(ErrorCode::kNotFound, "node {} has no record of pass {}", name, format_pass_id(id));
+        callback(records.at(id));
+      });
 }
 
 }  // namespace
 
-Overview collect_overview(const ApiCall& call) {
-  NodeSnapshot snapshot = call.get_snapshot();
-  std::vector<TimelinePass> passes = list_passes(call, snapshot, kNoNode);
-  return build_overview(std::move(snapshot), std::move(passes), call.node.get_catalog(),
-                        call.get_name_lookup());
+FleetView collect_fleet_view(const ApiCall& call) {
+  return {call.get_snapshot(), call.node.read_cluster(list_roles), call.get_name_lookup()};
 }
 
+Overview collect_overview(const ApiCall& call) {
+  return build_overview(collect_fleet_view(call), call.node.get_catalog());
+}
+
+std::optional<CatalogSearch> parse_search(const ApiCall& call) {
+  CatalogSearch search{to_lower_case(trim_whitespace(get_parameter(call.query, "search")))};
+  if (search.text.empty()) return std::nullopt;
+  call.node.read_cluster([&](const ClusterConfig& cluster) {
+    for (const NodeConfig& node : cluster.nodes) {
+      if (to_lower_case(node.name).find(search.text) != std::string::npos) search.nodes[node.id] = node.name;
+    }
+  });
+  return search;
+}
+
+// The response is 200 whenever the loop runs, because a restart would resolve none of the problems.
 HttpResponse check_health(const ApiCall& call) {
-  call.node.run_on_engine([](Engine&) {});  // A stalled loop fails the check by timeout.
+  const Overview overview = collect_overview(call);
   const NodeConfig& self = call.node.get_self();
-  return make_json_response({{"status", "ok"}, {"node", self.name}, {"role", to_string(self.role)}});
+  bool is_critical = false;
+  Json problems = Json::array();
+  for (const ProblemGroup& group : overview.problems.get_groups()) {
+    std::set<std::string> nodes;
+    for (const Problem& problem : group.examples) nodes.insert(overview.get_node_name(problem.node));
+    is_critical |= group.severity == Severity::kCritical && nodes.contains(self.name);
+    problems.push_back({{"kind", group.kind}, {"severity", to_string(group.severity)}, {"nodes", nodes}});
+  }
+  return make_json_response({{"status", is_critical ? "critical" : "ok"},
+                             {"node", self.name},
+                             {"role", to_string(self.role)},
+                             {"problems", problems}});
 }
 
 HttpResponse show_metrics(const ApiCall& call) {
+  const Overview overview = collect_overview(call);
   return {.content_type = "text/plain; version=0.0.4",
-          .body = format_prometheus_metrics(collect_overview(call), call.get_name_lookup())};
+          .body = format_prometheus_metrics(
+              overview, query_passes(call, {.since = overview.snapshot.time - kRecentPassDuration}),
+              list_newest_pushes(call.node.get_catalog()))};
 }
 
 HttpResponse show_dashboard(const ApiCall&) {
@@ -80,20 +105,42 @@ HttpResponse show_openapi_description(const ApiCall&) {
   return {.content_type = "application/yaml", .body = std::string(get_openapi_description())};
 }
 
+// The parameters select passes, and hide no problem.
 HttpResponse show_overview(const ApiCall& call) {
-  Overview overview = collect_overview(call);
-  if (const NodeId node = call.get_node_parameter();
-      node != kNoNode)  // It selects passes, and hides no problem.
-    overview.passes = list_passes(call, overview.snapshot, node);
-  return make_json_response(
-      {{"node", call.node.get_self().name},
-       {"role", to_string(call.node.get_self().role)},
-       {"time", overview.snapshot.time},
-       {"counts", describe_state_counts(overview.counts)},
-       {"single_copy_bytes", overview.single_copy_bytes},
-       {"problems", describe_problems(overview.problems, call.get_name_lookup())},
-       {"nodes", describe_nodes(call, overview.snapshot)},
-       {"passes", describe_passes(select_nearest_passes(overview), call.get_name_lookup())}});
+  const Overview overview = collect_overview(call);
+  const NodeSnapshot& snapshot = overview.snapshot;
+  const NodeConfig& self = call.node.get_self();
+  const PassQuery query{.participants = parse_participants(call),
+                        .since = snapshot.time - kRecentPassDuration,
+                        .limit = kTimelinePassCount};
+  return make_json_response({{"node", self.name},
+                             {"role", to_string(self.role)},
+                             {"time", snapshot.time},
+                             {"counts", describe_state_counts(overview.counts)},
+                             {"single_copy_bytes", overview.single_copy_bytes},
+                             {"problems", describe_problems(overview.problems, overview.get_node_name)},
+                             {"nodes", describe_nodes(overview, list_newest_pushes(call.node.get_catalog()))},
+                             {"passes", describe_timeline(overview, query, query_passes(call, query))}});
+}
+
+HttpResponse list_passes(const ApiCall& call) {
+  const WallTime now = call.get_snapshot().time;
+  Json passes = Json::array();
+  if (call.query.contains("pass")) {
+    const PassRecord pass = find_pass(call);
+    passes.emplace_back(describe_pass(pass, call.get_name_lookup()))["samples"] = describe_samples(pass);
+    return make_json_response({{"time", now}, {"passes", passes}});
+  }
+  PassQuery query{.participants = parse_participants(call),
+                  .limit = get_integer_parameter<std::size_t>(call.query, "limit", kDefaultPassCount)};
+  if (query.limit == 0) query.limit = SIZE_MAX;
+  if (call.query.contains("within"))
+    query.since = now - parse_parameter(call.query, "within", parse_duration);
+  if (call.query.contains("order"))
+    query.order = parse_parameter(call.query, "order", parse_enum<PassOrder, kPassOrderNames>);
+  for (const PassRecord& pass : query_passes(call, query))
+    passes.push_back(describe_pass(pass, call.get_name_lookup()));
+  return make_json_response({{"time", now}, {"passes", passes}});
 }
 
 HttpResponse list_links(const ApiCall& call) {

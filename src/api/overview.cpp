@@ -2,20 +2,44 @@
 
 #include <ranges>
 
+#include "config/removed_node.h"
+#include "status/pass_problems.h"
+#include "status/reachability_monitor.h"
+#include "status/storage_monitor.h"
+
 namespace obt {
 namespace {
 
 constexpr ProblemKind kTransferRefused{"transfer_refused"};
-constexpr ProblemKind kStorageNearlyFull{"storage_nearly_full"};
 constexpr ProblemKind kDataWithOneCopy{"data_with_one_copy"};
 constexpr ProblemKind kPlanRunningOut{"plan_running_out"};
+constexpr ProblemKind kClockSkew{"clock_skew"};
 
-constexpr std::size_t kMaximumRefusalCount = 1000;
-// packaging/alerts.yml has the same thresholds.
-constexpr double kFullStorageFraction = 0.9;
-constexpr Duration kPlanWarningTime = 24h;
+constexpr std::string_view kConnectFailedName = "tcp_connect_failed";
+
+// While a gateway cannot use its store at all, it is no news that each kind of request fails.
+constexpr std::string_view kStoreOutageKinds[] = {"store_unavailable", "store_empty", "store_foreign"};
+constexpr std::string_view kStoreRequestKinds[] = {"store_request_failed", "catalog_incomplete",
+                                                   "pull_log_unavailable", "shard_collection_blocked",
+                                                   "publication_blocked"};
+
+// Pairs of a symptom and its cause. For a node that has both, only the cause is listed.
+constexpr std::pair<std::string_view, std::string_view> kSymptoms[] = {
+    {kNodeUnreachable.name, kConnectFailedName},  // A station's own attempt has the error.
+    {kMissedPass.name, kNodeUnreachable.name},         {kMissedPass.name, kClockSkew.name},
+    {kMissedPass.name, kPeerIncompatibleProblem.name}, {kMissedPass.name, "transmitter_inhibited"},
+    {kDegradedPass.name, kNodeUnreachable.name},       {kDegradedPass.name, kClockSkew.name},
+    {kDegradedPass.name, "transmitter_inhibited"},
+};
+
+constexpr std::size_t kMaximumRefusalCount = 200;
+constexpr Duration kMaximumPlanWarningTime = 24h;
+constexpr int kPlanDurationPerWarningTime =
+    4;  // A daily plan must not warn from the moment that it is loaded.
 constexpr Duration kSingleCopyWarningAge = 6h;
 constexpr Duration kRefusalWarningAge = 6h;
+constexpr Duration kToleratedClockOffset = 5s;
+constexpr Duration kMaximumPredictionTime = 365 * 24h;
 
 Problem create_transfer_problem(const TransferStatus& status, std::string_view text,
                                 std::string remedy = "") {
@@ -24,34 +48,30 @@ Problem create_transfer_problem(const TransferStatus& status, std::string_view t
           std::move(remedy), to_string(status.id)};
 }
 
-Problem create_blocked_stream_problem(const TransferStatus& status, const std::string& endpoint_name) {
-  return create_transfer_problem(status, "failed: " + status.reason.text,
-                                 fmt::format("{} the same file again, or run: obt abandon {} --node {}",
-                                             status.direction == Direction::kPush ? "Push" : "Put",
-                                             to_string(status.id), endpoint_name));
-}
-
-void find_transfer_problems(Overview& overview, const Catalog& catalog, const NodeNameLookup& get_node_name) {
-  const std::string self_name = get_node_name(overview.snapshot.nodes.front().node);
-  std::set<std::tuple<NodeId, Direction, std::string>> blocked_streams;
-  catalog.visit_pending_statuses([&](const TransferStatus& status) {
-    const auto add_problem = [&](ProblemKind kind, std::string_view text) {
-      overview.problems.add_problem(kind, [&] { return create_transfer_problem(status, text); });
-    };
-    if (status.state == TransferState::kFailed &&
-        blocked_streams.emplace(status.orbital_node, status.direction, status.stream).second) {
-      overview.problems.add_problem(kBlockedStream,
-                                    [&] { return create_blocked_stream_problem(status, self_name); });
-    }
-    if (status.deadline_status == DeadlineStatus::kLate) add_problem(kDeadlineAtRisk, "is late");
-    if (status.deadline_status == DeadlineStatus::kInfeasible)
-      add_problem(kDeadlineAtRisk, "cannot meet its deadline");
-    if (status.single_copy_bytes == 0) return;
+void find_transfer_problems(Overview& overview, const PendingDigest& digest) {
+  std::vector<Problem> problems;
+  problems.reserve(digest.blocking_transfers.size());
+  for (const TransferStatus& status : digest.blocking_transfers) {
+    problems.push_back(
+        create_transfer_problem(status, "failed: " + status.reason.text,
+                                fmt::format("{} the same file again, or run: {}",
+                                            status.direction == Direction::kPush ? "Push" : "Put",
+                                            overview.format_abandon_command(status.id))));
+  }
+  overview.problems.add_problems(kBlockedStream, std::exchange(problems, {}), digest.blocked_stream_count);
+  for (const TransferStatus& status : digest.at_risk_transfers) {
+    problems.push_back(create_transfer_problem(
+        status, status.deadline <= overview.snapshot.time ? "is late" : "cannot meet its deadline"));
+  }
+  overview.problems.add_problems(kDeadlineAtRisk, std::move(problems), digest.at_risk_count);
+  overview.single_copy_bytes = digest.single_copy_bytes;
+  for (const TransferStatus& status : digest.single_copy_transfers) {
     const Duration age = overview.snapshot.time - get_creation_time(status.id);
-    overview.single_copy_bytes += status.single_copy_bytes;
     overview.oldest_single_copy_age = std::max(overview.oldest_single_copy_age, age);
-    if (age > kSingleCopyWarningAge) add_problem(kDataWithOneCopy, "has bytes on one machine only");
-  });
+    if (age > kSingleCopyWarningAge)
+      overview.problems.add_problem(kDataWithOneCopy,
+                                    create_transfer_problem(status, "has bytes on one machine only"));
+  }
 }
 
 void find_recent_refusals(Overview& overview, const Catalog& catalog) {
@@ -60,57 +80,134 @@ void find_recent_refusals(Overview& overview, const Catalog& catalog) {
       catalog.list_statuses({.states = {TransferState::kRefused}, .limit = kMaximumRefusalCount});
   for (const TransferStatus& status : std::views::reverse(page.statuses)) {
     if (status.final_time < overview.snapshot.time - kRefusalWarningAge) continue;
-    overview.problems.add_problem(kTransferRefused, [&] {
-      return create_transfer_problem(status, "was refused: " + status.reason.text);
-    });
+    overview.problems.add_problem(kTransferRefused,
+                                  create_transfer_problem(status, "was refused: " + status.reason.text));
   }
+}
+
+std::vector<ProblemGroup> select_reported_problems(const FleetView& fleet, const NodeSummary& node) {
+  std::vector<ProblemGroup> groups = node.problems;
+  if (std::ranges::find_first_of(groups, kStoreOutageKinds, {}, &ProblemGroup::kind) != groups.end())
+    std::erase_if(groups, [](const ProblemGroup& group) {
+      return std::ranges::count(kStoreRequestKinds, group.kind) > 0;
+    });
+  for (ProblemGroup& group : groups) {
+    // What an unreachable node last said of other nodes may have changed since.
+    if (fleet.is_unreachable(node.node))
+      group.count -=
+          std::erase_if(group.examples, [](const Problem& problem) { return problem.node != kNoNode; });
+    if (group.kind != kConnectFailedName || node.node == fleet.get_self()) continue;
+    // However many stations fail to connect to a gateway, that is one problem.
+    std::erase_if(group.examples, [&](const Problem& problem) {
+      return fleet.snapshot.out_of_service_nodes.contains(problem.node);
+    });
+    group = {std::string(kNodeUnreachable.name), kNodeUnreachable.severity, group.examples.size(),
+             group.examples};
+  }
+  return groups;
 }
 
 void find_node_problems(Overview& overview) {
+  overview.problems.add_reported_problems(overview.get_self(), overview.snapshot.peer_problems);
   for (const NodeSummary& node : overview.snapshot.nodes) {
-    overview.problems.add_reported_problems(node.node, node.problems);
-    const auto pinned_bytes = static_cast<double>(node.used_bytes) - node.evictable_bytes;
-    if (pinned_bytes <= kFullStorageFraction * node.capacity_bytes) continue;
-    overview.problems.add_problem(kStorageNearlyFull, [&] {
-      return Problem{.node = node.node,
-                     .message = fmt::format("{:.0f}% of its storage cannot be evicted",
-                                            std::floor(100 * pinned_bytes / node.capacity_bytes))};
-    });
+    if (!overview.roles.contains(node.node)) continue;
+    if (node.node != overview.get_self() && overview.snapshot.out_of_service_nodes.contains(node.node))
+      continue;
+    overview.problems.add_reported_problems(node.node, select_reported_problems(overview, node));
+    // An older version does not report this problem itself.
+    if (const auto problem =
+            node.version.empty() ? find_storage_problem(node, overview.roles.at(node.node)) : std::nullopt)
+      overview.problems.add_problem(kStorageNearlyFull, {"", node.node, problem->message, problem->remedy});
   }
 }
 
-void find_plan_problems(Overview& overview, const NodeNameLookup& get_node_name) {
-  for (const TimelinePass& pass : std::views::reverse(overview.passes)) {
-    if (!pass.is_missed) continue;
-    overview.problems.add_problem(kMissedPass, [&] {
-      const std::string station = get_node_name(pass.planned->station);
-      return Problem{station, pass.planned->node,
-                     fmt::format("no contact reported over {}, planned for {}", station,
-                                 format_api_time(pass.planned->start))};
-    });
+// The fleet's median is the reference, so that a gateway whose own clock is wrong names itself.
+void find_clock_problems(Overview& overview) {
+  std::vector<std::pair<Duration, NodeId>> offsets{{0s, overview.get_self()}};
+  for (const NodeSummary& node : overview.snapshot.nodes) {
+    if (node.clock_offset && !overview.snapshot.out_of_service_nodes.contains(node.node))
+      offsets.emplace_back(*node.clock_offset, node.node);
   }
-  for (const Contact& contact : overview.snapshot.plan->get_contacts()) {
-    overview.plan_remaining = std::max(overview.plan_remaining, contact.end - overview.snapshot.time);
+  std::ranges::sort(offsets);
+  const Duration median =
+      std::clamp<Duration>(0s, offsets[(offsets.size() - 1) / 2].first, offsets[offsets.size() / 2].first);
+  for (const auto& [offset, node] : offsets) {
+    if (std::chrono::abs(offset - median) <= kToleratedClockOffset) continue;
+    overview.problems.add_problem(
+        kClockSkew,
+        {"", node,
+         fmt::format("its clock is {:.0f} s {} the fleet's, so it misjudges passes and deadlines",
+                     std::abs(to_seconds(offset - median)), offset > median ? "ahead of" : "behind"),
+         "Synchronize its clock."});
   }
-  if (overview.plan_remaining >= kPlanWarningTime) return;
-  const std::string end_time = format_api_time(overview.snapshot.time + overview.plan_remaining);
-  const std::string message = overview.plan_remaining > 0s ? "the last planned contact ends at " + end_time
-                                                           : "the plan has no contact left";
-  overview.problems.add_problem(kPlanRunningOut, [&] {
-    return Problem{"", overview.snapshot.nodes.front().node, message,
-                   "Load the next plan with obt plan load."};
-  });
+}
+
+void find_plan_problems(Overview& overview) {
+  const WallTime now = overview.snapshot.time;
+  const std::vector<Contact>& contacts = overview.snapshot.plan->get_contacts();
+  const WallTime end_time = contacts.empty() ? now : std::ranges::max(contacts, {}, &Contact::end).end;
+  overview.plan_remaining = std::max<Duration>(end_time - now, 0s);
+  if (end_time > now && overview.plan_remaining >=
+                            std::min(kMaximumPlanWarningTime,
+                                     (end_time - contacts.front().start) / kPlanDurationPerWarningTime)) {
+    return;
+  }
+  overview.problems.add_problem(
+      kPlanRunningOut, {"", overview.get_self(),
+                        end_time > now ? "the last planned contact ends at " + format_api_time(end_time)
+                                       : "the plan has no contact left",
+                        "Load the next plan: obt plan load FILE --node " +
+                            overview.get_node_name(overview.find_reachable_gateway())});
 }
 
 }  // namespace
 
-Overview build_overview(NodeSnapshot snapshot, std::vector<TimelinePass> passes, const Catalog& catalog,
-                        const NodeNameLookup& get_node_name) {
-  Overview overview{std::move(snapshot), catalog.get_counts(), std::move(passes)};
+bool FleetView::is_unreachable(NodeId node) const {
+  const auto group = std::ranges::find(snapshot.peer_problems, kNodeUnreachable.name, &ProblemGroup::kind);
+  return group != snapshot.peer_problems.end() &&
+         std::ranges::count(group->examples, node, &Problem::node) > 0;
+}
+
+NodeId FleetView::find_reachable_gateway() const {
+  NodeId first_gateway = kNoNode;
+  for (const auto& [node, role] : roles) {
+    if (role != Role::kArchive) continue;
+    if (!is_unreachable(node) && !snapshot.out_of_service_nodes.contains(node)) return node;
+    if (first_gateway == kNoNode) first_gateway = node;
+  }
+  return first_gateway;
+}
+
+std::string FleetView::format_abandon_command(const TransferId& id) const {
+  return fmt::format("obt abandon {} --node {}", to_string(id),
+                     get_node_name(get_own_role() == Role::kStation ? find_reachable_gateway() : get_self()));
+}
+
+std::map<NodeId, Role> list_roles(const ClusterConfig& cluster) {
+  std::map<NodeId, Role> roles;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (!is_removed_node(node)) roles.emplace_hint(roles.end(), node.id, node.role);
+  }
+  return roles;
+}
+
+std::optional<WallTime> predict_full_time(const NodeSummary& node) {
+  if (node.growth_bytes_per_second == 0) return std::nullopt;
+  const double seconds =
+      static_cast<double>(subtract_saturating(node.capacity_bytes, node.get_pinned_bytes())) /
+      node.growth_bytes_per_second;
+  if (seconds > to_seconds(kMaximumPredictionTime)) return std::nullopt;
+  return node.update_time + from_seconds(seconds);
+}
+
+Overview build_overview(FleetView fleet, const Catalog& catalog) {
+  Overview overview{std::move(fleet), catalog.get_counts()};
   find_recent_refusals(overview, catalog);
-  find_transfer_problems(overview, catalog, get_node_name);
+  find_transfer_problems(overview, catalog.create_pending_digest(kMaximumProblemExampleCount));
   find_node_problems(overview);
-  find_plan_problems(overview, get_node_name);
+  find_clock_problems(overview);
+  find_plan_problems(overview);
+  for (const auto& [symptom, cause] : kSymptoms) overview.problems.remove_symptoms(symptom, cause);
   return overview;
 }
 

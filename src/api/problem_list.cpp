@@ -12,21 +12,43 @@ ProblemGroup& ProblemList::ensure_group(ProblemKind kind) {
       {std::string(kind.name), kind.severity});
 }
 
-void ProblemList::add_problem(ProblemKind kind, const std::function<Problem()>& create_problem) {
+void ProblemList::add_problems(ProblemKind kind, std::vector<Problem> examples, std::uint64_t count) {
+  if (examples.empty()) return;
   ProblemGroup& group = ensure_group(kind);
-  ++group.count;
-  if (group.examples.size() < kMaximumProblemExampleCount) group.examples.push_back(create_problem());
-}
-
-void ProblemList::add_reported_problems(NodeId reporter, const std::vector<ProblemGroup>& groups) {
-  for (const ProblemGroup& reported : groups) {
-    ProblemGroup& group = ensure_group({reported.kind, reported.severity});
-    group.count += reported.count;
-    for (Problem problem : reported.examples) {
-      if (problem.node == kNoNode) problem.node = reporter;
-      if (group.examples.size() < kMaximumProblemExampleCount) group.examples.push_back(std::move(problem));
+  group.count += std::max<std::uint64_t>(count, examples.size());
+  for (Problem& problem : examples) {
+    const auto is_same = [&](const Problem& other) {
+      return other.node == problem.node && other.subject == problem.subject &&
+             other.transfer_id == problem.transfer_id;
+    };
+    if (std::ranges::any_of(group.examples, is_same)) {
+      --group.count;
+    } else if (group.examples.size() < kMaximumProblemExampleCount) {
+      group.examples.push_back(std::move(problem));
     }
   }
+}
+
+void ProblemList::add_reported_problems(NodeId reporter, std::vector<ProblemGroup> groups) {
+  for (ProblemGroup& group : groups) {
+    for (Problem& problem : group.examples) {
+      if (problem.node == kNoNode) problem.node = reporter;
+    }
+    add_problems({group.kind, group.severity}, std::move(group.examples), group.count);
+  }
+}
+
+void ProblemList::remove_symptoms(std::string_view symptom_kind, std::string_view cause_kind) {
+  const auto group = std::ranges::find(groups_, symptom_kind, &ProblemGroup::kind);
+  if (group == groups_.end()) return;
+  group->count -= std::erase_if(
+      group->examples, [&](const Problem& problem) { return has_problem(cause_kind, problem.node); });
+  if (group->examples.empty()) groups_.erase(group);
+}
+
+bool ProblemList::has_problem(std::string_view kind, NodeId node) const {
+  const auto group = std::ranges::find(groups_, kind, &ProblemGroup::kind);
+  return group != groups_.end() && std::ranges::count(group->examples, node, &Problem::node) > 0;
 }
 
 std::uint64_t ProblemList::count_problems(ProblemKind kind) const {

@@ -6,12 +6,17 @@
 
 namespace obt {
 
-// Counts all occurrences of each kind, and keeps the first few.
+// Counts all occurrences of each kind, and keeps the first few. Several nodes may report the same one.
 class ProblemList {
  public:
-  void add_problem(ProblemKind kind, const std::function<Problem()>& create_problem);
-  void add_reported_problems(NodeId reporter, const std::vector<ProblemGroup>& groups);
+  // `count` includes the occurrences that `examples` omits.
+  void add_problems(ProblemKind kind, std::vector<Problem> examples, std::uint64_t count);
+  void add_problem(ProblemKind kind, Problem problem) { add_problems(kind, {std::move(problem)}, 1); }
+  void add_reported_problems(NodeId reporter, std::vector<ProblemGroup> groups);
+  // Removes the problems of symptom_kind that concern a node with a problem of cause_kind.
+  void remove_symptoms(std::string_view symptom_kind, std::string_view cause_kind);
 
+  bool has_problem(std::string_view kind, NodeId node) const;
   std::uint64_t count_problems(ProblemKind kind) const;
   const std::vector<ProblemGroup>& get_groups() const { return groups_; }  // Critical kinds first.
 

@@ -44,16 +44,58 @@ void add_transfer_metrics(MetricSet& metrics, const Overview& overview) {
 }
 
 // /metrics needs no token, so it shows no message, and no subject but the name of a blocked stream.
-void add_problem_metrics(MetricSet& metrics, const ProblemList& problems,
-                         const NodeNameLookup& get_node_name) {
-  for (const ProblemGroup& group : problems.get_groups()) {
+void add_problem_metrics(MetricSet& metrics, const Overview& overview) {
+  for (const ProblemGroup& group : overview.problems.get_groups()) {
+    const bool is_blocked_stream = group.kind == kBlockedStream.name;
     for (const Problem& problem : group.examples) {
+      const std::string node = overview.get_node_name(problem.node);
       metrics.add_gauge("problem", "1 for each kind of problem that a node has.", 1,
                         {{"kind", group.kind},
                          {"severity", std::string(to_string(group.severity))},
-                         {"node", get_node_name(problem.node)},
-                         {"stream", group.kind == kBlockedStream.name ? problem.subject : ""}});
+                         {"node", node},
+                         {"stream", is_blocked_stream ? problem.subject : ""}});
+      if (!is_blocked_stream || overview.get_own_role() != Role::kArchive) continue;
+      metrics.add_gauge("blocked_stream_info", "The transfer to abandon, and an archive node that can.", 1,
+                        {{"node", node},
+                         {"stream", problem.subject},
+                         {"transfer", problem.transfer_id},
+                         {"archive", overview.get_node_name(overview.find_reachable_gateway())}});
     }
+  }
+}
+
+void add_pass_metrics(MetricSet& metrics, std::span<const PassRecord> passes,
+                      const NodeNameLookup& get_node_name) {
+  std::map<std::pair<NodeId, PassCause>, std::pair<std::uint64_t, std::uint64_t>> totals;
+  for (const PassRecord& pass : passes) {
+    auto& [count, lost_bytes] = totals[{pass.station, find_cause(pass)}];
+    ++count;
+    lost_bytes += pass.get_lost_bytes();
+  }
+  for (const auto& [key, total] : totals) {
+    const prometheus::Labels labels{{"station", get_node_name(key.first)},
+                                    {"cause", std::string(to_string(key.second))}};
+    metrics.add_gauge("passes", "Passes of the last 6 hours.", total.first, labels);
+    metrics.add_gauge("pass_lost_bytes", "The capacity that they lost.", total.second, labels);
+  }
+  metrics.add_gauge("missed_passes", "Planned passes of the last 6 hours without a reported contact.",
+                    std::ranges::count_if(passes, &PassRecord::is_missed));
+}
+
+void add_node_metrics(MetricSet& metrics, const NodeSummary& node, const Overview& overview) {
+  const std::string name = overview.get_node_name(node.node);
+  const prometheus::Labels labels = {{"node", name}};
+  metrics.add_gauge("node_info", "What the node last reported that it uses.", 1,
+                    {{"node", name},
+                     {"version", node.version},
+                     {"key_id", node.version.empty() ? "" : format_hex(node.key_id)},
+                     {"plan_version", std::to_string(node.plan_version)}});
+  if (node.clock_offset)
+    metrics.add_gauge("clock_offset_seconds", "Ahead of this node's clock.", to_seconds(*node.clock_offset),
+                      labels);
+  if (const std::optional<WallTime> full_time = predict_full_time(node)) {
+    metrics.add_gauge("storage_full_seconds", "Time until the storage is full, at its measured growth.",
+                      std::max(0.0, to_seconds(*full_time - overview.snapshot.time)), labels);
   }
 }
 
@@ -94,14 +136,22 @@ void add_rejection_metrics(MetricSet& metrics, const RejectedPacketCounts& count
 
 }  // namespace
 
-std::string format_prometheus_metrics(const Overview& overview, const NodeNameLookup& get_node_name) {
+std::string format_prometheus_metrics(const Overview& overview, std::span<const PassRecord> recent_passes,
+                                      std::span<const TransferStatus> newest_pushes) {
   const NodeSnapshot& snapshot = overview.snapshot;
+  const NodeNameLookup& get_node_name = overview.get_node_name;
   MetricSet metrics;
   add_transfer_metrics(metrics, overview);
-  add_problem_metrics(metrics, overview.problems, get_node_name);
-  for (const NodeSummary& node : snapshot.nodes) add_storage_metrics(metrics, node, get_node_name(node.node));
-  metrics.add_gauge("missed_passes", "Planned passes of the last 6 hours without a reported contact.",
-                    overview.problems.count_problems(kMissedPass));
+  add_problem_metrics(metrics, overview);
+  for (const NodeSummary& node : snapshot.nodes) {
+    add_node_metrics(metrics, node, overview);
+    add_storage_metrics(metrics, node, get_node_name(node.node));
+  }
+  for (const TransferStatus& push : newest_pushes) {
+    metrics.add_gauge("newest_push_age_seconds", "Time since the submission of the newest visible push.",
+                      to_seconds(snapshot.time - get_creation_time(push.id)), {{"node", push.node_name}});
+  }
+  add_pass_metrics(metrics, recent_passes, get_node_name);
   metrics.add_gauge("plan_remaining_seconds", "Time until the last planned contact ends.",
                     to_seconds(overview.plan_remaining));
   metrics.add_gauge("plan_info", "The plan in use.", 1,

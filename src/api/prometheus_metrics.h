@@ -5,6 +5,7 @@
 
 namespace obt {
 
-std::string format_prometheus_metrics(const Overview& overview, const NodeNameLookup& get_node_name);
+std::string format_prometheus_metrics(const Overview& overview, std::span<const PassRecord> recent_passes,
+                                      std::span<const TransferStatus> newest_pushes);
 
 }  // namespace obt

@@ -1,6 +1,7 @@
 // Requests that read the catalog.
 
 #include "api/handlers.h"
+#include "api/node_json.h"
 #include "plan/pass.h"
 #include "status/status_text.h"
 
@@ -13,18 +14,27 @@ CatalogQuery parse_transfer_query(const ApiCall& call) {
   if (call.query.contains("direction")) {
     query.direction = parse_parameter(call.query, "direction", parse_enum<Direction, kDirectionNames>);
   }
+  query.search = parse_search(call);
   return query;
 }
 
-void add_next_pass(JsonWriter& transfer, const TransferStatus& status, const NodeSnapshot& snapshot,
-                   const NodeNameLookup& get_node_name) {
-  if (is_final(status.state)) return;
+// Adds what depends on the time of the request. A status may predate a pause of this process, or be mirrored
+// from a gateway that has stopped.
+JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, CustodianDetail detail) {
+  const NodeSnapshot& snapshot = fleet.snapshot;
+  update_lateness(status, snapshot.time);
+  if (status.eta < snapshot.time) status.eta.reset();
+  JsonWriter transfer = describe_transfer(status, fleet.get_node_name, detail);
+  if (get_reported_state(status) == TransferState::kFailed)
+    transfer.add_field("abandon_command", fleet.format_abandon_command(status.id));
+  if (is_final(status.state)) return transfer;
   std::optional<JsonWriter> next_pass;
   for (const Pass& pass : list_upcoming_passes(*snapshot.plan, status.orbital_node, snapshot.time, 1)) {
-    next_pass.emplace().add_field("station", get_node_name(pass.station));
+    next_pass.emplace().add_field("station", fleet.get_node_name(pass.station));
     next_pass->add_field("start", pass.start);
   }
   transfer.add_field("next_pass", next_pass);
+  return transfer;
 }
 
 // Calls wait_once(timeout) until it returns true, the `wait` parameter elapses or the client disconnects.
@@ -41,11 +51,8 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
   CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
-  NodeSnapshot& snapshot = overview.snapshot;
-  const NodeNameLookup get_node_name = call.get_name_lookup();
+  const NodeSnapshot& snapshot = overview.snapshot;
   const NodeSummary& summary = snapshot.nodes.front();
-  // A status may predate a pause of this process, or be mirrored from a gateway that has stopped.
-  for (TransferStatus& status : page.statuses) update_lateness(status, snapshot.time);
   JsonWriter document = ApiCall::describe_paging(page);
   document.add_field("node", call.node.get_self().name);
   document.add_field("role", to_string(call.node.get_self().role));
@@ -56,12 +63,12 @@ HttpResponse list_transfers(const ApiCall& call) {
                                      {"used_bytes", summary.used_bytes},
                                      {"evictable_bytes", summary.evictable_bytes}});
   document.add_field("counts", describe_state_counts(overview.counts));
-  document.add_field("problems", describe_problems(overview.problems, get_node_name));
+  document.add_field("problems", describe_problems(overview.problems, overview.get_node_name));
+  if (!call.query.contains("before")) document.add_field("nodes", describe_node_states(overview));
   return make_listing_response(std::move(document), "transfers", std::move(page.statuses),
-                               [get_node_name, snapshot = std::move(snapshot)](const TransferStatus& status) {
-                                 JsonWriter transfer = describe_transfer(status, get_node_name);
-                                 add_next_pass(transfer, status, snapshot, get_node_name);
-                                 return transfer;
+                               [overview = std::move(overview)](const TransferStatus& status) {
+                                 return describe_current_transfer(status, overview,
+                                                                  CustodianDetail::kByteCounts);
                                });
 }
 
@@ -71,12 +78,10 @@ HttpResponse show_transfer(const ApiCall& call) {
     const auto status = call.node.get_catalog().wait_for_outcome(id, timeout);
     return !status || has_outcome(status->state);
   });
-  const NodeSnapshot snapshot = call.get_snapshot();
   TransferStatus status = call.get_transfer();
-  update_lateness(status, snapshot.time);
-  JsonWriter transfer = describe_transfer(status, call.get_name_lookup(), CustodianDetail::kRanges);
-  add_next_pass(transfer, status, snapshot, call.get_name_lookup());
-  transfer.add_field("time", snapshot.time);
+  const FleetView fleet = collect_fleet_view(call);
+  JsonWriter transfer = describe_current_transfer(std::move(status), fleet, CustodianDetail::kRanges);
+  transfer.add_field("time", fleet.snapshot.time);
   return make_json_response(transfer);
 }
 

@@ -14,10 +14,12 @@ constexpr std::string_view kStyle =
 ;
 constexpr std::string_view kComponentScript =
 #include "embedded/components.js.inc"
+#include "embedded/pass_view.js.inc"
 #include "embedded/timeline.js.inc"
 ;
 constexpr std::string_view kDashboardScript =
 #include "embedded/transfer_view.js.inc"
+#include "embedded/fleet_view.js.inc"
 #include "embedded/dashboard.js.inc"
 ;
 constexpr std::string_view kReportScript =

@@ -33,7 +33,7 @@ struct DrainOptions {
 ExitStatus run_abandon(ClientSession& session, const TransferOptions& options) {
   const Json transfer = session.client.abandon_transfer(
       options.id, {{"predecessors", options.targets_predecessors ? "true" : "false"}});
-  session.print_result(transfer, format_transfer_details(transfer));
+  session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   const std::string state = transfer["state"];
   if (options.targets_predecessors || (state != "visible" && state != "recovered"))
     return ExitStatus::kSuccess;
@@ -43,7 +43,7 @@ ExitStatus run_abandon(ClientSession& session, const TransferOptions& options) {
 
 ExitStatus run_priority(ClientSession& session, const TransferOptions& options) {
   const Json transfer = session.client.set_priority(options.id, options.priority);
-  session.print_result(transfer, format_transfer_details(transfer));
+  session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   if (!transfer.contains("final_time")) return ExitStatus::kSuccess;
   throw Error(ErrorCode::kInvalidArgument, "transfer {} is final, so its priority has no effect", options.id);
 }

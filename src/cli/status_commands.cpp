@@ -4,6 +4,7 @@
 #include "api/parameters.h"
 #include "cli/commands.h"
 #include "cli/file_selector.h"
+#include "cli/node_text.h"
 #include "cli/problem_text.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
@@ -13,6 +14,7 @@ namespace obt {
 namespace {
 
 constexpr std::uint64_t kDefaultTableRowCount = 100;
+constexpr std::size_t kMaximumDefaultNodeCount = 16;
 constexpr std::uint64_t kRecentFinalRowCount = 10;
 // A failed pull in contact notices within this time that its object has been put.
 constexpr Duration kShardLookupTimeout = 3s;
@@ -21,6 +23,7 @@ struct StatusOptions {
   std::string id;
   QueryParameters filters;
   std::optional<std::uint64_t> limit;
+  bool lists_nodes = false;
 };
 
 struct WaitOptions {
@@ -47,7 +50,7 @@ std::string format_node_summary(const Json& page) {
   for (const auto& [state, count] : page["counts"].items())
     text += fmt::format(" {} {},", count.dump(), state);
   text.back() = '\n';
-  if (page["is_catching_up"] == true)
+  if (page.value("is_catching_up", false))
     text += "This list may be outdated: the node has not read all of the archive's records yet.\n";
   return text;
 }
@@ -64,9 +67,16 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
   const bool has_two_tables = query["state"].empty() && !options.limit;
   if (has_two_tables) query["state"] = "queued,active,failed";
   const Json page = client.get_json("/v1/status", query);
-  fmt::print("{}{}", format_node_summary(page), format_problems(page["problems"]));
+  // A node of an older version lists neither nodes nor problems, and has fewer states.
+  fmt::print("{}", format_node_summary(page));
+  if (const Json nodes = page.value("nodes", Json::array()); !nodes.empty()) {
+    const bool is_listed = options.lists_nodes || nodes.size() <= kMaximumDefaultNodeCount;
+    fmt::print("\n{}", is_listed ? format_node_table(nodes, page["time"]) : format_node_digest(nodes));
+  }
+  fmt::print("{}", format_problems(page.value("problems", Json::array())));
   if (has_two_tables) {
-    query["state"] = "visible,refused,abandoned,recovered";
+    query["state"] = "visible,refused,abandoned";
+    if (page["counts"].contains("recovered")) query["state"] += ",recovered";
     query["limit"] = std::to_string(kRecentFinalRowCount);
     print_table("Newest final transfers (more with --state or --limit):",
                 client.get_json("/v1/status", query));
@@ -78,7 +88,7 @@ void print_status_text(ApiClient& client, const StatusOptions& options) {
 ExitStatus run_status(ClientSession& session, const StatusOptions& options) {
   if (!options.id.empty()) {
     const Json transfer = session.client.get_transfer(resolve_argument(session, options.id));
-    session.print_result(transfer, format_transfer_details(transfer));
+    session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   } else if (session.use_json) {
     QueryParameters query = options.filters;
     if (options.limit) query["limit"] = std::to_string(*options.limit);
@@ -103,7 +113,8 @@ ExitStatus run_wait(ClientSession& session, const WaitOptions& options) {
     std::this_thread::sleep_for(100ms);
     transfer = wait_for_transfer(session, id, deadline);
   }
-  if (!transfer.is_null()) session.print_result(transfer, format_transfer_details(transfer));
+  if (!transfer.is_null())
+    session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   const ExitStatus status = get_exit_status(transfer, ExitStatus::kTimeout);
   if (status == ExitStatus::kTimeout) {
     fmt::print(stderr, "obt: timeout: transfer {} is {}\n", options.id,
@@ -148,6 +159,12 @@ void register_status(Command command) {
   command.add_option("id", &options.id, "Show one transfer: its custodians, blocker, next pass and ETA");
   command.add_option("--orbital-node", &options.filters["node"], "Only this orbital node's transfers");
   command.add_option("--stream", &options.filters["stream"], "Only this stream");
+  command
+      .add_option("--search", &options.filters["search"],
+                  "Only where this is part of a file's, stream's or node's name")
+      .set_value_name("TEXT");
+  command.add_flag("--nodes", &options.lists_nodes,
+                   "List each node's version, key and plan, also in a large fleet");
   command.add_option("--direction", &options.filters["direction"], "Only this direction")
       .set_choices({"push", "pull"});
   command

@@ -67,7 +67,7 @@ ExitStatus report_submission(ClientSession& session, Json transfer,
                transfer["id"].get<std::string>());
   }
   const ExitStatus status = finish_submission(session, transfer, wait_deadline);
-  session.print_result(transfer, format_transfer_details(transfer));
+  session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   return status;
 }
 

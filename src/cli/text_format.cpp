@@ -24,6 +24,10 @@ std::string format_duration(Duration duration) {
   return fmt::format("{}d {:02}h", duration / 24h, duration % 24h / 1h);
 }
 
+std::string format_relative_time(WallTime time, WallTime now) {
+  return time >= now ? "in " + format_duration(time - now) : format_duration(now - time) + " ago";
+}
+
 std::string format_table(const std::vector<TableRow>& rows) {
   std::vector<std::size_t> widths;
   for (const TableRow& row : rows) {

@@ -19,10 +19,6 @@ std::string format_size(const Json& size_bytes) {
   return size_bytes.is_null() ? "unknown" : format_bytes(size_bytes);
 }
 
-std::string format_relative_time(WallTime time, WallTime now) {
-  return time >= now ? "in " + format_duration(time - now) : format_duration(now - time) + " ago";
-}
-
 std::string describe_time(WallTime time, WallTime now) {
   return fmt::format("{} ({})", format_time(time), format_relative_time(time, now));
 }
@@ -46,9 +42,16 @@ std::string describe_compression(const Json& transfer) {
       transfer.contains("base_sequence") ? ", against sequence " + transfer["base_sequence"].dump() : "");
 }
 
+// A file that was published keeps the state "visible" when it no longer exists.
+std::string get_shown_state(const Json& transfer) {
+  if (transfer["state"] != "visible") return transfer["state"];
+  if (transfer.value("is_deleted", false)) return "deleted";
+  return transfer.value("reason_code", "") == "lost_with_disk" ? "lost" : "visible";
+}
+
 std::string describe_state(const Json& transfer) {
   const std::string reason = transfer["reason"];
-  return transfer["state"].get<std::string>() + (reason.empty() ? "" : ": " + reason);
+  return get_shown_state(transfer) + (reason.empty() ? "" : ": " + reason);
 }
 
 void append_pending_rows(std::vector<TableRow>& rows, const Json& transfer, WallTime now) {
@@ -74,8 +77,9 @@ void append_pending_rows(std::vector<TableRow>& rows, const Json& transfer, Wall
 }
 
 std::string summarize_transfer(const Json& transfer) {
-  std::string text = transfer.contains("sequence") ? "sequence " + transfer["sequence"].dump()
-                                                   : transfer["reason"].get<std::string>();
+  std::string text = transfer["reason"];
+  if (transfer.contains("sequence"))
+    text = "sequence " + transfer["sequence"].dump() + (text.empty() ? "" : ": ") + text;
   const std::string deadline_status = transfer["deadline_status"];
   if (deadline_status == "infeasible" || deadline_status == "late")
     text += " [deadline " + deadline_status + "]";
@@ -84,7 +88,7 @@ std::string summarize_transfer(const Json& transfer) {
 
 }  // namespace
 
-std::string format_transfer_details(const Json& transfer) {
+std::string format_transfer_details(const Json& transfer, const std::string& node_name) {
   const WallTime now = get_node_time(transfer);
   std::vector<TableRow> rows;
   for (const char* key : {"id", "node", "direction", "stream", "name"}) rows.push_back({key, transfer[key]});
@@ -99,11 +103,14 @@ std::string format_transfer_details(const Json& transfer) {
   }
   rows.push_back({"state", describe_state(transfer)});
   if (transfer["state"] == "failed") {
-    rows.push_back(
-        {"to unblock", "supply it again, or run: obt abandon " + transfer["id"].get<std::string>()});
+    // The reply to a submission lacks the command, and comes from a node that can abandon the transfer.
+    const std::string command =
+        fmt::format("obt abandon {} --node {}", transfer["id"].get<std::string>(), node_name);
+    rows.push_back({"to unblock", "supply it again, or run: " + transfer.value("abandon_command", command)});
   }
   if (transfer.contains("custodians")) append_pending_rows(rows, transfer, now);
-  if (transfer.contains("path")) rows.push_back({"path", transfer["path"]});
+  if (transfer.contains("path") && get_shown_state(transfer) != "deleted")
+    rows.push_back({"path", transfer["path"]});
   return format_table(rows);
 }
 
@@ -112,7 +119,7 @@ std::string format_transfer_table(const Json& transfers, WallTime now) {
       {"ID", "NODE", "DIRECTION", "STREAM", "NAME", "SIZE", "STATE", "CROSSED", "ETA", "DETAIL"}};
   for (const Json& transfer : transfers) {
     rows.push_back({transfer["id"], transfer["node"], transfer["direction"], transfer["stream"],
-                    transfer["name"], format_size(transfer["size_bytes"]), transfer["state"],
+                    transfer["name"], format_size(transfer["size_bytes"]), get_shown_state(transfer),
                     fmt::format("{}%", compute_progress_percent(transfer)),
                     has_value(transfer, "eta") ? format_relative_time(transfer["eta"], now) : "-",
                     summarize_transfer(transfer)});

@@ -5,7 +5,8 @@
 
 namespace obt {
 
-std::string format_transfer_details(const Json& transfer);
+// node_name is the node that answered.
+std::string format_transfer_details(const Json& transfer, const std::string& node_name);
 std::string format_transfer_table(const Json& transfers, WallTime now);
 std::string format_progress_line(const Json& transfer);
 // Tells on standard error how to list what a truncated page omits.

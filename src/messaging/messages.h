@@ -76,12 +76,12 @@ struct PeerStatus {
   std::uint64_t processed_work_count = 0;  // That of the StatusRequest which this answers.
                                            // From stations only.
   NodeId gateway = kNoNode;                // The recipient's gateway, or kNoNode if no gateway is reachable.
-  std::uint64_t backlog_units = 0;
+  std::uint64_t backlog_units = 0;  // From an orbital node too: positive while its pushes saturate the link.
   std::uint64_t free_units = 0;
   std::optional<BitRate> backhaul;
   std::optional<BitRate> replication_rate;  // Toward other stations, if that limits the copies.
 
-  // From gateways only.
+  // From a gateway about itself, and from a station about an orbital node's gateway.
   bool cannot_publish = false;
 
   // Of the station in a ground contact: what it claims, or from the gateway what the command log has.

@@ -9,6 +9,9 @@
 #include "node/transmit_inhibit.h"
 #include "node/write_watchdog.h"
 #include "publication/gateway_store.h"
+#include "status/pass_auditor.h"
+#include "status/pass_problems.h"
+#include "status/reachability_monitor.h"
 #include "transfer/plan_issuer.h"
 
 namespace obt {
@@ -67,6 +70,7 @@ class NodeEngine final : public Engine {
     plans_.change_observers.add_observer(set_link_plan);
     store_->get_integrity().start_scrubbing(std::bind_front(&NodeEngine::handle_scrub_result, this));
     request_gateway_contacts();
+    start_monitors();
   }
 
   void begin_push(const Submission& submission, std::function<void(PushStart)> callback) override {
@@ -141,6 +145,7 @@ class NodeEngine final : public Engine {
   }
 
   Catalog& get_catalog() override { return catalog_; }
+  const PassHistory& get_pass_history() const override { return passes_; }
   NodeSnapshot get_snapshot() const override {
     const CustodyCounters& counters = agent_.context.counters;
     std::vector<NodeSummary> summaries = role_->list_summaries();
@@ -149,8 +154,8 @@ class NodeEngine final : public Engine {
         .time = agent_.get_wall_time(),
         .plan = agent_.context.plan,
         .nodes = std::move(summaries),
-        .passes = passes_.list_passes(),
-        .pass_history_start = passes_.get_history_start(),
+        .peer_problems = peer_problems_.list_problems(agent_.context.cluster.nodes.size()),
+        .out_of_service_nodes = list_out_of_service_nodes(),
         .links = agent_.link->list_statuses(),
         .rejected_packets = agent_.link->get_rejected_packet_counts(),
         .counters = {{"stored_bytes", counters.stored_bytes},
@@ -191,6 +196,7 @@ class NodeEngine final : public Engine {
                                 catalog_,
                                 plans_,
                                 passes_,
+                                storage_monitor_,
                                 environment.file_system,
                                 archive_monitor_.get(),
                                 environment.use_ingest_threads ? count_encoder_threads() : 0,
@@ -209,6 +215,26 @@ class NodeEngine final : public Engine {
       agent_.link->request_contact(
           peer, context.is_gateway(peer) ? MonotonicTime::max() : agent_.get_time() + kAnnouncementDuration);
     }
+  }
+
+  void start_monitors() {
+    const NodeContext& context = agent_.context;
+    if (context.is_gateway(context.self)) {
+      pass_problems_.emplace(context, passes_, peer_problems_);
+    } else {
+      pass_recorder_.emplace(agent_, passes_, std::bind_front(&NodeRole::get_pass_load, role_.get()));
+    }
+    if (context.is_orbital(context.self)) return;
+    reachability_.emplace(context, agent_.peers, peer_problems_,
+                          std::bind_front(&NodeRole::is_out_of_service, role_.get()));
+  }
+
+  std::set<NodeId> list_out_of_service_nodes() const {
+    std::set<NodeId> nodes;
+    for (const NodeConfig& node : agent_.context.cluster.nodes) {
+      if (role_->is_out_of_service(node.id)) nodes.insert(node.id);
+    }
+    return nodes;
   }
 
   void handle_scrub_result(const TransferId& id, const IntervalSet& lost_ranges) {
@@ -239,6 +265,7 @@ class NodeEngine final : public Engine {
   }
 
   ProblemRegistry problems_;
+  ProblemRegistry peer_problems_;  // They are not reported, because each node draws its own conclusions.
   std::unique_ptr<CustodyStore> store_;
   Catalog catalog_;
   CustodyAgent agent_;
@@ -248,7 +275,12 @@ class NodeEngine final : public Engine {
   TransmitInhibit inhibit_{agent_.context, *agent_.link};
   DiskMonitor disk_monitor_{agent_.context, agent_.peers, agent_.router};
   HeapPrefaulter prefaulter_{agent_, plans_};
-  PassLog passes_{agent_.context, *agent_.link, agent_.peers, agent_.receiver, agent_.claims};
+  StorageMonitor storage_monitor_{agent_.context, agent_.storage};
+  PassHistory passes_{agent_.context};
+  PassAuditor pass_auditor_{agent_.context, agent_.peers, passes_};
+  std::optional<PassRecorder> pass_recorder_;
+  std::optional<PassProblems> pass_problems_;
+  std::optional<ReachabilityMonitor> reachability_;
   std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.
   std::unique_ptr<ArchiveWitness> archive_witness_;
   std::optional<WriteWatchdog> write_watchdog_;

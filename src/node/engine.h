@@ -7,6 +7,7 @@
 #include "push/source/push_writer.h"
 #include "status/catalog.h"
 #include "status/fleet_records.h"
+#include "status/pass_history.h"
 #include "status/submission.h"
 
 namespace obt {
@@ -32,8 +33,8 @@ struct NodeSnapshot {
   WallTime time;
   SharedPlan plan;
   std::vector<NodeSummary> nodes;  // This node first; on an archive node, also every node that has reported.
-  std::vector<PassRecord> passes;  // The most recent; on an archive node, those of the fleet.
-  WallTime pass_history_start;     // Passes that ended by this time may have been dropped from `passes`.
+  std::vector<ProblemGroup> peer_problems;  // What this node itself concludes about other nodes.
+  std::set<NodeId> out_of_service_nodes;
   std::vector<LinkStatus> links;
   RejectedPacketCounts rejected_packets;
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".
@@ -91,6 +92,7 @@ class Engine {
   virtual void handle_cluster_change() = 0;
 
   virtual Catalog& get_catalog() = 0;
+  virtual const PassHistory& get_pass_history() const = 0;
   virtual NodeSnapshot get_snapshot() const = 0;
 };
 

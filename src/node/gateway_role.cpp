@@ -7,6 +7,7 @@ namespace obt {
 GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
     : agent_(services.agent),
       catalog_(services.catalog),
+      storage_monitor_(services.storage_monitor),
       archive_monitor_(*services.archive_monitor),
       shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, services.encoder_thread_count),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
@@ -34,7 +35,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
           std::bind_front(&ArchiveMonitor::has_remembered_archive, &archive_monitor_)),
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
-      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage, agent_.claims,
+      mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_) {
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
@@ -150,8 +151,8 @@ void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
 }
 
 std::vector<NodeSummary> GatewayRole::list_summaries() const {
-  std::vector<NodeSummary> summaries{summarize_storage(agent_.context, agent_.storage)};
-  for (const auto& [node, summary] : sources_.get_summaries()) summaries.push_back(summary);
+  std::vector<NodeSummary> summaries = sources_.list_summaries();
+  summaries.insert(summaries.begin(), storage_monitor_.summarize_node());
   return summaries;
 }
 

@@ -33,6 +33,7 @@ class GatewayRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
+  bool is_out_of_service(NodeId node) const override { return is_decommissioned(node); }
   bool is_catching_up() const override {
     return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs() ||
            !indexer_.is_complete() || !log_recovery_.is_finished();
@@ -71,6 +72,7 @@ class GatewayRole final : public TransferEndpoint {
 
   CustodyAgent& agent_;
   Catalog& catalog_;
+  const StorageMonitor& storage_monitor_;
   ArchiveMonitor& archive_monitor_;
   ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
   StatusPublisher statuses_{agent_.context, agent_.router,

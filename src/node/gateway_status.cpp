@@ -22,8 +22,9 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
       if (!is_known || custodian.node == entry.orbital_node)
         set_custodian(status, custodian.node, custodian.ranges);
     }
-    if (is_in_contact || source_status->deadline_status == DeadlineStatus::kInfeasible ||
-        source_status->reason.code == ReasonCode::kWaitingForNodeStorage) {
+    const bool lacks_capacity = source_status->reason.code == ReasonCode::kDeadlineInfeasible &&
+                                status.deadline > agent_.get_wall_time();
+    if (is_in_contact || lacks_capacity || source_status->reason.code == ReasonCode::kWaitingForNodeStorage) {
       status.state =
           source_status->state == TransferState::kActive ? TransferState::kActive : TransferState::kQueued;
       status.reason = source_status->reason;
@@ -88,11 +89,10 @@ std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
   if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);
   if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);
-  return Reason{
-      ReasonCode::kWaitingForManifest,
-      fmt::format(
-          "waiting for the manifests of earlier pushes; if they are lost, run: obt abandon {} --predecessors",
-          to_string(entry.id))};
+  return Reason{ReasonCode::kWaitingForManifest,
+                fmt::format("waiting for the manifests of earlier pushes; if they are lost, run: obt abandon "
+                            "{} --predecessors --node {}",
+                            to_string(entry.id), agent_.context.get_name(agent_.context.self))};
 }
 
 }  // namespace obt

@@ -4,8 +4,9 @@
 #include "archive/archive_monitor.h"
 #include "archive/archive_witness.h"
 #include "custody/custody_agent.h"
-#include "status/pass_log.h"
+#include "status/pass_recorder.h"
 #include "status/status_publisher.h"
+#include "status/storage_monitor.h"
 #include "transfer/plan_distributor.h"
 
 namespace obt {
@@ -14,7 +15,8 @@ struct RoleServices {
   CustodyAgent& agent;
   Catalog& catalog;
   PlanDistributor& plans;
-  PassLog& passes;
+  PassHistory& passes;
+  const StorageMonitor& storage_monitor;
   FileSystem& file_system;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
@@ -30,6 +32,8 @@ class NodeRole : public CustodyPolicy {
  public:
   virtual std::vector<NodeSummary> list_summaries() const = 0;  // This node first.
   virtual bool is_catching_up() const { return false; }
+  virtual PassLoad get_pass_load(NodeId /*peer*/) const { return {}; }  // Of an open space contact.
+  virtual bool is_out_of_service(NodeId /*node*/) const { return false; }
 };
 
 // The operations that users have on both ends of a transfer. See Engine.

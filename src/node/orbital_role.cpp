@@ -5,6 +5,7 @@ namespace obt {
 OrbitalRole::OrbitalRole(const RoleServices& services)
     : agent_(services.agent),
       catalog_(services.catalog),
+      storage_monitor_(services.storage_monitor),
       schedule_(agent_.context, *agent_.link, agent_.peers, agent_.ledger, agent_.storage, services.plans,
                 statuses_),
       inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
@@ -16,7 +17,9 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();
-    if (entry.direction == Direction::kPush) downlink_.add_new_push(entry);
+    if (entry.direction != Direction::kPush) return;
+    downlink_.add_new_push(entry);
+    notices_.add_push(entry);
   });
   chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });
   agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
@@ -96,7 +99,7 @@ void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 }
 
 std::vector<NodeSummary> OrbitalRole::list_summaries() const {
-  NodeSummary summary = summarize_storage(agent_.context, agent_.storage);
+  NodeSummary summary = storage_monitor_.summarize_node();
   summary.push_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPush);
   summary.pull_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPull);
   return {summary};
@@ -125,6 +128,10 @@ IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) cons
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   if (!agent_.context.is_gateway(origin.node) || !is_final(notice.state)) return;
   refusals_.acknowledge_refusal(notice.id);
+  notices_.handle_notice(origin.node, notice);
+}
+
+void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
   CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
   if (entry == nullptr) return;
   if (entry->direction == Direction::kPush) {

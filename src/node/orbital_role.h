@@ -9,7 +9,9 @@
 #include "push/source/claim_revoker.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
+#include "status/ground_obstacles.h"
 #include "status/ground_reporter.h"
+#include "status/notice_sequencer.h"
 #include "transfer/messages.h"
 
 namespace obt {
@@ -27,12 +29,16 @@ class OrbitalRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
+  PassLoad get_pass_load(NodeId station) const override;
 
  private:
   bool admit_manifest(const Manifest& manifest) override;
   bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) override;
   bool is_released(const TransferId& id) const override { return catalog_.has_final_status(id); }
   std::uint64_t get_credit_bytes(NodeId) const override { return UINT64_MAX; }  // Pulls have reservations.
+  void complete_status(NodeId station, PeerStatus& status) const override {
+    status.backlog_units = count_excess_push_bytes(station) / kLoadUnitBytes;
+  }
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const override;
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override {
     return downlink_.select_manifest(entry, peer);
@@ -49,6 +55,7 @@ class OrbitalRole final : public TransferEndpoint {
   CustodyEntry* find_predecessor(const CustodyEntry& entry);
   void abandon_push(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
+  void apply_final_notice(const FinalNotice& notice);
   void handle_command(const TransferCommand& command);
 
   // In orbital_status.cpp.
@@ -56,9 +63,11 @@ class OrbitalRole final : public TransferEndpoint {
   void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
   Reason explain_queueing(const TransferStatus& status) const;
+  std::uint64_t count_excess_push_bytes(NodeId station) const;  // Beyond a backlog that saturates the link.
 
   CustodyAgent& agent_;
   Catalog& catalog_;
+  const StorageMonitor& storage_monitor_;
   ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,
@@ -84,6 +93,9 @@ class OrbitalRole final : public TransferEndpoint {
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
   OutcomeWitness outcome_witness_{agent_.context, agent_.router, agent_.ledger, catalog_};
   RefusalReporter refusals_;
+  GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
+  NoticeSequencer notices_{agent_.ledger, agent_.claims, agent_.auditor, statuses_,
+                           std::bind_front(&OrbitalRole::apply_final_notice, this)};
   GroundReporter reporter_{
       agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {
         return list_summaries().front();

@@ -26,6 +26,12 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
         fmt::format("waiting for its base, sequence {}, which is being sent again", content->base->sequence)};
   }
   if (status.reason.code == ReasonCode::kNone) status.reason = explain_queueing(status);
+  const bool is_in_contact = !agent_.peers.get_open_peers().empty();
+  // Outside a contact, this node cannot know when a push that has left it becomes visible.
+  if (is_in_contact ? ground_obstacles_.get_archive_obstacle().has_value()
+                    : status.reason.code == ReasonCode::kInGroundCustody) {
+    status.eta.reset();
+  }
 }
 
 void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {
@@ -41,7 +47,7 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     status.blocking_predecessor = predecessor;
   }
   const auto receiver = std::ranges::find_if(entry.peers, [&](const auto& item) {
-    return agent_.peers.is_open(item.first) &&
+    return agent_.peers.is_open(item.first) && !ground_obstacles_.is_full(item.first) &&
            !(item.second.in_flight.empty() && item.second.unconfirmed.empty());
   });
 
@@ -59,9 +65,10 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     describe_complete_payload(status,
                               Reason{ReasonCode::kInGroundCustody,
                                      "in custody on the ground; waiting for the archive's confirmation"});
-    if (chain_.get_wait_reason()) {
+    const std::optional<Reason>& obstacle = ground_obstacles_.get_archive_obstacle();
+    if (const std::optional<Reason> reason = obstacle ? obstacle : chain_.get_wait_reason()) {
       status.state = TransferState::kQueued;
-      status.reason = *chain_.get_wait_reason();
+      status.reason = *reason;
     }
   }
 }
@@ -89,7 +96,7 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
 }
 
 Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
-  if (status.deadline_status == DeadlineStatus::kInfeasible) {
+  if (status.deadline_status == DeadlineStatus::kInfeasible && status.deadline > agent_.get_wall_time()) {
     return {ReasonCode::kDeadlineInfeasible,
             "waiting for capacity: the planned contacts cannot carry it before its deadline"};
   }
@@ -106,15 +113,34 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
                         "waiting for a contact with a station that reaches the archive"}
                : Reason{ReasonCode::kWaitingForCapacity, "waiting for uplink capacity"};
   }
-  if (std::ranges::all_of(stations,
-                          [&](NodeId station) { return agent_.get_flow(station).is_peer_full(); })) {
-    return {ReasonCode::kWaitingForStationStorage, "waiting for storage at the station"};
+  if (std::ranges::all_of(stations, [&](NodeId station) {
+        return ground_obstacles_.is_full(station) || agent_.get_flow(station).is_peer_full();
+      })) {
+    return {ReasonCode::kWaitingForStationStorage,
+            "waiting for storage at the station " +
+                format_node_names(agent_.context, std::vector(stations.begin(), stations.end()))};
   }
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {
     return {ReasonCode::kWaitingForFasterBackhaul,
             "waiting for a contact with a station that has a faster backhaul"};
   }
   return {ReasonCode::kWaitingForCapacity, "waiting for downlink capacity"};
+}
+
+std::uint64_t OrbitalRole::count_excess_push_bytes(NodeId station) const {
+  const OutboundFlow& flow = agent_.get_flow(station);
+  if (!flow.is_sending() && !flow.is_peer_full()) return 0;
+  return subtract_saturating(schedule_.get_backlog_bytes(Direction::kPush),
+                             compute_saturating_bytes(agent_.context, agent_.context.self, Direction::kPush));
+}
+
+PassLoad OrbitalRole::get_pass_load(NodeId station) const {
+  const bool has_pull_backlog =
+      schedule_.get_backlog_bytes(Direction::kPull) >
+      compute_saturating_bytes(agent_.context, agent_.context.self, Direction::kPull);
+  return {{{.is_saturated = count_excess_push_bytes(station) >= kLoadUnitBytes,
+            .obstacle = ground_obstacles_.is_full(station) ? PassCause::kStationFull : PassCause::kLowRate},
+           {.is_saturated = has_pull_backlog && agent_.link->get_status(station).receive_rate > BitRate{}}}};
 }
 
 }  // namespace obt

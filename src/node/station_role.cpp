@@ -1,15 +1,13 @@
 #include "node/station_role.h"
 
 #include "push/relay/survey_responder.h"
-#include "status/messages.h"
 
 namespace obt {
 namespace {
 
 constexpr std::size_t kMaximumReleasedIds = 50'000;
 constexpr Duration kReleasedIdLifetime = 12h;  // Later, the source learns the outcome from a gateway.
-constexpr Duration kReportInterval = 1s;
-constexpr Duration kIdleReportInterval = 10s;  // Problems also appear and clear without any transfer.
+constexpr Duration kStatusInterval = 1s;
 constexpr Duration kBacklogStatusInterval = 200ms;
 // With less backlog than this, the rate to the gateway shows the demand and not the backhaul.
 constexpr Duration kSaturatedBacklogTime = 300ms;
@@ -17,7 +15,11 @@ constexpr Duration kSaturatedBacklogTime = 300ms;
 }  // namespace
 
 StationRole::StationRole(const RoleServices& services)
-    : agent_(services.agent), catalog_(services.catalog), passes_(services.passes) {
+    : agent_(services.agent),
+      catalog_(services.catalog),
+      storage_monitor_(services.storage_monitor),
+      reporter_(agent_.context, agent_.peers, agent_.router, services.passes,
+                [this] { return StationRole::list_summaries().front(); }) {
   services.archive_witness->restart_observers.add_observer([this] {
     released_ids_.clear();
     release_order_.clear();
@@ -33,16 +35,13 @@ StationRole::StationRole(const RoleServices& services)
   agent_.router.add_handler<FinalNotice>(std::bind_front(&StationRole::handle_final_notice, this));
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
   agent_.peers.ownership_observers.add_observer([this] { statuses_.schedule_updates(); });
-  agent_.ledger.subscribe(kHoldingEvents,
-                          [this](const CustodyEntry&) { report_timer_.arm_after(kReportInterval); });
+  agent_.ledger.subscribe(kHoldingEvents, [this](const CustodyEntry&) { reporter_.schedule_report(); });
   agent_.ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
     catalog_.erase_status(entry.id);
-    report_timer_.arm_after(kReportInterval);
+    reporter_.schedule_report();
   });
-  agent_.peers.contact_observers.add_observer([this](NodeId, ContactState) {
-    status_timer_.arm_after(kBacklogStatusInterval);
-    report_timer_.arm_after(kReportInterval);
-  });
+  agent_.peers.contact_observers.add_observer(
+      [this](NodeId, ContactState) { status_timer_.arm_after(kBacklogStatusInterval); });
 }
 
 bool StationRole::set_draining(bool is_draining) {
@@ -52,7 +51,8 @@ bool StationRole::set_draining(bool is_draining) {
 }
 
 std::vector<NodeSummary> StationRole::list_summaries() const {
-  NodeSummary summary = summarize_storage(agent_.context, agent_.storage);
+  NodeSummary summary = storage_monitor_.summarize_node();
+  summary.is_draining = forwarder_.is_draining();
   summary.push_backlog_bytes = forwarder_.get_backlog_bytes();
   return {summary};
 }
@@ -91,6 +91,7 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
       rate.bits_per_second += agent_.link->get_status(gateway).send_rate.bits_per_second;
   }
   const bool has_gateway = status.gateway != kNoNode;
+  if (agent_.context.is_orbital(peer)) status.cannot_publish = !agent_.peers.can_publish(status.gateway);
   const std::uint64_t backlog_bytes =
       has_gateway ? forwarder_.get_backlog_bytes() : replicator_.get_unreplicated_bytes();
   status.backlog_units = backlog_bytes / kLoadUnitBytes;
@@ -168,17 +169,38 @@ void StationRole::send_statuses() {
     PeerStatus status;
     complete_status(peer, status);
     // A thin backhaul saturates early in a contact.
-    const bool is_contact_new = agent_.peers.get_state_age(peer) < kReportInterval;
+    const bool is_contact_new = agent_.peers.get_state_age(peer) < kStatusInterval;
     status_timer_.arm_after(status.backhaul > BitRate{} || is_contact_new ? kBacklogStatusInterval
-                                                                          : kReportInterval);
+                                                                          : kStatusInterval);
   }
 }
 
-void StationRole::send_report() {
-  if (!forwarder_.has_gateway()) return;
-  const NodeReport report{list_summaries().front(), passes_.take_updates()};
-  for (const NodeId gateway : agent_.peers.get_open_gateways()) agent_.router.send_message(gateway, report);
-  report_timer_.arm_after(kIdleReportInterval);
+PassLoad StationRole::get_pass_load(NodeId orbital_node) const {
+  const PeerStatus* status = agent_.peers.find_status(orbital_node);
+  LinkLoad downlink{.is_saturated = status != nullptr && status->backlog_units > 0};
+  if (get_acceptable_bytes(orbital_node, Direction::kPush) <
+      compute_saturating_bytes(agent_.context, orbital_node, Direction::kPush)) {
+    downlink.obstacle = forwarder_.is_draining() ? PassCause::kStationDraining : PassCause::kStationFull;
+  }
+  return {downlink, get_uplink_load(orbital_node)};
+}
+
+LinkLoad StationRole::get_uplink_load(NodeId orbital_node) const {
+  std::uint64_t cached_bytes = 0;
+  std::uint64_t uncached_bytes = 0;
+  for (const DemandItem& item : demands_.list_items(orbital_node, orbital_node)) {
+    const CustodyEntry* entry = agent_.ledger.find_entry(item.id);
+    if (entry == nullptr) continue;
+    const PeerProgress& progress = entry->get_progress(orbital_node);
+    const IntervalSet unsent = demands_.get_demanded_ranges(*entry, orbital_node) - progress.unconfirmed;
+    cached_bytes += (unsent & agent_.ledger.get_held_ranges(*entry)).count_bytes();
+    uncached_bytes += (unsent - agent_.ledger.get_held_ranges(*entry)).count_bytes();
+  }
+  const std::uint64_t saturating_bytes =
+      compute_saturating_bytes(agent_.context, orbital_node, Direction::kPull);
+  const bool is_starved = uncached_bytes > 0 && cached_bytes < saturating_bytes;
+  return {.is_saturated = agent_.get_flow(orbital_node).is_sending() || uncached_bytes > saturating_bytes,
+          .obstacle = is_starved ? PassCause::kShardsNotCached : PassCause::kLowRate};
 }
 
 }  // namespace obt

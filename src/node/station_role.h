@@ -8,6 +8,7 @@
 #include "push/relay/drain_reporter.h"
 #include "push/relay/push_forwarder.h"
 #include "push/relay/signal_merger.h"
+#include "status/station_reporter.h"
 
 namespace obt {
 
@@ -17,6 +18,7 @@ class StationRole final : public NodeRole {
 
   bool set_draining(bool is_draining);  // See Engine.
   std::vector<NodeSummary> list_summaries() const override;
+  PassLoad get_pass_load(NodeId orbital_node) const override;
 
  private:
   bool admit_manifest(const Manifest& manifest) override;
@@ -39,11 +41,11 @@ class StationRole final : public NodeRole {
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
   void send_statuses();
-  void send_report();
+  LinkLoad get_uplink_load(NodeId orbital_node) const;
 
   CustodyAgent& agent_;
   Catalog& catalog_;
-  PassLog& passes_;
+  const StorageMonitor& storage_monitor_;
   ReplyTable replies_{agent_.context, agent_.ledger, agent_.receiver};
   StatusPublisher statuses_{agent_.context, agent_.router,
                             agent_.ledger,  agent_.signals,
@@ -63,7 +65,7 @@ class StationRole final : public NodeRole {
   std::set<TransferId> released_ids_;
   std::deque<std::pair<MonotonicTime, TransferId>> release_order_;
   Timer status_timer_{agent_.context.loop, [this] { send_statuses(); }};
-  Timer report_timer_{agent_.context.loop, [this] { send_report(); }};
+  StationReporter reporter_;
 };
 
 }  // namespace obt

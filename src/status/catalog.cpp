@@ -12,16 +12,6 @@ constexpr std::size_t kScanBatchSize = 256;  // A scan releases the lock after t
 constexpr std::size_t kVisitedPageSize = 4096;
 constexpr std::size_t kMaximumCachedCount = 16'384;
 
-bool matches_query(const TransferStatus& status, const CatalogQuery& query) {
-  return (query.node_name.empty() || query.node_name == status.node_name) &&
-         (!query.direction || query.direction == status.direction) &&
-         (query.stream.empty() || query.stream == status.stream) &&
-         (query.sequence == 0 || query.sequence == status.sequence) &&
-         (query.file_name.empty() || query.file_name == get_file_name(status)) &&
-         (query.states.empty() || query.states.contains(get_reported_state(status))) &&
-         query.is_deleted != !status.is_deleted && (!query.before || status.id < *query.before);
-}
-
 // Release 0.2.0 stored the name only in the path, which ends with NODE/STREAM/SEQUENCE/NAME.
 std::string infer_node_name(const ClusterConfig& cluster, const TransferStatus& status) {
   if (status.direction == Direction::kPush && !status.path.empty())
@@ -61,6 +51,7 @@ void Catalog::set_status(TransferStatus status) {
     return commit_records();
   }
   ++pending_counts_.by_state[status.state];
+  pending_index_.add_status(status);
   if (holds_idempotency_key(status)) pending_ids_by_idempotency_key_[status.idempotency_key] = status.id;
   const TransferId id = status.id;
   pending_statuses_.emplace(id, std::move(status));
@@ -85,6 +76,7 @@ void Catalog::erase_pending_status(const TransferId& id) {
   const auto entry = pending_statuses_.extract(id);
   if (!entry) return;
   --pending_counts_.by_state[entry.mapped().state];
+  pending_index_.remove_status(entry.mapped());
   const auto key = pending_ids_by_idempotency_key_.find(entry.mapped().idempotency_key);
   if (key != pending_ids_by_idempotency_key_.end() && key->second == id)
     pending_ids_by_idempotency_key_.erase(key);
@@ -147,6 +139,17 @@ void Catalog::visit_pending_statuses(const Visitor& visitor) const {
     if (entry == pending_statuses_.end()) return;
     next_id = entry->first;
   }
+}
+
+PendingDigest Catalog::create_pending_digest(std::size_t limit) const {
+  const auto lock = acquire_lock();
+  return pending_index_.create_digest(pending_statuses_, limit);
+}
+
+std::vector<TransferStatus> Catalog::list_newest_pushes() const {
+  std::vector<TransferStatus> pushes;
+  run_on_database([&](CatalogDatabase& database) { pushes = database.list_newest_pushes(); });
+  return pushes;
 }
 
 std::vector<StatusRecord> Catalog::list_recent_events(std::uint64_t after_serial, std::size_t limit) const {

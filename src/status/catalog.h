@@ -7,6 +7,7 @@
 
 #include "config/cluster_config.h"
 #include "core/problem.h"
+#include "status/pending_index.h"
 #include "status/recent_statuses.h"
 
 namespace obt {
@@ -40,6 +41,7 @@ class Catalog {
   bool has_final_status(const TransferId& id) const;
   // Visits the statuses that are not final in ascending order of id. `visitor` must not call the catalog.
   void visit_pending_statuses(const Visitor& visitor) const;
+  PendingDigest create_pending_digest(std::size_t limit) const;
   std::vector<StatusRecord> list_recent_events(std::uint64_t after_serial, std::size_t limit) const;
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.
@@ -66,6 +68,7 @@ class Catalog {
   std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
                                          std::size_t limit) const;
+  std::vector<TransferStatus> list_newest_pushes() const;
   std::uint64_t read_position(const std::string& source) const;
   void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
 
@@ -114,6 +117,7 @@ class Catalog {
   mutable std::unordered_map<std::string, TransferId> cached_ids_by_idempotency_key_;
   mutable std::deque<TransferId> cached_ids_;  // The oldest first.
   CatalogCounts pending_counts_;
+  PendingIndex pending_index_;
   mutable CatalogCounts unwritten_counts_;
   mutable CatalogCounts written_counts_;
   std::uint64_t durable_serial_ = recent_statuses_.get_last_serial();

@@ -6,6 +6,8 @@
 #include <endian.h>
 #include <sqlite3.h>
 
+#include <ranges>
+
 #include "core/split_mix.h"
 #include "object_store/record_format.h"
 
@@ -162,6 +164,24 @@ class CatalogDatabase::Connection {
     }
   }
 
+  // Like merge_matches(), for the rows that contain the text of query.search.
+  void merge_text_matches(const CatalogQuery& query, std::map<std::string, std::uint64_t>& cursors_by_id) {
+    const Rows rows = select_rows(
+        "SELECT id, cursor FROM transfers NOT INDEXED WHERE cursor > (SELECT max(cursor) FROM transfers) - "
+        "?1 "
+        "AND id < ?3 AND (instr(lower(file_name), ?2) OR instr(lower(stream), ?2)) ORDER BY id DESC",
+        kSearchedFinalCount << kCursorChecksumBits, query.search->text,
+        query.before.value_or(TransferId{UINT64_MAX, UINT64_MAX}));
+    for (std::size_t count = 0; count < query.limit && rows->executeStep();) {
+      const std::uint64_t cursor = rows->getColumn(1).getInt64();
+      const std::optional<TransferStatus> status = select_status("cursor = ?", cursor);
+      if (!status || !matches_query(*status, query)) continue;
+      cursors_by_id.emplace(rows->getColumn(0).getString(), cursor);
+      ++count;
+    }
+    while (cursors_by_id.size() > query.limit) cursors_by_id.erase(cursors_by_id.begin());
+  }
+
   void apply_change(const CatalogChange& change) {
     SQLite::Transaction transaction(database);
     row_count_changes_.clear();
@@ -309,8 +329,11 @@ std::vector<TransferStatus> CatalogDatabase::list_statuses(const CatalogQuery& q
   OBT_CHECK(query.limit > 0);
   return run_reader([&](Connection& connection) {
     std::map<std::string, std::uint64_t> cursors_by_id;
-    for (const auto& [category, node_name] : connection.select_categories(query))
-      connection.merge_matches(category, query, cursors_by_id);
+    for (const auto& [category, node_name] : connection.select_categories(query)) {
+      if (!query.search || std::ranges::count(std::views::values(query.search->nodes), node_name) > 0)
+        connection.merge_matches(category, query, cursors_by_id);
+    }
+    if (query.search) connection.merge_text_matches(query, cursors_by_id);
     std::vector<TransferStatus> statuses;
     statuses.reserve(cursors_by_id.size());
     for (auto match = cursors_by_id.rbegin(); match != cursors_by_id.rend(); ++match) {
@@ -320,6 +343,24 @@ std::vector<TransferStatus> CatalogDatabase::list_statuses(const CatalogQuery& q
       statuses.push_back(*std::move(status));
     }
     return statuses;
+  });
+}
+
+std::vector<TransferStatus> CatalogDatabase::list_newest_pushes() {
+  const CatalogQuery query{
+      .direction = Direction::kPush, .states = {TransferState::kVisible}, .is_deleted = false};
+  return run_reader([&](Connection& connection) {
+    std::vector<TransferStatus> pushes;
+    for (const auto& [category, node_name] : connection.select_categories(query)) {
+      const auto rows = connection.select_statuses("category = ? ORDER BY id DESC", category);
+      while (rows->executeStep()) {
+        TransferStatus status = decode_row(*rows);
+        if (is_supply_stream(status.stream)) continue;
+        pushes.push_back(std::move(status));
+        break;
+      }
+    }
+    return pushes;
   });
 }
 

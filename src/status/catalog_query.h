@@ -7,6 +7,15 @@
 
 namespace obt {
 
+// Matches a transfer if `text` is part of its stream or its file name, or if one of `nodes` is its orbital
+// node or holds some of it. The text is not searched in final transfers before the newest
+// kSearchedFinalCount.
+struct CatalogSearch {
+  std::string text;                     // In lower case.
+  std::map<NodeId, std::string> nodes;  // With their names.
+};
+inline constexpr std::uint64_t kSearchedFinalCount = 100'000;
+
 // An empty or absent member matches every transfer.
 struct CatalogQuery {
   std::string node_name;
@@ -18,7 +27,10 @@ struct CatalogQuery {
   std::optional<bool> is_deleted;
   std::optional<TransferId> before;  // Only lower ids.
   std::size_t limit = SIZE_MAX;
+  std::optional<CatalogSearch> search;
 };
+
+bool matches_query(const TransferStatus& status, const CatalogQuery& query);
 
 struct CatalogPage {
   std::vector<TransferStatus> statuses;  // The matches with the highest ids, in ascending order.

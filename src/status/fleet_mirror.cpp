@@ -4,6 +4,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kSendInterval = 500ms;
+constexpr Duration kIdleSendInterval = 10s;  // Problems also appear and clear without any transfer.
 // By then a status has reached another gateway's disk, or the contact with that gateway has closed.
 constexpr Duration kDeliveryTimeout = 5s;
 constexpr std::size_t kStatusesPerMessage = 32;
@@ -18,7 +19,7 @@ bool is_logged(const TransferStatus& status) {
 }  // namespace
 
 FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                         const StorageBudget& storage, ClaimTracker& claims, ClaimAuditor& auditor,
+                         const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor,
                          Catalog& catalog, StatusPublisher& statuses, SourceTracker& sources)
     : context_(context),
       peers_(peers),
@@ -93,7 +94,8 @@ void FleetMirror::send_statuses() {
   for (const NodeId gateway : peers_.get_open_gateways()) {
     send_backlog(gateway);
     send_status_lists(gateway, statuses);
-    router_.send_message(gateway, NodeReport{summarize_storage(context_, storage_)});
+    router_.send_message(gateway, NodeReport{storage_.summarize_node()});
+    send_timer_.arm_after(kIdleSendInterval);
   }
 }
 

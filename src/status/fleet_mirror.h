@@ -3,13 +3,14 @@
 
 #include "status/source_tracker.h"
 #include "status/status_publisher.h"
+#include "status/storage_monitor.h"
 
 namespace obt {
 
 class FleetMirror {
  public:
   FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-              const StorageBudget& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
+              const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
               StatusPublisher& statuses, SourceTracker& sources);
 
  private:
@@ -35,7 +36,7 @@ class FleetMirror {
   PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;
-  const StorageBudget& storage_;
+  const StorageMonitor& storage_;
   ClaimAuditor& auditor_;
   Catalog& catalog_;
   StatusPublisher& statuses_;

@@ -1,23 +1,19 @@
-// Passes and storage levels, as nodes report them to operators.
+// The state of a node, as it reports it to operators.
 #pragma once
 
 #include "core/problem.h"
+#include "core/rounding.h"
 #include "security/key_ring.h"
 #include "wire/serialization.h"
 
 namespace obt {
 
-// One actual space contact. Byte counts are payload bytes taken into custody.
-struct PassRecord {
-  NodeId node = kNoNode;
-  NodeId station = kNoNode;
-  WallTime start;
-  WallTime end;
-  bool is_open = false;
-  std::uint64_t downlink_bytes = 0;
-  std::uint64_t uplink_bytes = 0;
+// All pushes that an orbital node has accepted on its disk.
+struct PushTotals {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t payload_bytes = 0;  // After compression.
 
-  OBT_FIELDS(node, station, start, end, is_open, downlink_bytes, uplink_bytes)
+  OBT_FIELDS(file_bytes, payload_bytes)
 };
 
 struct NodeSummary {
@@ -32,9 +28,16 @@ struct NodeSummary {
   std::vector<ProblemGroup> problems;
   std::string version;  // Of obt. It is empty, like the following members, from a node of an older version.
   KeyId key_id{};
+  std::uint64_t growth_bytes_per_second = 0;  // The trend of get_pinned_bytes(), if it rises.
+  PushTotals push_totals;
+  bool is_draining = false;
+  // The node that received the summary sets the remaining members.
+  std::optional<Duration> clock_offset;  // Positive if the clock is ahead of the receiver's.
 
+  std::uint64_t get_pinned_bytes() const { return subtract_saturating(used_bytes, evictable_bytes); }
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
-             pull_backlog_bytes, problems, version, key_id)
+             pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
+             clock_offset)
 };
 
 }  // namespace obt

@@ -3,6 +3,7 @@
 
 #include "messaging/messages.h"
 #include "status/fleet_records.h"
+#include "status/pass_record.h"
 #include "status/transfer_status.h"
 
 namespace obt {
@@ -33,9 +34,10 @@ struct NodeReport {
   NodeSummary summary;
   std::vector<PassRecord> passes;
   std::vector<SourceStatus> source_statuses;
-  std::uint64_t repair_bytes = 0;  // Of an orbital node, since its boot.
+  std::uint64_t repair_bytes = 0;         // Of an orbital node, since its boot.
+  std::vector<PassRecord> missed_passes;  // An older gateway takes each of `passes` for a contact.
 
-  OBT_FIELDS(summary, passes, source_statuses, repair_bytes)
+  OBT_FIELDS(summary, passes, source_statuses, repair_bytes, missed_passes)
 };
 
 // Between gateways: transfers of the sender's orbital nodes. From an orbital node: its refusals.

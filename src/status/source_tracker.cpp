@@ -1,6 +1,7 @@
 #include "status/source_tracker.h"
 
 #include "core/rounding.h"
+#include "custody/signal_sender.h"
 
 namespace obt {
 namespace {
@@ -9,12 +10,13 @@ constexpr Duration kAuditIdleTime = 500ms;
 constexpr Duration kPullAuditInterval = 60s;
 constexpr Duration kReportTimeout = 2500ms;
 constexpr std::size_t kCheckedEntriesPerReport = 4096;
+constexpr std::size_t kMaximumSampleBytes = 8 * kKibibyte;  // Of one pass.
 
 }  // namespace
 
 SourceTracker::SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router,
                              Ledger& ledger, ClaimTracker& claims, ClaimAuditor& auditor,
-                             const Catalog& catalog, PassLog& passes)
+                             const Catalog& catalog, PassHistory& passes)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -34,9 +36,9 @@ bool SourceTracker::is_confirmed(const CustodyEntry& entry) const {
 void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport& report) {
   const bool is_passed_on = context_.is_gateway(origin.node) && context_.is_orbital(report.summary.node);
   if (report.summary.node != origin.node && !is_passed_on) return;
-  (summaries_[report.summary.node] = report.summary).update_time = context_.get_wall_time();
-  for (const PassRecord& pass : report.passes) {
-    if (pass.station == origin.node && context_.is_orbital(pass.node)) passes_.merge_pass(pass);
+  summaries_.put_summary(report.summary);
+  for (const auto* passes : {&report.passes, &report.missed_passes}) {
+    for (const PassRecord& pass : *passes) record_pass(origin.node, pass);
   }
   if (!context_.is_orbital(origin.node)) return;
 
@@ -57,6 +59,22 @@ void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport&
   }
   report_observers.notify_observers(origin.node);
   query_unconfirmed_entries(origin.node);
+}
+
+void SourceTracker::record_pass(NodeId station, PassRecord pass) {
+  if (pass.station != station || !context_.is_station(station) || !context_.is_orbital(pass.node) ||
+      pass.encoded_samples.size() > kMaximumSampleBytes) {
+    return;
+  }
+  // A station whose clock is ahead reports passes as missed that are yet to come.
+  if (pass.is_missed && (!pass.planned || pass.planned->end > context_.get_wall_time())) return;
+  // A station of an older version reports neither samples nor the plan.
+  if (!pass.planned && pass.sample_interval == 0s) {
+    const WallTime middle = WallTime(pass.start.time_since_epoch() / 2 + pass.end.time_since_epoch() / 2);
+    if (const auto planned = find_planned_pass(*context_.plan, pass.node, station, middle))
+      set_planned_pass(pass, *planned);
+  }
+  passes_.put_pass(std::move(pass));
 }
 
 void SourceTracker::expire_contacts() {

@@ -7,7 +7,8 @@
 #include "custody/ledger_scan.h"
 #include "status/catalog.h"
 #include "status/messages.h"
-#include "status/pass_log.h"
+#include "status/pass_history.h"
+#include "status/summary_table.h"
 
 namespace obt {
 
@@ -25,14 +26,14 @@ struct SourceKnowledge {
 class SourceTracker {
  public:
   SourceTracker(NodeContext& context, const PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                ClaimTracker& claims, ClaimAuditor& auditor, const Catalog& catalog, PassLog& passes);
+                ClaimTracker& claims, ClaimAuditor& auditor, const Catalog& catalog, PassHistory& passes);
 
   const SourceKnowledge& get_knowledge(const TransferId& id) const { return knowledge_.get(id); }
   // Whether the node's current process has said anything of the transfer.
   bool is_confirmed(const CustodyEntry& entry) const;
   const BootId& get_boot_id(NodeId orbital_node) const { return sources_.at(orbital_node).boot_id; }
   bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
-  const std::map<NodeId, NodeSummary>& get_summaries() const { return summaries_; }
+  std::vector<NodeSummary> list_summaries() const { return summaries_.list_summaries(); }
 
   ObserverList<NodeId> report_observers;            // An orbital node is in contact.
   ObserverList<CustodyEntry&> knowledge_observers;  // Also when the contact with its node has ended.
@@ -45,6 +46,7 @@ class SourceTracker {
   };
 
   void handle_report(const MessageOrigin& origin, const NodeReport& report);
+  void record_pass(NodeId station, PassRecord pass);
   void handle_signal(NodeId node, const CustodySignal& signal);
   bool needs_confirmation(const CustodyEntry& entry) const;
   void expire_contacts();
@@ -56,8 +58,8 @@ class SourceTracker {
   Ledger& ledger_;
   ClaimAuditor& auditor_;
   const Catalog& catalog_;
-  PassLog& passes_;
-  std::map<NodeId, NodeSummary> summaries_;
+  PassHistory& passes_;
+  SummaryTable summaries_{context_};
   std::map<NodeId, Source> sources_;
   EntryTable<SourceKnowledge> knowledge_{ledger_};
   std::map<NodeId, MonotonicTime> contact_expiries_;

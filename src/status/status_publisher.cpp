@@ -7,7 +7,6 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kReportedExampleCount = 3;
 constexpr Duration kUpdateDelay = 100ms;
 constexpr Duration kFinalReplyTimeout = 3s;
 constexpr Duration kBacklogUpdateInterval = 20ms;
@@ -22,6 +21,14 @@ bool is_same_refusal(const TransferStatus& left, const TransferStatus& right) {
          left.content->sha256 == right.content->sha256 && left.reason.code == right.reason.code;
 }
 
+// The plan does not say when these obstacles end.
+bool has_unknown_duration(ReasonCode code) {
+  using enum ReasonCode;
+  return code == kArchiveUnreachable || code == kStoreUnavailable || code == kWaitingForSilentNode ||
+         code == kWaitingForStationStorage || code == kWaitingForNodeStorage || code == kWaitingForBase ||
+         code == kPeerIncompatible || code == kTransmitterInhibited;
+}
+
 // Resets the fields that describe a pending transfer.
 void clear_progress(TransferStatus& status) {
   status.reason = {};
@@ -34,18 +41,6 @@ void clear_progress(TransferStatus& status) {
 }
 
 }  // namespace
-
-NodeSummary summarize_storage(const NodeContext& context, const StorageBudget& storage) {
-  return {.node = context.self,
-          .update_time = context.get_wall_time(),
-          .plan_version = context.plan->get_version(),
-          .capacity_bytes = storage.get_capacity_bytes(),
-          .used_bytes = storage.get_used_bytes(),
-          .evictable_bytes = storage.get_evictable_bytes(),
-          .problems = context.problems.list_problems(kReportedExampleCount),
-          .version = OBT_VERSION,
-          .key_id = context.keys.get_key_id()};
-}
 
 StatusPublisher::StatusPublisher(NodeContext& context, MessageRouter& router, Ledger& ledger,
                                  SignalSender& signals, Catalog& catalog, Describer describer)
@@ -86,10 +81,13 @@ TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const 
   status.idempotency_key = entry.idempotency_key;
   status.priority = entry.requested_priority.value_or(status.priority);
   set_custodian(status, context_.self, ledger_.get_held_ranges(entry));
-  for (const auto& [peer, progress] : entry.peers) set_custodian(status, peer, progress.claim.ranges);
+  // A station also claims the ranges that only its gateway holds, and marks them as evicted.
+  for (const auto& [peer, progress] : entry.peers)
+    set_custodian(status, peer, progress.claim.ranges - progress.claim.evicted);
   describer_(entry, status);
   if (auto reason = explain_missing_contact(context_, entry.orbital_node, status.reason.code))
     status.reason = std::move(*reason);
+  if (has_unknown_duration(status.reason.code)) status.eta.reset();
   if (status.state == TransferState::kFailed || is_behind_failure(status)) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;

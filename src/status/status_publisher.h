@@ -70,6 +70,4 @@ class StatusPublisher {
   Timer deadline_timer_{context_.loop, [this] { handle_deadlines(); }};
 };
 
-NodeSummary summarize_storage(const NodeContext& context, const StorageBudget& storage);
-
 }  // namespace obt

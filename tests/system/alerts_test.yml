@@ -4,18 +4,36 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{job="obt"}', values: 1+0x10 0+0x10}
-      - {series: 'obt_problem{kind="blocked_stream",node="sat-01",stream="s",instance="a"}', values: _x11 1+0x10}
-      - {series: 'obt_problem{kind="blocked_stream",node="sat-01",stream="s",instance="b"}', values: _x11 1+0x10}
-      - {series: 'obt_problem{kind="store_unavailable",severity="critical"}', values: _x11 1+0x10}
-      - {series: 'obt_transfers{state="refused"}', values: 3+0x10 4+0x10}
-      - {series: obt_deadlines_at_risk, values: 0+0x10 1+0x10}
-      - {series: obt_storage_capacity_bytes, values: 100+0x21}
-      - {series: obt_storage_used_bytes, values: 99+0x21}
-      - {series: obt_storage_evictable_bytes, values: 50+0x10 0+0x10}
-      - {series: obt_missed_passes, values: 0+0x10 1+0x10}
-      - {series: obt_single_copy_age_seconds, values: 600+0x10 30000+0x10}
+      - {series: 'obt_problem{kind="blocked_stream",node="sat-01",stream="s",instance="a"}', values: &fault _x11 1+0x10}
+      - {series: 'obt_blocked_stream_info{node="sat-01",stream="s",transfer="ID",archive="gw",instance="a"}', values: *fault}
+      - {series: 'obt_blocked_stream_info{node="sat-01",stream="s",transfer="ID",archive="gw",instance="b"}', values: *fault}
+      - {series: 'obt_problem{kind="store_unavailable",severity="critical"}', values: *fault}
+      - {series: 'obt_problem{kind="transfer_refused"}', values: *fault}
+      - {series: 'obt_problem{kind="deadline_at_risk"}', values: *fault}
+      - {series: 'obt_problem{kind="storage_nearly_full",node="gs-01",instance="a"}', values: *fault}
+      - {series: 'obt_problem{kind="storage_nearly_full",node="gs-01",instance="b"}', values: *fault}
+      - {series: 'obt_problem{kind="missed_pass"}', values: *fault}
+      - {series: 'obt_problem{kind="data_with_one_copy"}', values: *fault}
+      - {series: 'obt_problem{kind="plan_running_out"}', values: *fault}
       - {series: obt_orbital_repair_bytes_total, values: 0+0x10 65536+0x10}
-      - {series: obt_plan_remaining_seconds, values: 500000+0x10 3600+0x10}
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 10}]}
+    alert_rule_test:
+      - alertname: ObtStreamBlocked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: sat-01, stream: s, transfer: ID, archive: gw}
+            exp_annotations:
+              summary: A failed transfer blocks stream s of sat-01.
+              description: "Supply its file again, or run: obt abandon ID --node gw"
+  # A dead gateway is one alert, however many nodes notice it.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="obt",instance="a"}', values: 0+0x10}
+      - {series: 'obt_problem{kind="node_unreachable",node="gw",instance="b"}', values: 1+0x10}
+      - {series: 'obt_problem{kind="tcp_connect_failed",node="gw",instance="c"}', values: 1+0x10}
+    alert_rule_test:
+      - alertname: ObtNodeDown
+        eval_time: 5m
+        exp_alerts: [{exp_labels: {severity: critical, node: gw}, exp_annotations: {summary: gw does not answer.}}]

@@ -1,6 +1,7 @@
 """Fixtures that run clusters of real processes."""
 
 import pytest
+from browser_support import start_browser
 from lab_support import Cluster, run_scenario, write_scenario
 from s3_support import MinioServer
 
@@ -39,3 +40,9 @@ def minio(tmp_path, monkeypatch):
     server = MinioServer(tmp_path / "minio", monkeypatch)
     yield server
     server.kill_process()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        yield driver

@@ -1,45 +1,13 @@
 """The dashboard and the lab's HTML report, in headless Chromium."""
 
 import os
-import shutil
 
-import pytest
+from browser_support import click_button, get_text
 from command_support import FUTURE_CONTACT, push_path, write_random_file
-from lab_support import wait_until
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
+from lab_support import run_obt, wait_until
+from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
-from selenium.webdriver.support.ui import Select, WebDriverWait
-
-
-@pytest.fixture(scope="module")
-def browser():
-    options = webdriver.ChromeOptions()
-    for switch in (
-        "headless",
-        "disable-gpu",
-        "disable-dev-shm-usage",
-        "disable-component-update",
-        "window-size=1440,1200",
-    ):
-        options.add_argument(f"--{switch}")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")  # The pages work offline.
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
-
-
-def get_text(browser, selector):
-    return browser.find_element(By.CSS_SELECTOR, selector).text
-
-
-def click_button(browser, text):
-    """Retries if a refresh replaces the button."""
-    WebDriverWait(browser, 60, ignored_exceptions=[StaleElementReferenceException]).until(
-        lambda _: browser.find_element(By.XPATH, f"//button[text()='{text}']").click() is None
-    )
+from selenium.webdriver.support.ui import Select
 
 
 def test_shows_a_blocked_stream_until_it_is_unblocked(browser, cluster, tmp_path):
@@ -82,12 +50,17 @@ def test_asks_for_the_token_and_shows_names_as_text_with_a_range_map(browser, st
 
 def test_lab_run_leaves_an_html_report(browser, run_lab, tmp_path):
     report = run_lab(
-        contacts=["sat-01,gs-01,0,5,50,5,2,10,1"], transfers=["0,sat-01,push,s,1000000"], duration_s=5
+        contacts=["sat-01,gs-01,0,5,50,5,2,10,1"],
+        transfers=["0,sat-01,push,s,1000000"],
+        events=["4,clock_skew,archive-1,,1"],
+        duration_s=5,
     )
     browser.get((tmp_path / "output" / "report.html").as_uri())
     assert "every promise held" in get_text(browser, "#violations")
     assert f"{report['downlink_efficiency']:.1%}" in get_text(browser, ".tiles")
     assert len(browser.find_elements(By.CSS_SELECTOR, "#passes rect")) == 2
+    assert "clock_skew archive-1" in get_text(browser, "#events")
+    assert "1.0 MB" in get_text(browser, "#transfers")
 
 
 def test_address_restores_the_view_and_refreshes_keep_the_focus(browser, start_cluster, tmp_path):
@@ -112,5 +85,83 @@ def test_address_restores_the_view_and_refreshes_keep_the_focus(browser, start_c
         section = browser.find_element(By.ID, "transfers")
         assert section.get_property("scrollWidth") <= section.get_property("clientWidth")
 
-    browser.execute_script("getSelection().selectAllChildren(document.querySelector('main'))")
-    wait_until(lambda: "text is selected" in get_text(browser, "#connection"))
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#transfers td button'))")
+    push_path(cluster, write_random_file(tmp_path / "second"))
+    wait_until(lambda: "second" in get_text(browser, "#transfers"))
+    assert browser.execute_script("return getSelection().toString()") == name
+    assert browser.switch_to.active_element.text == name
+
+
+def test_unblock_command_of_a_station_works_and_the_page_follows(browser, cluster):
+    failed = cluster.run_json("sat-01", "pull", "missing", "--stream", "s", "--wait", expected_status=5)
+    browser.get(cluster.run_json("gs-01", "dashboard")["url"])
+    [command] = wait_until(
+        lambda: [code.text for code in browser.find_elements(By.CSS_SELECTOR, "#problems code")]
+    )
+    browser.get(f"{cluster.dashboard_url}&transfer={failed['id']}")
+    wait_until(lambda: command in get_text(browser, "dialog"))
+    browser.find_element(By.CSS_SELECTOR, "dialog code").click()
+    assert browser.execute_script("return getSelection().toString()") == command
+    run_obt(*command.split()[1:], env={**os.environ, "OBT_CLUSTER": str(cluster.cluster_file)})
+    wait_until(lambda: "abandoned on request" in get_text(browser, "dialog"))
+
+
+def test_link_opens_its_transfer_after_the_token_and_shows_compression_and_deletion(
+    browser, cluster, tmp_path
+):
+    (tmp_path / "log.txt").write_text("loss 0.25\n" * 200_000)
+    transfer = push_path(cluster, tmp_path / "log.txt", "--wait")
+    address, token = cluster.dashboard_url.split("#token=")
+    browser.get(f"{address}#transfer={transfer['id']}&zoom=3")
+    wait_until(lambda: get_text(browser, "#login"))
+    assert "rejects" not in get_text(browser, "#login")
+    browser.find_element(By.CSS_SELECTOR, "#login input").send_keys(token[:-1])
+    wait_until(lambda: "rejects this token" in get_text(browser, "#login"))
+    browser.find_element(By.CSS_SELECTOR, "#login input").send_keys(token[-1])
+    wait_until(lambda: "(ratio " in get_text(browser, "dialog"))
+    wait_until(
+        lambda: (
+            "log.txt" in get_text(browser, "#checkpoints") and "2.0 MB (99%)" in get_text(browser, ".tiles")
+        )
+    )
+    assert "NaN" not in browser.find_element(By.TAG_NAME, "main").get_property("innerHTML")
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    wait_until(lambda: "deleted" in get_text(browser, "dialog"))
+    for text in (
+        get_text(browser, "dialog"),
+        cluster.run_command("archive-1", "status", transfer["id"]).stdout,
+    ):
+        assert "deleted" in text
+        assert transfer["path"] not in text
+
+
+def test_filter_selects_transfers_and_hides_no_problem(browser, cluster, tmp_path):
+    for name in ("Alpha.pt", "beta.pt"):
+        push_path(cluster, write_random_file(tmp_path / name), "--wait")
+    cluster.run_command("sat-01", "pull", "missing", "--stream", "s", "--wait", expected_status=5)
+    for text, expected_names in {
+        "alph": ["Alpha.pt"],
+        "SAT-": ["beta.pt", "Alpha.pt"],
+        "gs-01": [],
+        "beta": ["beta.pt"],
+        "%25": [],
+    }.items():
+        browser.get(f"{cluster.dashboard_url}&state=visible&filter={text}")
+        script = "return [...document.querySelectorAll('#transfers td button')].map((link) => link.innerText)"
+        wait_until(lambda names=expected_names, script=script: browser.execute_script(script) == names)
+        assert "blocked stream" in get_text(browser, "#problems")
+
+
+def test_keyboard_opens_a_pass_with_its_plots_and_keeps_the_focus(browser, cluster, tmp_path):
+    for index in range(16):
+        push_path(cluster, write_random_file(tmp_path / f"file-{index}"))
+    browser.get(cluster.dashboard_url + "&state=")
+    [bar] = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#passes [data-key][tabindex='0']"))
+    browser.execute_script("arguments[0].focus()", bar)
+    browser.switch_to.active_element.send_keys(Keys.ENTER)
+    wait_until(lambda: len(browser.find_elements(By.CSS_SELECTOR, "dialog .plot")) == 3)
+    browser.switch_to.active_element.send_keys(Keys.ESCAPE)
+    wait_until(lambda: browser.switch_to.active_element == bar)
+    click_button(browser, "Next")
+    wait_until(lambda: "Page 2" in get_text(browser, "#transfers"))
+    assert browser.switch_to.active_element.text == "Next"

@@ -141,6 +141,8 @@ def test_passes_count_only_the_bytes_that_they_carried(start_cluster, tmp_path):
 
 def test_metrics_and_alert_rules_pass_promtool(cluster, tmp_path):
     push_path(cluster, write_random_file(tmp_path / "model"), "--wait")
+    failed = cluster.run_json("sat-01", "pull", "missing", "--stream", "s", "--wait", expected_status=5)
+    cluster.run_command("archive-1", "wait", failed["id"], expected_status=5)
     metrics = send_request(open_connection(cluster, "archive-1"), "GET", "/metrics")[1].decode()
     assert 'obt_transfers{state="visible"} 1\n' in metrics
     for name in re.findall(r"obt_\w+", (REPOSITORY / "packaging/alerts.yml").read_text()):

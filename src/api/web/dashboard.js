@@ -2,35 +2,66 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
+const STALE_AGE_MS = 3 * REFRESH_INTERVAL_MS;
 const TRANSFER_PAGE_SIZE = 15;
-const COLLAPSED_EXAMPLE_COUNT = 3;
-const STATE_FILTERS = { Unfinished: "queued,active,failed", Failed: "failed", Visible: "visible",
-  "Refused or abandoned": "refused,abandoned", All: "" };
+const LISTED_PASS_COUNT = 200;
 
-const state = { overview: null, updateTime: null, pageCursors: [], selectedId: null, expandedKinds: new Set() };
+// `selection` is what the dialog shows: { kind: "transfer" or "pass", id }.
+const state = {
+  overview: null, updateTime: null, failure: null, pageCursors: [], selection: null, expandedKinds: new Set(),
+};
+
+const actions = {
+  selectNode(name) {
+    textFilter.value = name;
+    showTransferPage([]);
+  },
+  showTransfer: (id) => selectDetails({ kind: "transfer", id }),
+  showPass(pass) {
+    dialog.showDetails("Pass", renderPassDetails(pass, formatDateTime));
+    selectDetails(pass.id && { kind: "pass", id: pass.id });
+  },
+  expandKind(kind) {
+    state.expandedKinds.add(kind);
+    refreshPage();
+  },
+};
+
+const formatDateTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 
 const heading = createElement("h1", {}, "obt");
 const connectionStatus = createElement("span", { id: "connection" });
-const nodeFilter = createElement("input", {
-  type: "search", placeholder: "Filter by node or station", oninput: () => showTransferPage([]),
+const dialogStatus = createElement("div");
+const textFilter = createElement("input", {
+  type: "search", "aria-label": "Filter", placeholder: "Filter by node, stream or file", oninput: () => showTransferPage([]),
 });
-const stateFilter = createElement("select", { "aria-label": "State", onchange: () => showTransferPage([]) },
-  Object.entries(STATE_FILTERS).map(([text, value]) => createElement("option", { value }, text)));
-const [problemList, tiles, transferList, transferDetails] = Array.from({ length: 4 }, () => createElement("div"));
-const nodeList = new PagedView(10, renderNodeTable);
-const timeline = new Timeline("Passes (UTC; efficiency against planned capacity)",
-  (time) => new Date(time).toISOString().slice(11, 19));
-const dialog = createElement("dialog", { onclose: writeAddress },
-  createElement("header", {}, createElement("h2", {}, "Transfer"),
-    createElement("button", { onclick: () => dialog.close() }, "Close")),
-  transferDetails);
+const stateFilter = renderSelect("State", {
+  "queued,active,failed": "Unfinished", failed: "Failed", visible: "Visible", "refused,abandoned": "Refused or abandoned", "": "All",
+}, () => showTransferPage([]));
+const passOrder = renderSelect("Order", { lost: "Most lost capacity first", newest: "Newest first" }, refreshPage);
+const passPeriod = renderSelect("Period", { "24h": "Last day", "1h": "Last hour", "7d": "Last week", "": "All" }, refreshPage);
+const [problemList, tiles, transferList, tokenNotice] = Array.from({ length: 4 }, () => createElement("div"));
+const nodeList = new PagedView(10, (nodes) => renderNodeTable(nodes, state.overview.time, actions));
+const checkpointList = new PagedView(5, (nodes) => renderCheckpointTable(nodes, state.overview.time, actions));
+const passList = new PagedView(5, (passes) => renderPassTable(passes, formatDateTime, actions.showPass, {
+  "Lost capacity": (pass) => formatBytes(pass.lost_bytes),
+  "Packet loss": (pass) => formatDirections(pass, "loss", formatLoss),
+  Idle: (pass) => formatDirections(pass, "idle_s", formatSpan),
+}));
+const timeline = new Timeline("Passes (UTC; payload against planned capacity)",
+  (time) => formatDateTime(time).slice(11), actions.showPass);
+const dialog = new DetailsDialog(handleDialogClose, dialogStatus);
+const checkpointSection = renderSection("checkpoints", "Newest safe checkpoint of each node, oldest first", checkpointList.element);
 const tokenSection = renderSection("login", "API token", [
   "Open the address that `obt dashboard` prints, or paste this node's token: ",
   createElement("input", { type: "password", "aria-label": "API token", oninput: (event) => saveToken(event.target.value) }),
+  tokenNotice,
 ]);
 const content = createElement("main", { hidden: true },
   renderSection("problems", "Needs attention", problemList), tiles, timeline.element,
-  renderSection("nodes", "Storage and backlog, fullest first", nodeList.element),
+  renderSection("pass-history", "Pass history", passList.element, passOrder, passPeriod),
+  checkpointSection,
+  renderSection("nodes", "Nodes, fullest first", nodeList.element),
   renderSection("transfers", "Transfers, newest first", transferList, stateFilter));
 
 function saveToken(token) {
@@ -38,21 +69,29 @@ function saveToken(token) {
   refreshPage();
 }
 
-const addressControls = { filter: nodeFilter, state: stateFilter, ...timeline.getControls() };
+const addressControls = {
+  filter: textFilter, state: stateFilter, order: passOrder, period: passPeriod, ...timeline.getControls(),
+};
 
 function readAddress() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   if (parameters.has("token")) sessionStorage.token = parameters.get("token");
-  for (const [name, control] of Object.entries(addressControls)) control.value = parameters.get(name) ?? control.value;
-  if (parameters.has("transfer")) showTransfer(parameters.get("transfer"));
-  writeAddress();
+  for (const [name, control] of Object.entries(addressControls)) {
+    control.value = parameters.get(name) ?? control.options?.[0].value ?? "";
+    if (control.selectedIndex === -1) control.selectedIndex = 0;
+  }
+  const kind = ["transfer", "pass"].find((name) => parameters.get(name));
+  state.pageCursors = [];
+  if (!kind) dialog.element.close();
+  selectDetails(kind && { kind, id: parameters.get(kind) });
 }
 
 // The address omits the token, so that it can be shared.
 function writeAddress() {
-  const parameters = new URLSearchParams(Object.entries(addressControls).map(([name, { value }]) => [name, value]));
-  if (dialog.open) parameters.set("transfer", state.selectedId);
-  history.replaceState(null, "", `#${parameters}`);
+  const parameters = new URLSearchParams(Object.entries(addressControls)
+    .filter(([, control]) => !control.hidden).map(([name, { value }]) => [name, value]));
+  if (state.selection) parameters.set(state.selection.kind, state.selection.id);
+  if (location.hash !== `#${parameters}`) history.replaceState(null, "", `#${parameters}`);
 }
 
 async function fetchDocument(path, parameters = {}) {
@@ -61,152 +100,127 @@ async function fetchDocument(path, parameters = {}) {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  tokenSection.hidden = response.status !== 401;
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
-}
-
-function selectNode(name) {
-  nodeFilter.value = name;
-  showTransferPage([]);
 }
 
 function showTransferPage(pageCursors) {
   state.pageCursors = pageCursors;
+  writeAddress();
   refreshPage();
 }
 
-function showTransfer(id) {
-  state.selectedId = id;
-  transferDetails.replaceChildren();
-  if (!dialog.open) dialog.showModal();
+function selectDetails(selection) {
+  state.selection = selection;
+  writeAddress();
   refreshPage();
 }
 
-function renderProblem({ kind, severity, count, examples }) {
-  const shownExamples = state.expandedKinds.has(kind) ? examples : examples.slice(0, COLLAPSED_EXAMPLE_COUNT);
-  const lines = shownExamples.map(({ node, id, message, remedy }) => createElement("div", {},
-    node && [renderLink(node, () => selectNode(node)), ": "], message, remedy && `. ${remedy}`,
-    id && [" ", renderLink("Details", () => showTransfer(id))]));
-  const remainder = `and ${formatCount(count - lines.length)} more`;
-  const expandProblem = () => {
-    state.expandedKinds.add(kind);
-    refreshPage();
-  };
-  if (lines.length < count) lines.push(lines.length < examples.length ? renderLink(remainder, expandProblem) : remainder);
-  return [renderBadge(severity === "critical" ? "bad" : "warning", kind.replaceAll("_", " ")), lines];
+// The dialog also closes to reveal the token field, and then opens again.
+function handleDialogClose() {
+  if (!tokenSection.hidden || dialog.element.open) return;
+  selectDetails(null);
+  if (!content.contains(document.activeElement)) textFilter.focus({ preventScroll: true });
 }
 
-const getPinnedBytes = (node) => Math.max(0, node.used_bytes - node.evictable_bytes) || 0;
-const getPinnedFraction = (node) => getPinnedBytes(node) / (node.capacity_bytes || 1);
-
-function renderNodeTable(nodes) {
-  return renderTable({
-    Node: (node) => renderLink(node.name, () => selectNode(node.name)),
-    Role: (node) => node.role,
-    "Storage (light: evictable)": (node) =>
-      renderRangeBar([[0, node.used_bytes ?? 0, 0.35], [0, getPinnedBytes(node)]], node.capacity_bytes),
-    Used: (node) => formatBytes(node.used_bytes),
-    Capacity: (node) => formatBytes(node.capacity_bytes),
-    "Push backlog": (node) => formatBytes(node.push_backlog_bytes),
-    "Pull backlog": (node) => formatBytes(node.pull_backlog_bytes),
-    Plan: (node) => node.report_time && (node.has_current_plan ? "current" : renderBadge("warning", "differs")),
-    "Last report": (node) => (node.report_time ? formatRelativeTime(node.report_time, state.overview.time) : "never"),
-  }, nodes);
+// Returns the dialog's title and content.
+async function fetchDetails({ kind, id }) {
+  const title = kind === "pass" ? "Pass" : "Transfer";
+  try {
+    return [title, kind === "pass"
+      ? renderPassDetails((await fetchDocument("passes", { pass: id })).passes[0], formatDateTime)
+      : renderTransferDetails(await fetchDocument(`transfers/${encodeURIComponent(id)}`), actions.showTransfer)];
+  } catch (error) {
+    return [title, error.message];
+  }
 }
 
 function showOverview(overview, filterText) {
-  const matchesFilter = (name) => name.toLowerCase().includes(filterText);
-  const backlogNodes = overview.nodes.filter((node) => overview.role !== "archive" || node.role === "orbital");
-  const sumBacklog = (key) => formatBytes(backlogNodes.reduce((sum, node) => sum + (node[key] ?? 0), 0));
-  document.title = heading.textContent = `obt · ${overview.node}`;
-  problemList.replaceChildren(overview.problems.length > 0
-    ? renderDescriptions(overview.problems.map(renderProblem))
-    : renderText("good", "Nothing."));
-  tiles.replaceChildren(renderTiles({
-    Active: formatCount(overview.counts.active),
-    Queued: formatCount(overview.counts.queued),
-    Failed: formatCount(overview.counts.failed),
-    Refused: formatCount(overview.counts.refused),
-    Visible: formatCount(overview.counts.visible),
-    "Push backlog": sumBacklog("push_backlog_bytes"),
-    "Pull backlog": sumBacklog("pull_backlog_bytes"),
-    "With one copy": formatBytes(overview.single_copy_bytes),
-  }));
-  timeline.showPasses(overview.passes.filter((pass) => matchesFilter(pass.node) || matchesFilter(pass.station)),
-    Date.parse(overview.time));
-  nodeList.showItems(overview.nodes.filter((node) => matchesFilter(node.name))
-    .sort((left, right) => getPinnedFraction(right) - getPinnedFraction(left)));
+  const matchesFilter = (name) => name.toLowerCase().includes(filterText.toLowerCase());
+  const nodes = overview.nodes.filter((node) => matchesFilter(node.name));
+  const orbitalNodes = nodes.filter((node) => node.role === "orbital");
+  const getPushTime = (node) => Date.parse(node.newest_push?.submit_time) || 0;
+  document.title = `obt · ${overview.node}`;
+  updateChildren(heading, document.title);
+  updateChildren(problemList, renderProblems(overview.problems, matchesFilter, state.expandedKinds, actions));
+  updateChildren(tiles, renderFleetTiles(overview, nodes, filterText !== ""));
+  timeline.showPasses(overview.passes, Date.parse(overview.time));
+  checkpointSection.hidden = orbitalNodes.length === 0;
+  checkpointList.showItems(orbitalNodes.sort((left, right) => getPushTime(left) - getPushTime(right)));
+  nodeList.showItems(sortNodes(nodes));
 }
 
-function showTransfers(page, orbitalNodeName) {
+function showTransfers(page) {
   const cursors = state.pageCursors;
-  transferList.replaceChildren(renderTransferTable(page, showTransfer),
-    renderPager(`${orbitalNodeName || "All nodes"}, page ${cursors.length + 1}`,
+  updateChildren(transferList, createElement("div", {}, renderTransferTable(page, actions.showTransfer)),
+    renderPager(`Page ${cursors.length + 1}`,
       cursors.length > 0 && (() => showTransferPage(cursors.slice(0, -1))),
       page.truncated && (() => showTransferPage([...cursors, page.next_before]))));
 }
 
-// Redrawing replaces the focused button, so the focus moves to the button that takes its place.
-function redrawWithFocus(redraw) {
-  const focusedElement = document.activeElement;
-  const section = focusedElement.closest("section, dialog");
-  const listEqualButtons = () => [...(section?.querySelectorAll("button") ?? [])]
-    .filter((button) => button.textContent === focusedElement.textContent);
-  const index = listEqualButtons().indexOf(focusedElement);
-  redraw();
-  if (!focusedElement.isConnected) listEqualButtons()[index]?.focus({ preventScroll: true });
+function showConnectionStatus() {
+  const { overview, updateTime, failure } = state;
+  const isStale = tokenSection.hidden && (failure !== null || (updateTime !== null && Date.now() - updateTime > STALE_AGE_MS));
+  const age = updateTime && formatRelativeTime(new Date(updateTime).toISOString(), new Date().toISOString());
+  const renderWarning = () => isStale && createElement("div", { class: "banner" },
+    `Not updated: ${failure ?? `${overview.node} has not answered yet`}.`, age && ` This data is from ${age}.`);
+  content.classList.toggle("stale", isStale);
+  updateChildren(dialogStatus, renderWarning());
+  updateChildren(connectionStatus,
+    renderWarning() || (overview && renderText("muted", `${overview.role} node, as of ${overview.time.slice(0, 19)}Z`)));
 }
 
-function showStaleness(className, cause) {
-  const age = state.updateTime && ` The data is from ${formatRelativeTime(state.updateTime, new Date().toISOString())}.`;
-  connectionStatus.replaceChildren(renderBadge(className, `Not updated: ${cause}.${age ?? ""}`));
+function showFailure(error) {
+  state.failure = error.status ? error.message : `${state.overview?.node ?? "the node"} does not answer`;
+  tokenSection.hidden = error.status !== 401;
+  if (tokenSection.hidden) return;
+  content.hidden = true;
+  dialog.element.close();
+  updateChildren(tokenNotice, sessionStorage.token &&
+    renderText("bad", "The node rejects this token. It may be mistyped, revoked, or another node's."));
 }
 
 let latestRefreshNumber = 0;
 
 async function refreshPage() {
   const refreshNumber = ++latestRefreshNumber;
-  writeAddress();
-  const filterText = nodeFilter.value.trim().toLowerCase();
-  const selectedNode = state.overview?.nodes.find((node) => node.name.toLowerCase() === filterText);
-  const orbitalNodeName = selectedNode?.role === "orbital" ? selectedNode.name : "";
-  try {
-    const [overview, page, transfer] = await Promise.all([
-      fetchDocument("overview", { node: selectedNode?.name ?? "" }),
-      fetchDocument("status", {
-        node: orbitalNodeName, state: stateFilter.value, limit: TRANSFER_PAGE_SIZE, before: state.pageCursors.at(-1) ?? "",
-      }),
-      dialog.open && fetchDocument(`transfers/${encodeURIComponent(state.selectedId)}`).catch((error) => error),
-    ]);
-    if (refreshNumber !== latestRefreshNumber) return;
-    state.overview = overview;
-    state.updateTime = new Date().toISOString();
-    redrawWithFocus(() => {
-      showOverview(overview, filterText);
-      showTransfers(page, orbitalNodeName);
-      if (transfer instanceof Error) transferDetails.replaceChildren(transfer.message);
-      else if (transfer) transferDetails.replaceChildren(...renderTransferDetails(transfer, showTransfer));
-    });
+  const search = textFilter.value.trim();
+  const replies = await Promise.all([
+    fetchDocument("overview", { search }),
+    fetchDocument("passes", { search, order: passOrder.value, within: passPeriod.value, limit: LISTED_PASS_COUNT }),
+    fetchDocument("status", { search, state: stateFilter.value, limit: TRANSFER_PAGE_SIZE, before: state.pageCursors.at(-1) ?? "" }),
+    state.selection && fetchDetails(state.selection),
+  ]).catch((error) => error);
+  if (refreshNumber !== latestRefreshNumber) return;
+  if (replies instanceof Error) {
+    showFailure(replies);
+  } else {
+    const [overview, { passes }, page, details] = replies;
+    Object.assign(state, { overview, updateTime: Date.now(), failure: null });
+    tokenSection.hidden = true;
     content.hidden = false;
-    connectionStatus.replaceChildren(renderText("muted", `${overview.role} node, as of ${overview.time.slice(0, 19)}Z`));
-  } catch (error) {
-    const isUnreachable = ["TypeError", "TimeoutError"].includes(error.name);
-    showStaleness("bad", isUnreachable ? `${state.overview?.node ?? "the node"} does not answer` : error.message);
+    showOverview(overview, search);
+    passList.showItems(passes);
+    showTransfers(page);
+    if (details) dialog.showDetails(...details);
   }
+  showConnectionStatus();
 }
 
 async function refreshPeriodically() {
-  // Redrawing would cancel a click or a text selection that is under way.
-  if (state.overview && getSelection().toString()) showStaleness("warning", "text is selected");
-  else if (!state.overview || !(document.hidden || document.querySelector(":active"))) await refreshPage();
-  setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
+  try {
+    if (!document.hidden) await refreshPage();
+  } finally {
+    setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
+  }
 }
 
 tokenSection.hidden = true;
-document.body.append(createElement("header", {}, heading, connectionStatus, nodeFilter), tokenSection, content, dialog);
+document.body.append(createElement("header", {}, heading, connectionStatus, textFilter), tokenSection, content, dialog.element);
 addEventListener("hashchange", readAddress);
 addEventListener("change", writeAddress);
+addEventListener("visibilitychange", refreshPage);
 readAddress();
-refreshPeriodically();
+setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
+setInterval(showConnectionStatus, 1000);

@@ -14,14 +14,33 @@ function renderViolations() {
   }, report.violations);
 }
 
+function renderEvents() {
+  return renderPagedTable({
+    Time: (event) => formatSeconds(event.time_s),
+    Action: (event) => event.action,
+    Node: (event) => event.target,
+    Duration: (event) => formatSeconds(event.duration_s),
+    Argument: (event) => event.argument,
+  }, report.events);
+}
+
 function renderLatencies() {
   const createColumn = (key) => ([, percentiles]) => percentiles[key].toFixed(2);
-  return renderTable({ "": ([label]) => label, p50: createColumn("p50"), p99: createColumn("p99"), Maximum: createColumn("max") }, [
-    ["Push latency (s)", report.push_latency_s],
-    ["Push latency of an ideal sender (s)", report.ideal_push_latency_s],
-    ["Pull latency (s)", report.pull_latency_s],
-    ["Pass start-up (ms)", report.startup_ms],
-  ].filter(([, percentiles]) => percentiles.max > 0));
+  const unfinishedCount = report.transfers.pending + report.transfers.failed;
+  return [
+    renderTable({ "": ([label]) => label, p50: createColumn("p50"), p99: createColumn("p99"), Maximum: createColumn("max") }, [
+      ["Push latency (s)", report.push_latency_s],
+      ["Push latency of a first-in, first-out sender (s)", report.ideal_push_latency_s],
+      ["Pull latency (s)", report.pull_latency_s],
+      ["Pass start-up (ms)", report.startup_ms],
+    ].filter(([, percentiles]) => percentiles.max > 0)),
+    unfinishedCount > 0 && createElement("p", { class: "warning" },
+      `Unfinished transfers: ${formatCount(unfinishedCount)}. The measured latencies cover the visible ones only.`),
+    report.ideal_push_latency_s.max > 0 && createElement("p", { class: "muted" },
+      "The first-in, first-out sender is a model. It uses all of each contact, but sends whole files in the order of " +
+      "their submission, so a small file waits for every large one before it. obt shares the link between streams " +
+      "and compresses, so its latency can be far lower."),
+  ];
 }
 
 function renderResourceSection() {
@@ -33,14 +52,26 @@ function renderResourceSection() {
   }, roles));
 }
 
+const isLate = (row) =>
+  row.deadline_s != null && ["visible", "pending"].includes(row.state) && (row.visible_s ?? report.end_s) > row.deadline_s;
+
 function renderRows() {
   return renderPagedTable({
     Row: (row) => row.row,
+    Node: (row) => row.node,
+    Direction: (row) => row.direction,
+    Size: (row) => formatBytes(row.size_bytes),
     State: (row) => renderBadge(row.state),
+    "Submitted at": (row) => formatSeconds(row.submit_s),
     "Visible at": (row) => formatSeconds(row.visible_s),
+    Deadline: (row) => [formatSeconds(row.deadline_s), isLate(row) && [" ", renderBadge("warning", "late")]],
     "Path or reason": (row) => row.path ?? row.reason,
   }, report.rows.toSorted((left, right) => (left.state === "visible") - (right.state === "visible")));
 }
+
+const formatRunTime = (time) => `${time / 1000} s`;
+const dialog = new DetailsDialog();
+const showPass = (pass) => dialog.showDetails("Pass", renderPassDetails(pass, formatRunTime));
 
 document.title = `obt lab · ${report.scenario}`;
 document.body.append(createElement("main", {},
@@ -55,7 +86,8 @@ document.body.append(createElement("main", {},
     Delivered: formatBytes(report.delivered_bytes),
     Visible: `${formatCount(report.transfers.visible)} of ${formatCount(report.transfers.submitted)}`,
   }),
-  new Timeline("Passes (efficiency against actual capacity)", (time) => `${time / 1000} s`).showPasses(report.timeline),
+  new Timeline("Passes (efficiency against actual capacity)", formatRunTime, showPass).showPasses(report.timeline),
+  renderSection("events", "Injected faults and actions", renderEvents()),
   renderSection("latencies", "Latency", renderLatencies()),
   renderResourceSection(),
-  renderSection("transfers", "Transfers", renderRows())));
+  renderSection("transfers", "Transfers", renderRows())), dialog.element);

@@ -3,15 +3,6 @@
 const TIMELINE = { width: 1360, labelWidth: 110, axisHeight: 20, laneHeight: 25, characterWidth: 7 };
 const TICK_SECONDS = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
-const GOOD_EFFICIENCY = 0.8;
-const PASS_LEGEND = {
-  planned: "planned",
-  good: `efficiency ≥ ${formatPercent(GOOD_EFFICIENCY)}`,
-  warning: "lower",
-  idle: "no data",
-  open: "in progress",
-  missed: "missed",
-};
 
 const listPassTimes = (pass) => [...(pass.planned ?? []), ...(pass.actual ?? [])].map(Date.parse);
 
@@ -21,10 +12,18 @@ function getPassEfficiency(pass) {
   return isUplinkBusier ? pass.uplink_efficiency : pass.downlink_efficiency;
 }
 
-function classifyPass(pass) {
-  if (pass.is_open) return "open";
-  if (pass.downlink_bytes + pass.uplink_bytes === 0) return "idle";
-  return (getPassEfficiency(pass) ?? 1) >= GOOD_EFFICIENCY ? "good" : "warning";
+// The timeline is one tab stop, within which the arrow keys move.
+function handlePassKey(event) {
+  const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+  if (step) {
+    const passes = [...event.target.closest("svg").querySelectorAll("[role=button]")];
+    passes[passes.indexOf(event.target) + step]?.focus();
+  } else if (["Enter", " "].includes(event.key)) {
+    event.target.onclick();
+  } else {
+    return;
+  }
+  event.preventDefault();
 }
 
 // Passes that overlap in time get different lanes.
@@ -43,20 +42,22 @@ function assignLanes(passes) {
 
 class Timeline {
   #rows = new PagedView(12, (rows) => this.#renderRows(rows));
-  #grouping = this.#createSelect("Rows", { node: "By orbital node", station: "By station" });
-  #zoom = this.#createSelect("Zoom", { 1: "Whole period", 4: "Zoom 4×", 16: "Zoom 16×", 64: "Zoom 64×" });
+  #grouping = renderSelect("Rows", { node: "By orbital node", station: "By station" }, () => this.#redraw());
+  #zoom = renderSelect("Zoom", { 1: "Whole period", 4: "Zoom 4×", 16: "Zoom 16×", 64: "Zoom 64×" }, () => this.#redraw());
   #position = createElement("input", {
-    type: "range", min: 0, max: 1, step: "any", "aria-label": "Position", oninput: () => this.#redraw(),
+    type: "range", min: 0, max: 1, step: "any", hidden: true, "aria-label": "Position", oninput: () => this.#redraw(),
   });
   #passes = [];
   #formatTime;
+  #showPass;
   #now;
   #start;
   #duration;
 
-  constructor(title, formatTime) {
+  constructor(title, formatTime, showPass) {
+    this.#showPass = showPass;
     this.#formatTime = formatTime;
-    const legend = Object.entries(PASS_LEGEND).map(([className, text]) => renderText(className, text));
+    const legend = Object.entries(PASS_LABELS).map(([className, text]) => renderText(className, text));
     this.element = renderSection("passes", title, this.#rows.element,
       createElement("div", { class: "legend" }, legend), this.#grouping, this.#zoom, this.#position);
   }
@@ -72,22 +73,17 @@ class Timeline {
     return this.element;
   }
 
-  #createSelect(label, textsByValue) {
-    return createElement("select", { "aria-label": label, onchange: () => this.#redraw() },
-      Object.entries(textsByValue).map(([value, text]) => createElement("option", { value }, text)));
-  }
-
   #updateWindow() {
     const times = this.#passes.flatMap(listPassTimes).concat(this.#now ?? []).sort((left, right) => left - right);
     const totalDuration = Math.max(1000, times.at(-1) - times[0]);
-    this.#position.hidden = this.#zoom.value === "1";
     if (this.#position.hidden) this.#position.value = this.#now ? (this.#now - times[0]) / totalDuration : 0;
     this.#duration = totalDuration / this.#zoom.value;
     this.#start = times[0] + this.#position.value * (totalDuration - this.#duration);
   }
 
   #redraw() {
-    this.#updateWindow();
+    this.#position.hidden = this.#zoom.value === "1";
+    if (this.#passes.length > 0) this.#updateWindow();
     const rows = [...Map.groupBy(this.#passes, (pass) => pass[this.#grouping.value])];
     this.#rows.showItems(rows.sort(([left], [right]) => NAME_ORDER.compare(left, right)));
   }
@@ -108,8 +104,11 @@ class Timeline {
         y += TIMELINE.laneHeight;
       }
     }
-    return createElement("svg", { class: "timeline", viewBox: `0 0 ${TIMELINE.width + 30} ${y}` },
-      this.#renderAxis(y), content, this.#now && this.#renderTimeMarker(this.#now, y, "now"));
+    const image = createElement("svg", { class: "timeline", viewBox: `0 0 ${TIMELINE.width + 30} ${y}` },
+      createElement("g", {}, this.#renderAxis(y)), createElement("g", {}, content),
+      this.#now && this.#renderTimeMarker(this.#now, y, "now"));
+    image.querySelector("[role=button]")?.setAttribute("tabindex", 0);
+    return createElement("div", { class: "scroller" }, image);
   }
 
   #renderTimeMarker(time, height, className = false) {
@@ -143,21 +142,13 @@ class Timeline {
     const efficiency = getPassEfficiency(pass);
     const figure = (efficiency === pass.downlink_efficiency ? "↓" : "↑") + formatPercent(efficiency);
     const labels = efficiency ? [`${peer} ${figure}`, figure] : [peer];
-    return createElement("g", {}, createElement("title", {}, this.#describePass(pass)),
-      this.#renderInterval(pass.planned, "planned", y + 3, 4),
+    const bars = [this.#renderInterval(pass.planned, "planned", y + 3, 4),
       this.#renderInterval(pass.actual, classifyPass(pass), y + 8, 14, labels),
-      pass.is_missed && this.#renderInterval(pass.planned, "missed", y + 8, 14, [`${peer} missed`, "missed"]));
-  }
-
-  #describePass(pass) {
-    const describeInterval = (interval) =>
-      interval?.map((time) => this.#formatTime(Date.parse(time))).join(" to ") ?? "none";
-    return [
-      `${pass.node} over ${pass.station}`,
-      `Planned: ${describeInterval(pass.planned)}`,
-      `Actual: ${describeInterval(pass.actual)}`,
-      `Down: ${formatBytes(pass.downlink_bytes)}, efficiency ${formatPercent(pass.downlink_efficiency, 1)}`,
-      `Up: ${formatBytes(pass.uplink_bytes)}, efficiency ${formatPercent(pass.uplink_efficiency, 1)}`,
-    ].join("\n");
+      pass.is_missed && this.#renderInterval(pass.planned, "missed", y + 8, 14, [`${peer} missed`, "missed"])];
+    const attributes = {
+      role: "button", tabindex: -1, "data-key": pass.id ?? false, onclick: () => this.#showPass(pass), onkeydown: handlePassKey,
+    };
+    const title = `${pass.node} over ${pass.station}: ${pass.cause_text || PASS_LABELS[classifyPass(pass)]}`;
+    return bars.some(Boolean) && createElement("g", attributes, createElement("title", {}, title), bars);
   }
 }

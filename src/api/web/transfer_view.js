@@ -5,9 +5,20 @@ function computeProgress(transfer) {
   return transfer.payload_bytes ? transfer.custody_bytes / transfer.payload_bytes : 0;
 }
 
+// A file that was published keeps the state "visible" when it no longer exists.
+function getShownState(transfer) {
+  if (transfer.state !== "visible") return transfer.state;
+  if (transfer.is_deleted) return "deleted";
+  return transfer.reason_code === "lost_with_disk" ? "lost" : "visible";
+}
+
+function describeCompression({ payload_bytes: payloadBytes, compression_ratio: ratio, base_sequence: base }) {
+  return ratio > 1 && `${formatBytes(payloadBytes)} (ratio ${ratio.toFixed(2)}${base ? `, against sequence ${base}` : ""})`;
+}
+
 function renderState(transfer) {
   const isAtRisk = ["infeasible", "late"].includes(transfer.deadline_status);
-  return [renderBadge(transfer.state), isAtRisk && [" ", renderBadge("warning", transfer.deadline_status)]];
+  return [renderBadge(getShownState(transfer)), isAtRisk && [" ", renderBadge("warning", transfer.deadline_status)]];
 }
 
 function renderTransferTable(page, showTransfer) {
@@ -20,14 +31,14 @@ function renderTransferTable(page, showTransfer) {
     Size: (transfer) => formatBytes(transfer.size_bytes),
     State: renderState,
     "Crossed the link": (transfer) => renderRangeBar([[0, computeProgress(transfer)]], 1),
-    ETA: (transfer) => formatRelativeTime(transfer.eta, page.time),
+    ETA: (transfer) => (transfer.eta || transfer.final_time ? formatRelativeTime(transfer.eta, page.time) : "unknown"),
     Reason: (transfer) => transfer.reason,
-  }, page.transfers.toReversed());
+  }, page.transfers.toReversed(), (transfer) => transfer.id);
 }
 
 function renderRangeMap(transfer) {
   if (!transfer.custodians?.length) return [];
-  return [createElement("h3", {}, "Ranges at each custodian"), renderTable({
+  return [createElement("h3", {}, `Ranges ${transfer.compression_ratio > 1 ? "of the compressed file " : ""}at each custodian`), renderTable({
     Custodian: (custodian) => custodian.node,
     Holds: (custodian) => formatBytes(custodian.bytes),
     [`0 to ${formatBytes(transfer.payload_bytes)}`]: (custodian) =>
@@ -43,18 +54,19 @@ function renderTransferDetails(transfer, showTransfer) {
     Id: transfer.id,
     Stream: `${transfer.stream} (${transfer.direction}, ${transfer.node})`,
     Size: formatBytes(transfer.size_bytes),
+    Compressed: describeCompression(transfer),
     "SHA-256": transfer.sha256,
     State: renderState(transfer),
     Reason: transfer.reason,
     "Blocked by": blocker && renderLink(blocker, () => showTransfer(blocker)),
-    "To unblock": transfer.state === "failed" && createElement("code", {}, `obt abandon ${transfer.id}`),
+    "To unblock": transfer.abandon_command && ["Supply it again, or run: ", createElement("code", {}, transfer.abandon_command)],
     "Crossed the link": formatPercent(computeProgress(transfer)),
     Priority: transfer.priority,
     Deadline: describeTime(transfer.deadline),
     [nextPass?.start <= transfer.time ? "Current pass" : "Next pass"]:
       nextPass && `${nextPass.station} from ${describeTime(nextPass.start)}`,
-    ETA: describeTime(transfer.eta),
+    ETA: !transfer.final_time && (describeTime(transfer.eta) ?? "unknown"),
     "Last report": describeTime(transfer.report_time),
-    Path: transfer.path,
+    Path: !transfer.is_deleted && transfer.path,
   })), ...renderRangeMap(transfer)];
 }

@@ -1,0 +1,75 @@
+#include "api/node_json.h"
+
+namespace obt {
+namespace {
+
+// The summary is null for a node that has not reported.
+std::map<NodeId, const NodeSummary*> list_nodes(const FleetView& fleet) {
+  std::map<NodeId, const NodeSummary*> summaries;
+  for (const NodeSummary& summary : fleet.snapshot.nodes) {
+    if (fleet.roles.contains(summary.node)) summaries.emplace(summary.node, &summary);
+  }
+  if (fleet.get_own_role() != Role::kArchive) return summaries;
+  for (const auto& [node, role] : fleet.roles) summaries.try_emplace(node);
+  return summaries;
+}
+
+std::string_view get_node_state(const FleetView& fleet, NodeId node, const NodeSummary* summary) {
+  if (fleet.snapshot.out_of_service_nodes.contains(node)) return "out_of_service";
+  if (fleet.is_unreachable(node)) return "unreachable";
+  if (summary == nullptr) return "unknown";
+  return summary->is_draining ? "draining" : "in_service";
+}
+
+Json describe_node_state(const FleetView& fleet, NodeId node, const NodeSummary* summary) {
+  Json document{{"name", fleet.get_node_name(node)},
+                {"role", to_string(fleet.roles.at(node))},
+                {"state", get_node_state(fleet, node, summary)}};
+  if (summary == nullptr) return document;
+  document["report_time"] = summary->update_time;
+  document["version"] = summary->version.empty() ? Json() : Json(summary->version);
+  document["key_id"] = summary->version.empty() ? Json() : Json(format_hex(summary->key_id));
+  document["plan_version"] = summary->plan_version;
+  document["has_current_plan"] = summary->plan_version == fleet.snapshot.plan->get_version();
+  return document;
+}
+
+Json describe_usage(const NodeSummary& summary) {
+  return {{"clock_offset_s", summary.clock_offset ? Json(to_seconds(*summary.clock_offset)) : Json()},
+          {"capacity_bytes", summary.capacity_bytes},
+          {"used_bytes", summary.used_bytes},
+          {"evictable_bytes", summary.evictable_bytes},
+          {"full_time", predict_full_time(summary)},
+          {"push_backlog_bytes", summary.push_backlog_bytes},
+          {"pull_backlog_bytes", summary.pull_backlog_bytes},
+          {"pushed_file_bytes", summary.push_totals.file_bytes},
+          {"pushed_payload_bytes", summary.push_totals.payload_bytes}};
+}
+
+}  // namespace
+
+Json describe_node_states(const FleetView& fleet) {
+  Json nodes = Json::array();
+  for (const auto& [node, summary] : list_nodes(fleet))
+    nodes.push_back(describe_node_state(fleet, node, summary));
+  return nodes;
+}
+
+Json describe_nodes(const FleetView& fleet, std::span<const TransferStatus> newest_pushes) {
+  std::map<std::string, Json> pushes;  // By name, which a replacement node keeps.
+  for (const TransferStatus& push : newest_pushes) {
+    pushes[push.node_name] = {{"id", push.id},
+                              {"stream", push.stream},
+                              {"name", push.name},
+                              {"submit_time", get_creation_time(push.id)}};
+  }
+  Json nodes = Json::array();
+  for (const auto& [node, summary] : list_nodes(fleet)) {
+    Json& document = nodes.emplace_back(describe_node_state(fleet, node, summary));
+    if (summary != nullptr) document.update(describe_usage(*summary));
+    if (fleet.roles.at(node) == Role::kOrbital) document["newest_push"] = pushes[fleet.get_node_name(node)];
+  }
+  return nodes;
+}
+
+}  // namespace obt

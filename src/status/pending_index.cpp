@@ -1,0 +1,43 @@
+#include "status/pending_index.h"
+
+#include <ranges>
+
+namespace obt {
+
+void PendingIndex::add_status(const TransferStatus& status) {
+  if (status.state == TransferState::kFailed) {
+    failed_ids_[{status.orbital_node, status.direction, status.stream}].insert(status.id);
+  } else if (status.deadline_status == DeadlineStatus::kLate ||
+             status.deadline_status == DeadlineStatus::kInfeasible) {
+    at_risk_ids_.insert(status.id);
+  }
+  if (status.single_copy_bytes > 0) single_copy_ids_.insert(status.id);
+  single_copy_bytes_ += status.single_copy_bytes;
+}
+
+void PendingIndex::remove_status(const TransferStatus& status) {
+  if (status.state == TransferState::kFailed) {
+    const auto stream = failed_ids_.find({status.orbital_node, status.direction, status.stream});
+    stream->second.erase(status.id);
+    if (stream->second.empty()) failed_ids_.erase(stream);
+  }
+  at_risk_ids_.erase(status.id);
+  single_copy_ids_.erase(status.id);
+  single_copy_bytes_ -= status.single_copy_bytes;
+}
+
+PendingDigest PendingIndex::create_digest(const std::map<TransferId, TransferStatus>& statuses,
+                                          std::size_t limit) const {
+  PendingDigest digest{.blocked_stream_count = failed_ids_.size(),
+                       .at_risk_count = at_risk_ids_.size(),
+                       .single_copy_bytes = single_copy_bytes_};
+  for (const std::set<TransferId>& ids : failed_ids_ | std::views::values | std::views::take(limit))
+    digest.blocking_transfers.push_back(statuses.at(*ids.begin()));
+  for (const TransferId& id : at_risk_ids_ | std::views::take(limit))
+    digest.at_risk_transfers.push_back(statuses.at(id));
+  for (const TransferId& id : single_copy_ids_ | std::views::take(limit))
+    digest.single_copy_transfers.push_back(statuses.at(id));
+  return digest;
+}
+
+}  // namespace obt

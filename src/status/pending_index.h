@@ -1,0 +1,33 @@
+// The pending transfers that need attention, indexed so that listing them does not scan the queue.
+#pragma once
+
+#include <set>
+
+#include "status/transfer_status.h"
+
+namespace obt {
+
+// Each list has a limited length. The counts cover all transfers.
+struct PendingDigest {
+  std::uint64_t blocked_stream_count = 0;
+  std::vector<TransferStatus> blocking_transfers;  // The oldest failed transfer of each blocked stream.
+  std::uint64_t at_risk_count = 0;
+  std::vector<TransferStatus> at_risk_transfers;  // Late or infeasible, and not failed.
+  std::uint64_t single_copy_bytes = 0;
+  std::vector<TransferStatus> single_copy_transfers;  // The oldest first.
+};
+
+class PendingIndex {
+ public:
+  void add_status(const TransferStatus& status);
+  void remove_status(const TransferStatus& status);  // As it was added.
+  PendingDigest create_digest(const std::map<TransferId, TransferStatus>& statuses, std::size_t limit) const;
+
+ private:
+  std::map<std::tuple<NodeId, Direction, std::string>, std::set<TransferId>> failed_ids_;  // By stream.
+  std::set<TransferId> at_risk_ids_;
+  std::set<TransferId> single_copy_ids_;
+  std::uint64_t single_copy_bytes_ = 0;
+};
+
+}  // namespace obt
