@@ -17,7 +17,7 @@ paths:
     get:
       summary: Answers once the store is open and while the event loop runs.
       security: []
-      responses: {"200": {description: "`status` (ok), `node` and `role`", content: {application/json: {}}}}
+      responses: {"200": {description: "`node`, `role`, `problems`, and `status`: `critical` while a critical problem concerns this node, and otherwise `ok`", content: {application/json: {}}}}
   /metrics:
     get:
       summary: Prometheus metrics.
@@ -116,6 +116,12 @@ paths:
         - {name: name, in: query, schema: {type: string}}
         - {name: direction, in: query, schema: {type: string, enum: [push, pull]}}
         - {name: state, in: query, schema: {type: string}, description: "States, separated by commas."}
+        - name: search
+          in: query
+          schema: {type: string}
+          description: >
+            Part of the name of the orbital node, a custodian, the stream or the file, in any letter case. Streams and
+            files are searched in the unfinished and the last 100,000 final transfers.
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/before"
       responses:
@@ -133,6 +139,7 @@ paths:
                       plan_version: {type: integer, format: int64}
                       is_catching_up: {type: boolean, description: "The node has not read all of the archive's records, so the list may be outdated."}
                       problems: {type: array, description: "Each has `kind`, `severity`, `count` and `examples`."}
+                      nodes: {type: array, description: "On the first page. Each has `name`, `role` and `state`, and once it has reported `version`, `key_id`, `plan_version`, `has_current_plan` and `report_time`."}
                       storage: {type: object, description: "`capacity_bytes`, `used_bytes`, `evictable_bytes`"}
                       counts: {type: object, description: "All transfers on record, by state."}
                       transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
@@ -298,9 +305,29 @@ paths:
   /v1/overview:
     get:
       summary: What the dashboard shows.
-      parameters: [{name: node, in: query, schema: {type: string}, description: Only this node's or station's passes.}]
+      parameters:
+        - &pass_node {name: node, in: query, schema: {type: string}, description: Only this orbital node's or station's passes.}
+        - &pass_search {name: search, in: query, schema: {type: string}, description: The same for part of a name.}
       responses:
         "200": {description: "`counts`, `problems`, `nodes` and `passes`", content: {application/json: {}}}
+        default: *error
+  /v1/passes:
+    get:
+      summary: Recorded passes. An archive node lists the fleet's.
+      parameters:
+        - *pass_node
+        - *pass_search
+        - {name: within, in: query, schema: {type: string, example: 6h}}
+        - {name: order, in: query, schema: {type: string, enum: [newest, lost], default: newest}}
+        - {name: limit, in: query, schema: {type: integer, default: 1000}, description: 0 for all.}
+        - {name: pass, in: query, schema: {type: string}, description: "Only the pass with this id, with its `samples`."}
+      responses:
+        "200":
+          description: >
+            `passes`, each with `id`, `node`, `station`, `planned`, `actual`, `is_open`, `is_missed`, `cause`, `cause_text`,
+            `lost_bytes`, `late_start_s` and `cutoff_s`; and after `downlink_` and `uplink_`: `bytes`, `efficiency`, `mbps`,
+            `loss`, `idle_s` and `lost_bytes`.
+          content: {application/json: {}}
         default: *error
   /v1/links:
     get:
@@ -384,6 +411,7 @@ components:
         single_copy_bytes: {type: integer, format: int64, description: Bytes on one machine only.}
         blocked_by: {type: string, nullable: true, description: The predecessor that it waits for.}
         report_time: {type: string, format: date-time, nullable: true, description: When the other end last reported.}
+        abandon_command: {type: string, description: Only in the status of a failed transfer.}
         next_pass:
           type: object
           nullable: true

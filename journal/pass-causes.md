@@ -1,0 +1,44 @@
+# What a pass record says, and who decides that it is trouble
+
+## Problem
+
+A pass record had two byte counts, and the page coloured it by bytes over planned capacity. A healthy generated fleet showed
+174 of 258 passes amber, because its queues emptied. A dead radio and a dead station left the same absence of a record, a
+station killed in mid-pass left one that was open for ever, and a restart or a new plan erased the history, since missed passes
+were computed from the current plan at each request.
+
+## Telling an empty queue from a stalled link
+
+| Option | Result |
+|---|---|
+| The station infers it from its receive rate | Not built. A collapsed rate looks like an empty queue, and that is the case to find. |
+| The orbital node records the pass | Its closing record reaches the ground one pass later, and never if the node dies. It keeps such a record for its own page only. |
+| The orbital node says whether it has a backlog | Chosen. `PeerStatus.backlog_units` existed for stations, so no message is new. It is sent when the answer changes. |
+
+The backlog counts only beyond one second of the link, because unacknowledged bytes are part of it. The station samples every
+250 ms, and counts a shortfall only if data was waiting at both ends of the interval. Shortfalls are signed, so that the
+granularity of fragments and syncs cancels out, and so does a pass that is merely shifted.
+
+Packet loss comes from packet numbers. The link's own estimate starts from an assumed 8% and forgets, so it does not describe
+a whole pass. Uplink bytes were counted from custody signals, but a finished pull is answered by a final notice; they now come from
+the link's delivery reports.
+
+Wrong guess: that the largest share of the shortfall always names the cause. At 40% loss with `compact`, the share beyond the lost
+packets was the larger one, and the pass read `low_rate`. Heavy loss now takes precedence over `low_rate`.
+
+## Who records a missed pass
+
+Both the station and each gateway do, when the planned pass ends, against the plan of its start. Only the station can tell
+`no_signal` from `station_down`, but a dead station says nothing. So the gateway waits 15 s, longer than a dormant contact takes to
+close, and writes a provisional record that the station's replaces. Records are in the node's journal, in the table that does not
+advance the disk's position. The object store was rejected: the history matters most during its outages.
+
+## One cause, one problem
+
+The first run of the fault matrix (`tests/lab/simulated_status_test.cpp`) listed four problems for one store outage and two for one
+dead gateway. Detectors still report and log independently; `api/overview.cpp` has the one table that hides a symptom behind its cause.
+What a node concludes about other nodes is not passed on in its summary, because an orbital node's conclusion would stay listed
+for hours after it stopped being true.
+
+Problems used to come from a scan of all pending transfers and a rebuilt timeline, on every page of `/v1/status`. The catalog now
+indexes the few transfers that need attention.
