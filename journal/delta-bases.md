@@ -5,7 +5,7 @@
 A delta is a copy of its file only together with its base. The user has deleted the source, the node may evict the delta, and users may delete
 visible files.
 
-## Pins
+## Retained bases (at first called pins)
 
 | Option | Verdict |
 |---|---|
@@ -28,3 +28,49 @@ object key is the pin's. Custody, repair, order and status needed no change. The
 - A pull's supply waited for storage that the waiting deltas held, in 3 of 1,501 seeds. It now uses the delta's reservation for its pin.
 - A truncated pin counted as missing, but still occupied its key, so its replacement was retried forever.
 - An unreadable block of a pin was retried forever. The visible file now serves that range. The pin is not removed, because it may be the last copy.
+
+## Confirmation and collection
+
+The rules above failed in both directions. 13 of 46 failing seeds were one loss: a rolled-back disk revived a base that the archive had released, the user
+had pruned its file, and a wipe then took the last copy. And pins leaked: 40 of 40 after a backlog, because all 40 manifests were written before any was
+visible; two for each restart beside a silent station; two after `prune --keep 0`. The releases were also events in memory, so a restart dropped them.
+
+| Option | Verdict |
+|---|---|
+| The log alone, with manifests that promise more: drop each pending copy when the next is submitted | A node with one push always pending would never get a newer base. Nor can any manifest answer a later `prune`. |
+| A record for each grant and release of a base | Safe, but the records then need their own collection. |
+| Remove a stream's newest base when its node says that it has no copy | The model's counterexample (`collect_only_obsolete`): a paused gateway removes what another has meanwhile confirmed to a rolled-back node. |
+| **The log says what is obsolete, and holders say what is unused** | "Not the newest checkpoint, or deleted" never becomes false again, so gateways that confirm only the rest need no agreement. The collector stores nothing. |
+
+The objection to a list from the node was the wipe. So the node's reply also says who pushed the base. If its running process did, no lost disk can have
+used it, and a silent station delays nothing. Otherwise the ground nodes are asked too. A decommissioned one is still awaited if the node's disk does not know the
+base's push, which keeps the returning station's delta decodable and costs one base for each stream and disk loss. A rollback that keeps the base's push looks
+like a restart, so there the decommission counts. The manifests' bound still releases bases, for passes without an uplink and for nodes of release 23e9e9e.
+
+The first Spin model had 10.8 million states and took 36 s. With one restore, and no base role for the last checkpoint, it has 144,000, and all ten guards still
+have counterexamples.
+
+Costs: a checkpoint pushed between a restart and the first contact has ratio 1.5 instead of 1.8 in pretraining, and far less than its delta in fine-tuning. So
+does the one after the deletion of a stream's newest file. Users who move each file out of `objects/` would pay that every time, so an unrecorded deletion counts
+only after a day.
+
+## A resend without storage
+
+The resend was a new compressed payload, which a node full of waiting deltas refused for ever. An exemption from `storage_bytes` would fail on a disk that is
+really full. The payload is now the copy itself, hashed as it is read. It is uncompressed, so a resend takes 1.45 times the link time for bf16 weights. That was
+preferred to a second, compressed path, because a resend needs two lost copies, and the rarely used path would be the one that matters.
+
+The same resend recovers a checkpoint that a restored store lacks. The gateway writes it back to its own path rather than to `recovered/`: its sequence number is
+still its own, the node needs no new message, and a file that returns to its path was already noticed.
+
+## Unreadable copies
+
+Only `EIO` fell back to the visible file, so a 403 was retried for ever. Any error now makes a copy unreadable, if it repeats and the store still answers a
+listing. Without the listing, expired credentials would cause a resend. An unreadable base is replaced only once the whole resent payload is on the gateway.
+
+## Pulls
+
+A delta pull copied its base and reserved both. With the visible base that was three files, in a share that one large push had halved for good. A hard link takes
+no storage until the user deletes the visible file, and then counts. Wrong guess: that the link ends the need to fetch a base again. An overwrite changes both
+names, and an earlier, larger pull of the stream can need the link's storage, which would be a new deadlock. The pushes' share now follows their peak of the last day
+or two.

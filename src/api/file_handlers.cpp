@@ -2,6 +2,7 @@
 #include "api/byte_range.h"
 #include "api/handlers.h"
 #include "manifest/hash_chain.h"
+#include "publication/base_store.h"
 #include "publication/payload_file.h"
 
 namespace obt {
@@ -51,14 +52,18 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
       call.node.call_engine<std::shared_ptr<PayloadReader>>([&](Engine& engine, const auto& callback) {
         callback(engine.open_payload(status.id, *status.content));
       });
-  std::optional<BasePins> pins;
-  if (status.content->base)
-    pins.emplace(*call.node.get_archive().get_object_store(),
-                 "objects/" + call.get_name_lookup()(status.orbital_node), status.stream);
-  if (pins && !pins->has_pin(*status.content->base))
-    throw Error(ErrorCode::kNotFound, "transfer {} cannot be decoded: {}", call.id_text, status.reason.text);
-  return [reader, pins, content = *status.content](const ByteSink& sink) {
-    read_payload_as_file(reader, content, pins, sink);
+  RangeReader read_base;
+  if (status.content->base) {
+    BaseDamage damage;
+    read_base = BaseStore(*call.node.get_archive().get_object_store(),
+                          "objects/" + call.get_name_lookup()(status.orbital_node), status.stream)
+                    .open_base(*status.content->base, damage);
+    if (!read_base)
+      throw Error(ErrorCode::kNotFound, "transfer {} cannot be decoded: {}", call.id_text,
+                  status.reason.text);
+  }
+  return [reader, read_base, content = *status.content](const ByteSink& sink) {
+    read_payload_as_file(reader, content, read_base, sink);
   };
 }
 

@@ -74,7 +74,8 @@ std::size_t Ledger::count_entries(NodeId orbital_node) const {
 }
 
 const IntervalSet& Ledger::get_held_ranges(const CustodyEntry& entry) const {
-  return context_.store.get_durable_ranges(entry.id);
+  return has_external_payload(entry) ? external_ranges_.at(entry.id)
+                                     : context_.store.get_durable_ranges(entry.id);
 }
 
 bool Ledger::has_whole_payload(const CustodyEntry& entry) const {
@@ -131,6 +132,11 @@ void Ledger::commit_manifest(CustodyEntry& entry) {
   });
 }
 
+void Ledger::add_external_payload(const CustodyEntry& entry) {
+  external_ranges_[entry.id] = entry.get_payload_range();
+  raise_event(entry, EntryEvent::kRangesStored);
+}
+
 void Ledger::release_ranges(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause) {
   record_release(entry, ranges, cause);
   context_.store.release_ranges(entry.id, ranges);
@@ -151,6 +157,7 @@ void Ledger::release_payload(CustodyEntry& entry) {
   record_trace(TraceEventType::kReleased, entry, kNoNode, get_held_ranges(entry));
   drop_observers.notify_observers(entry, entry.get_payload_range(), TraceEventType::kReleased);
   context_.store.remove_payload(entry.id);
+  external_ranges_.erase(entry.id);
   raise_event(entry, EntryEvent::kRangesDropped);
 }
 

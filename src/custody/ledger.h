@@ -39,6 +39,11 @@ class Ledger {
 
   void commit_manifest(CustodyEntry& entry);  // Keeps the entry tentative until it is durable.
 
+  // The whole payload counts as held, until release_payload(), although it is not in the store. The policy's
+  // read_external_fragment() reads it. The caller repeats this after a restart.
+  void add_external_payload(const CustodyEntry& entry);
+  bool has_external_payload(const CustodyEntry& entry) const { return external_ranges_.contains(entry.id); }
+
   void release_ranges(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
   // Accounts for `ranges` having left the store.
   void record_release(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
@@ -76,6 +81,7 @@ class Ledger {
   std::map<TransferId, CustodyEntry> entries_;
   std::unordered_map<TransferId, CustodyEntry*> entry_index_;
   std::map<NodeId, std::map<TransferId, CustodyEntry*>> node_entries_;
+  std::map<TransferId, IntervalSet> external_ranges_;
   std::set<TransferId> unsaved_ids_;
   std::vector<Subscription> subscriptions_;
   std::map<TransferId, EntryEvents> pending_events_;

@@ -76,12 +76,13 @@ void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySi
   const CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr)
     return signal.holdings.push_back({.id = id, .is_released = context_.policy->is_released(id)});
-  Claim claim{.manifest_revision = entry->get_manifest_revision(), .ranges = ledger_.get_held_ranges(*entry)};
+  const IntervalSet& durable_ranges = context_.store.get_durable_ranges(entry->id);  // No external payload.
+  Claim claim{.manifest_revision = entry->get_manifest_revision(), .ranges = durable_ranges};
   context_.policy->complete_claim(*entry, recipient, claim);
   Holding& holding =
       signal.holdings.emplace_back(Holding{.id = id, .manifest_revision = claim.manifest_revision});
   if (!entry->descriptor) return;
-  ledger_.record_trace(TraceEventType::kSignalled, *entry, recipient, ledger_.get_held_ranges(*entry));
+  ledger_.record_trace(TraceEventType::kSignalled, *entry, recipient, durable_ranges);
   holding.segments = convert_to_segments(claim.ranges, *entry->descriptor);
   holding.replicated_segments = convert_to_segments(claim.replicated, *entry->descriptor);
   holding.standby_segments = convert_to_segments(claim.standby, *entry->descriptor);

@@ -23,6 +23,7 @@ StorageBudget::StorageBudget(NodeContext& context, Ledger& ledger)
 }
 
 void StorageBudget::update_evictable_bytes(const CustodyEntry& entry) {
+  if (ledger_.has_external_payload(entry)) return;
   get_evictable_total(entry.direction)
       .set_bytes(entry.id, context_.policy->select_evictable_ranges(entry).count_bytes());
 }

@@ -38,7 +38,11 @@ enum class MessageType {
   kChainReport,
   kChainNotice,
   kPredecessorAbandonment,
-  kMaximum = kPredecessorAbandonment,
+  kBaseOffer,
+  kBaseConfirmation,
+  kBaseQuery,
+  kBaseRelease,
+  kMaximum = kBaseRelease,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

@@ -23,8 +23,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       reconciler_(agent_.context, agent_.router, archive_monitor_, log_recovery_, indexer_, catalog_,
                   archive.get_object_store(), publication_.get_publisher()),
       recovered_files_(agent_.context, archive.get_object_store()),
-      bases_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, failures_, decommissions_,
-             archive.get_object_store()),
+      bases_(agent_, catalog_, *archive.get_object_store(), statuses_, failures_, decommissions_,
+             std::bind_front(&ChainService::is_history_known, &chains_),
+             std::bind_front(&GatewayRole::is_catalog_current, this)),
+      spill_cleaner_(agent_.context, agent_.peers, catalog_, *archive.get_object_store(),
+                     std::bind_front(&GatewayRole::is_catalog_current, this)),
       pulls_(
           agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
           sources_, shards_, command_log_,
@@ -73,10 +76,13 @@ void GatewayRole::connect_pushes() {
   publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
     if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
   });
-  publication_.outcome_observers.add_observer(std::bind_front(&BaseTracker::handle_outcome, &bases_));
+  publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
+    bases_.handle_outcome(outcome);
+    spill_cleaner_.handle_outcome(outcome.manifest.id);
+  });
   publication_.missing_base_observers.add_observer(
-      std::bind_front(&BaseTracker::handle_missing_base, &bases_));
-  sources_.report_observers.add_observer(std::bind_front(&BaseTracker::send_requests, &bases_));
+      std::bind_front(&GatewayBases::handle_missing_base, &bases_));
+  sources_.report_observers.add_observer(std::bind_front(&GatewayBases::send_requests, &bases_));
 }
 
 void GatewayRole::connect_pulls() {

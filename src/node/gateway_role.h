@@ -6,11 +6,12 @@
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
 #include "pull/source/shard_collector.h"
+#include "push/bases/gateway_bases.h"
 #include "push/relay/copy_rebuilder.h"
-#include "push/sink/base_tracker.h"
 #include "push/sink/chain_service.h"
 #include "push/sink/log_refresher.h"
 #include "push/sink/recovered_files.h"
+#include "push/sink/spill_cleaner.h"
 #include "status/fleet_mirror.h"
 #include "transfer/command_dispatcher.h"
 #include "transfer/command_executor.h"
@@ -60,6 +61,9 @@ class GatewayRole final : public TransferEndpoint {
   NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
   bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override;
 
+  bool is_catalog_current() const {
+    return agent_.peers.can_publish(agent_.context.self) && !is_catching_up();
+  }
   void offer_to_owner(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
@@ -107,7 +111,8 @@ class GatewayRole final : public TransferEndpoint {
   ChainService chains_{agent_.context, agent_.router, agent_.ledger, statuses_,
                        decommissions_, survey_,       publication_};
   RecoveredFiles recovered_files_;
-  BaseTracker bases_;
+  GatewayBases bases_;
+  SpillCleaner spill_cleaner_;
   PullSource pulls_;
   ShardCollector shard_collector_{
       agent_.context, agent_.peers, agent_.ledger, catalog_, shards_.get_object_store(), [this] {

@@ -11,8 +11,10 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
       inbox_space_(agent_.context.loop, services.file_system, agent_.ledger, agent_.storage, catalog_),
       inbox_(services.get_publisher_environment(), agent_.context.boot_id, agent_.ledger, replies_, catalog_,
              statuses_, schedule_, registry_, inbox_space_, agent_.context.problems),
-      bases_(agent_.context, services.file_system, agent_.ledger, agent_.storage,
+      bases_(agent_.context, services.file_system, agent_.ledger, agent_.storage, catalog_,
              services.encoder_thread_count),
+      base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
+                     registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {

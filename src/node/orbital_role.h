@@ -5,7 +5,8 @@
 #include "node/node_role.h"
 #include "pull/sink/offer_receiver.h"
 #include "pull/sink/pull_planner.h"
-#include "push/source/base_supplier.h"
+#include "push/bases/base_reporter.h"
+#include "push/bases/base_supplier.h"
 #include "push/source/claim_revoker.h"
 #include "push/source/downlink_selector.h"
 #include "push/source/push_intake.h"
@@ -50,6 +51,11 @@ class OrbitalRole final : public TransferEndpoint {
     return downlink_.select_fallback_ranges(entry, peer);
   }
   SendRank get_rank(const CustodyEntry& entry, NodeId) const override { return schedule_.get_rank(entry); }
+  bool read_external_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) override {
+    if (!agent_.ledger.has_external_payload(entry)) return false;
+    base_supplier_.read_fragment(entry, range, callback);
+    return true;
+  }
   NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry);
@@ -81,7 +87,9 @@ class OrbitalRole final : public TransferEndpoint {
   BaseCache bases_;
   PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,
                      statuses_,      schedule_,    registry_,      bases_};
-  BaseSupplier base_supplier_{agent_.context, agent_.router, agent_.ledger, catalog_, bases_, intake_};
+  BaseReporter base_reporter_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
+                              catalog_,       registry_,    bases_};
+  BaseSupplier base_supplier_;
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                              agent_.claims,  agent_.flows, schedule_};
   ClaimRevoker revoker_{agent_.context, *agent_.link,  agent_.peers,

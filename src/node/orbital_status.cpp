@@ -18,7 +18,7 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   const Content* content = entry.find_content();
   if (content != nullptr && content->base && status.state != TransferState::kFailed &&
       status.custody_bytes == content->payload_bytes &&
-      (entry.direction == Direction::kPush ? base_supplier_.is_supplying(*content)
+      (entry.direction == Direction::kPush ? base_supplier_.is_supplying(*content->base)
                                            : inbox_.awaits_base(entry))) {
     status.state = TransferState::kQueued;
     status.reason = {

@@ -5,6 +5,7 @@
 
 #include "node/node_role.h"
 #include "pull/cache/shard_cache.h"
+#include "push/bases/base_references.h"
 #include "push/relay/drain_reporter.h"
 #include "push/relay/push_forwarder.h"
 #include "push/relay/signal_merger.h"
@@ -60,6 +61,7 @@ class StationRole final : public NodeRole {
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   ShardCache shard_cache_{agent_.context, agent_.peers,   agent_.router, agent_.ledger,
                           agent_.storage, agent_.signals, replies_,      demands_};
+  BaseReferences base_references_{agent_.context, agent_.router, agent_.ledger};
   SignalMerger merger_{agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver};
   // Recently released pushes, so that their source does not take the release for a loss.
   std::set<TransferId> released_ids_;

@@ -16,19 +16,20 @@ std::string ObjectStore::create_staging_name() {
   return process_prefix_ + std::to_string((*staging_count_)++);
 }
 
-std::string format_pin_key(std::string_view prefix, std::string_view stream, std::string_view label) {
+std::string format_base_key(std::string_view prefix, std::string_view stream, std::string_view label) {
   return fmt::format("bases/{}/{}/{}/file", Path(prefix).filename().native(), stream, label);
 }
 
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name) {
   if (is_supply_stream(stream))
-    return format_pin_key(prefix, Path(name).filename().native(), stream.substr(kSupplyStreamPrefix.size()));
+    return format_base_key(prefix, Path(name).filename().native(), stream.substr(kSupplyStreamPrefix.size()));
   return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, Path(name).filename().native());
 }
 
 std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,
                                  std::string_view name) {
+  if (is_supply_stream(stream)) return format_object_key(node_name, stream, /*sequence=*/0, name);
   return fmt::format("{}/{}/{}/{}/{}", kRecoveredKey, node_name, stream, to_string(id), name);
 }
 

@@ -112,8 +112,8 @@ class ObjectStore {
 inline constexpr const char* kRecoveredKey = "recovered";
 inline constexpr const char* kStagingKey = "staging";  // Its children are the staging names in use.
 
-// The key of a pinned base. `prefix` is as below, and `label` is from format_base_label().
-std::string format_pin_key(std::string_view prefix, std::string_view stream, std::string_view label);
+// The key of a retained base. `prefix` is as below, and `label` is from format_base_label().
+std::string format_base_key(std::string_view prefix, std::string_view stream, std::string_view label);
 // The key of a visible file. `prefix` is "objects/NODE" or "inbox".
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name);

@@ -6,7 +6,7 @@
 namespace obt {
 
 void read_payload_as_file(const std::shared_ptr<PayloadReader>& reader, const Content& content,
-                          const std::optional<BasePins>& pins, const ByteSink& sink) {
+                          const RangeReader& read_base, const ByteSink& sink) {
   if (content.compression == Compression::kNone) {
     if (content.payload_bytes == 0 ||
         ChainVerifier(content).verify_part(*reader, {0, content.payload_bytes}, sink))
@@ -17,8 +17,7 @@ void read_payload_as_file(const std::shared_ptr<PayloadReader>& reader, const Co
   const ByteSource source = create_decoding_source(
       content.verbatim_bytes,
       {content.payload_bytes, create_payload_range_reader(reader, content.payload_bytes),
-       content.base ? content.base->size_bytes : 0,
-       [&](std::uint64_t offset, MutableByteView bytes) { pins->read_range(*content.base, offset, bytes); }});
+       content.base ? content.base->size_bytes : 0, read_base});
   Sha256Hasher hasher;
   std::uint64_t size_bytes = 0;
   Bytes chunk(kMaximumBlockBytes);

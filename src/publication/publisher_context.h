@@ -4,6 +4,7 @@
 #include <set>
 
 #include "object_store/object_store.h"
+#include "publication/base_store.h"
 #include "publication/publisher.h"
 #include "publication/staging_queue.h"
 
@@ -20,8 +21,8 @@ struct PublisherContext {
   std::map<TransferId, StreamPublisher*> blocked_streams;            // By the id of the missing manifest.
   // From the source_id of each supply_from_payload() call to its id, until the source has an outcome.
   std::map<TransferId, std::set<TransferId>> supplied_transfers;
-  std::map<Sha256Digest, MonotonicTime>
-      corrupt_base_times;  // When a visible file last failed to replace its pin.
+  std::map<Sha256Digest, std::pair<BaseDamage, MonotonicTime>>
+      base_damage;  // With the time of its discovery.
   StagingQueue bulk_queue{environment.loop, WorkLane::kArchive, kMaximumRunningStagingJobs};
   StagingQueue small_upload_queue{environment.loop, WorkLane::kRequest, kMaximumRunningSmallUploadJobs};
 

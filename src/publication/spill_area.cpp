@@ -14,21 +14,14 @@ bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fr
          next.begin_state == last.end_state && chunk.size_bytes + next.data.size() <= kMaximumFragmentBytes;
 }
 
-std::optional<SpillChunk> parse_chunk_name(const std::string& name) {
-  try {
-    const auto chunk = decode_value<SpillChunk>(parse_hex(name));
-    if (is_valid_fragment_range(chunk.descriptor, chunk.get_range())) return chunk;
-  } catch (const Error& error) {
-    spdlog::warn("ignoring the spill record {}: {}", escape_text(name), error.what());
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 SpillArea::SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& object_store,
                      const std::string& gateway_name)
-    : loop_(loop), local_store_(local_store), object_store_(object_store), key_("spill/" + gateway_name) {
+    : loop_(loop),
+      local_store_(local_store),
+      object_store_(object_store),
+      key_(fmt::format("{}/{}", kSpillKey, gateway_name)) {
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
     add_payload(decode_stored_value<PayloadDescriptor>(value));
   });

@@ -1,5 +1,7 @@
 #include "publication/spilled_payload.h"
 
+#include <spdlog/spdlog.h>
+
 #include "manifest/hash_chain.h"
 #include "object_store/record_format.h"
 
@@ -34,6 +36,16 @@ struct ChunkRecord {
 };
 
 }  // namespace
+
+std::optional<SpillChunk> parse_chunk_name(const std::string& name) {
+  try {
+    const auto chunk = decode_value<SpillChunk>(parse_hex(name));
+    if (is_valid_fragment_range(chunk.descriptor, chunk.get_range())) return chunk;
+  } catch (const Error& error) {
+    spdlog::warn("ignoring the spill record {}: {}", escape_text(name), error.what());
+  }
+  return std::nullopt;
+}
 
 std::string SpillChunk::format_key(const std::string& parent_key) const {
   return fmt::format("{}/{}", parent_key, format_hex(encode_value(*this)));

@@ -8,6 +8,8 @@
 
 namespace obt {
 
+inline constexpr const char* kSpillKey = "spill";  // Its children are named after the gateways.
+
 // Its hexadecimal encoding is the name of the record, so a listing restores the index.
 struct SpillChunk {
   PayloadDescriptor descriptor;
@@ -19,6 +21,8 @@ struct SpillChunk {
   std::string format_key(const std::string& parent_key) const;
   OBT_FIELDS(descriptor, offset, size_bytes, serial_number)
 };
+
+std::optional<SpillChunk> parse_chunk_name(const std::string& name);
 
 // Thread-safe.
 class SpilledPayload final : public PayloadReader {

@@ -13,7 +13,7 @@ namespace {
 constexpr std::uint64_t kMaximumConcurrentPartBytes = kMaximumRunningStagingJobs * kMinimumPartBytes;
 constexpr std::uint64_t kMaximumSmallObjectBytes = kMebibyte;
 constexpr Duration kDiscardRetryDelay = 2s;
-constexpr Duration kCorruptBaseRetryDelay = 60s;  // Each attempt copies the whole file.
+constexpr Duration kBaseDamageLifetime = 60s;  // Checking a damaged copy again reads the whole file.
 
 }  // namespace
 
@@ -26,13 +26,15 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       descriptor_{target.key, manifest.content->sha256, manifest.content->is_directory},
       content_(std::holds_alternative<ForeignPayload>(source) ? *std::get<ForeignPayload>(source).content
                                                               : *manifest.content),
-      pins_(object_store_, target.visible_prefix, manifest.stream),
-      pin_sequence_(manifest.content->can_be_base && !context.is_inbox ? target.sequence : 0),
-      corrupt_base_times_(context.corrupt_base_times),
+      bases_(object_store_, target.visible_prefix, manifest.stream),
+      retained_sequence_(manifest.content->can_be_base && !context.is_inbox ? target.sequence : 0),
+      is_resent_base_(is_supply_stream(manifest.stream) &&
+                      manifest.stream.ends_with(format_hex(content_.sha256))),
+      known_base_damage_(context.base_damage),
       rank_(compute_staging_rank(manifest, environment_.loop.get_time())),
       source_(std::move(source)),
       staging_name_(object_store_.create_staging_name()),
-      pin_staging_name_(pin_sequence_ == 0 ? "" : object_store_.create_staging_name()),
+      base_staging_name_(retained_sequence_ == 0 ? "" : object_store_.create_staging_name()),
       part_bytes_(compute_part_bytes(content_.size_bytes)),
       callback_(std::move(callback)),
       verifier_(content_) {
@@ -46,7 +48,7 @@ void StagingTask::start_jobs() {
     return;
   }
   if (phase_ == Phase::kDone) return;
-  if (base_failure_) return report_result(MissingBase{});
+  if (is_base_missing_) return report_result(MissingBase{});
   if (!error_) phase_ == Phase::kParts ? start_part_jobs() : start_unpacking_jobs();
   if (job_count_ > 0) return;
   if (const IntervalSet ranges = verifier_.get_corrupt_ranges(); !ranges.empty())
@@ -62,26 +64,36 @@ void StagingTask::start_jobs() {
 }
 
 void StagingTask::start_first_job() {
+  // A resent base replaces an unreadable one, which may be the last copy until the payload is complete.
+  const auto* id = std::get_if<TransferId>(&source_);
+  if (is_resent_base_ && id != nullptr && environment_.store.get_durable_ranges(*id) != unread_ranges_)
+    return;
   const MonotonicTime now = environment_.loop.get_time();
-  std::erase_if(corrupt_base_times_,
-                [&](const auto& item) { return now - item.second >= kCorruptBaseRetryDelay; });
-  const bool may_copy_visible_file = content_.base && !corrupt_base_times_.contains(content_.base->sha256);
+  std::erase_if(known_base_damage_,
+                [&](const auto& item) { return now - item.second.second >= kBaseDamageLifetime; });
+  if (content_.base && known_base_damage_.contains(content_.base->sha256))
+    base_damage_ = known_base_damage_.at(content_.base->sha256).first;
   submit_job(
       JobKind::kRequest, Phase::kParts,
-      [this, may_copy_visible_file, reader = open_reader()] {
-        if (obtain_base(may_copy_visible_file)) begin_object(reader.get());
+      [this, reader = open_reader()] {
+        if (open_base()) begin_object(reader.get());
       },
-      [this] {
-        if (base_failure_ == PinRestoration::kFileCorrupt)
-          corrupt_base_times_[content_.base->sha256] = environment_.loop.get_time();
-      });
+      [this] { record_base_damage(); });
 }
 
-// A corrupt pin is removed, so that the next attempt replaces it.
 void StagingTask::handle_error() {
   if (!content_.base || error_->get_code() != ErrorCode::kNotFound) return report_result(*error_);
   error_ = Error(ErrorCode::kUnavailable, "{}", error_->what());
-  submit_job(JobKind::kBulk, phase_, [this] { pins_.verify_or_remove_pin(*content_.base); });
+  submit_job(
+      JobKind::kBulk, phase_, [this] { bases_.find_damage(*content_.base, base_damage_); },
+      [this] { record_base_damage(); });
+}
+
+// The next attempt, and other deltas with this base, then avoid the damaged copies.
+void StagingTask::record_base_damage() {
+  if (base_damage_ == BaseDamage()) return;
+  auto& [damage, time] = known_base_damage_[content_.base->sha256];
+  if (std::exchange(damage, base_damage_) != base_damage_) time = environment_.loop.get_time();
 }
 
 void StagingTask::cancel_task() {
@@ -137,9 +149,7 @@ void StagingTask::start_part_jobs() {
 void StagingTask::start_decoding_jobs() {
   if (!pipeline_) {
     pipeline_.emplace(content_, verifier_, *writer_, std::bind_front(&StagingTask::open_reader, this),
-                      [this](std::uint64_t offset, MutableByteView bytes) {
-                        pins_.read_range(*content_.base, offset, bytes);
-                      });
+                      read_base_);
   }
   IntervalSet missing_ranges = unread_ranges_;
   const auto* id = std::get_if<TransferId>(&source_);
@@ -173,7 +183,7 @@ void StagingTask::discard_staging() {
       JobKind::kRequest,
       [this] {
         object_store_.discard_staging(staging_name_);
-        if (pin_sequence_ != 0) object_store_.discard_staging(pin_staging_name_);
+        if (retained_sequence_ != 0) object_store_.discard_staging(base_staging_name_);
       },
       [&loop, self = shared_from_this()](const std::optional<Error>& error) {
         if (!error) return;
@@ -190,21 +200,23 @@ std::shared_ptr<PayloadReader> StagingTask::open_reader() const {
 }
 
 // Returns false if the payload needs a base that the store lacks.
-bool StagingTask::obtain_base(bool may_copy_visible_file) {
-  if (!content_.base || std::holds_alternative<Path>(source_) || pins_.has_pin(*content_.base)) return true;
-  if (pins_.verify_or_remove_pin(*content_.base)) return true;  // A truncated pin occupies the key.
-  const PinRestoration result =
-      may_copy_visible_file ? pins_.restore_pin(*content_.base) : PinRestoration::kFileMissing;
-  if (result != PinRestoration::kRestored) base_failure_ = result;
-  return !base_failure_;
+bool StagingTask::open_base() {
+  if (!content_.base || std::holds_alternative<Path>(source_)) return true;
+  read_base_ = bases_.open_base(*content_.base, base_damage_);
+  is_base_missing_ = !read_base_;
+  return !is_base_missing_;
 }
 
 // The link precedes verification, so that the object store notices any write after it. The payload of another
 // transfer is copied, because a user who edits one visible file must not change a second.
 void StagingTask::begin_object(const PayloadReader* reader) {
+  if (is_resent_base_) verify_or_remove_base(object_store_, descriptor_, content_.size_bytes);
   writer_ = object_store_.begin_object(staging_name_, descriptor_);
-  if (pin_sequence_ != 0)
-    writer_ = pins_.add_pin(std::move(writer_), pin_staging_name_, pin_sequence_, content_.sha256);
+  if (retained_sequence_ != 0) {
+    writer_ = bases_.retain_file(
+        std::move(writer_), base_staging_name_,
+        {.sequence = retained_sequence_, .size_bytes = content_.size_bytes, .sha256 = content_.sha256});
+  }
   if (!reader || content_.compression != Compression::kNone || !std::holds_alternative<TransferId>(source_))
     return;
   const std::optional<Path> path = reader->get_file_path();

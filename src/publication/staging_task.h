@@ -1,7 +1,7 @@
 // Turns one transfer's stored bytes into a verified, staged object, on worker threads.
 #pragma once
 
-#include "publication/base_pins.h"
+#include "publication/base_store.h"
 #include "publication/decoding_pipeline.h"
 #include "publication/publisher_context.h"
 
@@ -55,13 +55,14 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void start_part_jobs();
   void start_decoding_jobs();
   void handle_error();
+  void record_base_damage();
   void start_unpacking_jobs();
   void report_result(const StagingResult& result);
   void discard_staging();
   std::shared_ptr<PayloadReader> open_reader() const;
 
   // These run on worker threads.
-  bool obtain_base(bool may_copy_visible_file);
+  bool open_base();
   void begin_object(const PayloadReader* reader);
   void process_part(PayloadReader& reader, Range part);
   void finish_bytes(PayloadReader* reader);
@@ -75,13 +76,14 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   StagingQueue& queue_;
   const ObjectDescriptor descriptor_;
   const Content content_;  // Of the source.
-  const BasePins pins_;
-  const std::uint64_t pin_sequence_;  // 0 if the file is not to be pinned.
-  std::map<Sha256Digest, MonotonicTime>& corrupt_base_times_;
+  const BaseStore bases_;
+  const std::uint64_t retained_sequence_;  // 0 if the file is not to be retained as a base.
+  const bool is_resent_base_;
+  std::map<Sha256Digest, std::pair<BaseDamage, MonotonicTime>>& known_base_damage_;
   const StagingRank rank_;
   const StagingSource source_;
   const std::string staging_name_;
-  const std::string pin_staging_name_;
+  const std::string base_staging_name_;
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   ChainVerifier verifier_;
@@ -93,7 +95,9 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   std::optional<DecodingPipeline> pipeline_;
   // Written only by jobs that run alone.
   std::unique_ptr<ObjectWriter> writer_;
-  std::optional<PinRestoration> base_failure_;
+  RangeReader read_base_;
+  BaseDamage base_damage_;
+  bool is_base_missing_ = false;
   bool is_linked_ = false;
   std::vector<BlockingJob> unpacking_jobs_;
   std::optional<StagedObject> object_;

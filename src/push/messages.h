@@ -45,23 +45,4 @@ struct SurveyReply {
   OBT_FIELDS(nonce, orbital_node, manifests, last_id)
 };
 
-// From a gateway to an orbital node: the store has lost the base of push `id`.
-struct BaseRequest {
-  static constexpr MessageType kType = MessageType::kBaseRequest;
-  TransferId id;
-  std::string stream;
-  BaseFile base;
-  std::int32_t priority = 0;
-
-  OBT_FIELDS(id, stream, base, priority)
-};
-
-// The reply if the node has lost the base too.
-struct BaseLoss {
-  static constexpr MessageType kType = MessageType::kBaseLoss;
-  TransferId id;
-
-  OBT_FIELDS(id)
-};
-
 }  // namespace obt

@@ -154,7 +154,7 @@ std::optional<Content> find_shard(ObjectStore& store, const std::string& object)
   auto record = load_record<CheckpointRecord>(
       store, join_key(kShardCheckpointsKey, stream.substr(stream.rfind('-') + 1)));
   if (!record) return std::nullopt;
-  record->content.is_directory = false;  // A pin is not unpacked.
+  record->content.is_directory = false;  // A retained base is not unpacked.
   return record->content;
 }
 

@@ -46,6 +46,7 @@ class Catalog {
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.
   std::uint64_t get_missing_count() const;
+  std::uint64_t get_deletion_count() const { return deletion_count_; }  // That this process has applied.
   // How often a corrupt database was replaced by one that has only the recent statuses.
   std::uint64_t get_rebuild_count() const { return rebuild_count_; }
 
@@ -104,6 +105,7 @@ class Catalog {
   mutable std::shared_mutex database_mutex_;  // Exclusive while database_ is replaced.
   mutable std::unique_ptr<CatalogDatabase> database_;
   mutable std::atomic<std::uint64_t> rebuild_count_ = 0;
+  std::atomic<std::uint64_t> deletion_count_ = 0;
   mutable std::mutex write_mutex_;  // Orders the changes of the database and of written_counts_.
 
   mutable std::mutex admission_mutex_;  // Makes mutex_ fair, so that a long scan cannot starve the loop.

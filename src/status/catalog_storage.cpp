@@ -167,6 +167,7 @@ void Catalog::apply_change(const CatalogChange& change) {
     write_records(database);  // They have idempotency keys, which the archive's records lack.
     const std::scoped_lock write_lock(write_mutex_);
     database.apply_change(change);
+    deletion_count_ += change.deleted_ids.size();
     CatalogCounts counts = database.read_counts();
     const auto lock = acquire_lock();
     written_counts_ = std::move(counts);

@@ -5,6 +5,7 @@ namespace obt {
 namespace {
 
 using enum BaseFaultType;
+using testing::ElementsAre;
 
 // The base is visible by 5 s. The delta is submitted at 10 s and crosses from 20 s.
 struct SimulatedDeltaTest : SimulatedFleet {
@@ -37,9 +38,22 @@ struct SimulatedDeltaTest : SimulatedFleet {
     scenario.events = {{18s, EventAction::kKill, kArchive, 12s}, {25s, EventAction::kWipe, kSatellite, 1s}};
   }
 
+  // Records the sequence numbers of the store's retained bases after each second.
+  void record_retained_bases() {
+    options.inspect_nodes = [this](const SimulationContext& context, SimulatedNodes& nodes) {
+      std::vector<int>& sequences = retained_sequences[context.get_time()];
+      nodes.at(kArchive).get_store_disk().visit_files(
+          Path(context.cluster.archive.store) / "bases", [&](const Path& path, const SparseBytes&) {
+            sequences.push_back(std::stoi(path.parent_path().filename()));
+          });
+    };
+  }
+
   static void expect_one_delta(const LinkUsage& usage) {
     EXPECT_NEAR(usage.new_bytes, kStandaloneBytes + kDeltaBytes, 0.03 * kFileBytes);
   }
+
+  std::map<Duration, std::vector<int>> retained_sequences;
 };
 OBT_TEST_BOTH_PROTOCOLS(SimulatedDeltaTest);
 
@@ -67,6 +81,105 @@ TEST_P(SimulatedDeltaTest, FailsVisiblyOnceAllThreeCopiesAreLost) {
   EXPECT_THAT(outcome.reason, testing::HasSubstr("have lost its base, sequence 1"));
 }
 
+TEST_P(SimulatedDeltaTest, ResendNeedsNoStorage) {
+  scenario.nodes.front().storage_bytes = 4 * kFileBytes;
+  scenario.nodes[kOtherStation - 1].storage_bytes = kFileBytes / 2;  // So the node can evict nothing.
+  scenario.events = {{6s, EventAction::kKill, kStation, 45s}};
+  add_delta_with_faults({kPrunedFiles, kLostPins});
+  scenario.transfers.push_back({11s, kSatellite, Direction::kPush, "model", 27 * kFileBytes / 10});
+  expect_all_visible();
+}
+
+TEST_P(SimulatedDeltaTest, ResendContinuesAfterARestart) {
+  add_delta_with_faults({kPrunedFiles, kLostPins});
+  scenario.contacts.back().downlink = scenario.plan.back().downlink = BitRate{400'000};
+  scenario.events = {{27s, EventAction::kKill, kSatellite, 1s}};
+  std::map<TransferId, TransferState> supply_states;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    nodes.at(kArchive).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+      if (is_supply_stream(status.stream)) supply_states[status.id] = status.state;
+    });
+    if (context.get_time() == 27s) {
+      EXPECT_THAT(supply_states,
+                  ElementsAre(testing::Pair(testing::_, testing::Ne(TransferState::kVisible))));
+    }
+  };
+  expect_all_visible();
+  EXPECT_THAT(supply_states, ElementsAre(testing::Pair(testing::_, TransferState::kVisible)));
+}
+
+// The archive has removed the first base by the time of the rollback, and the user prunes its file. A delta
+// against it would be lost in the wipe.
+TEST_P(SimulatedDeltaTest, RolledBackDiskRevivesNoBase) {
+  for (const Duration time : {0s, 2s, 3s, 10s}) add_checkpoint(time);
+  simulation_case.base_faults = {{kPrunedFiles, kSatellite, 15s}};
+  wipe_node_during_archive_outage();
+  scenario.events.insert(scenario.events.begin(), {7s, EventAction::kRollback, kSatellite, 1s, 1500ms});
+  expect_all_visible();
+}
+
+TEST_P(SimulatedDeltaTest, RestartedNodeUsesItsBaseOnceAGatewayConfirmsIt) {
+  for (const Duration time : {0s, 23s}) add_checkpoint(time);
+  scenario.events = {{7s, EventAction::kKill, kSatellite, 1s}};
+  expect_one_delta(expect_all_visible().downlink);
+}
+
+TEST_P(SimulatedDeltaTest, BacklogLeavesOneBaseDespiteAGatewayRestart) {
+  for (int index = 0; index < 40; ++index) add_checkpoint(6s);
+  scenario.events = {{28s, EventAction::kKill, kArchive, 1s}};
+  record_retained_bases();
+  expect_all_visible();
+  EXPECT_THAT(retained_sequences.at(50s), ElementsAre(40));
+}
+
+TEST_P(SimulatedDeltaTest, ManifestsReleaseBasesWithoutAReplyFromTheNode) {
+  for (const Duration time : {0s, 1s, 10s}) add_checkpoint(time);
+  scenario.contacts.front().end = 1500ms;
+  scenario.contacts.back().uplink = BitRate{};
+  record_retained_bases();
+  run_fleet();
+  EXPECT_THAT(retained_sequences.at(50s), ElementsAre(2, 3));
+}
+
+TEST_P(SimulatedDeltaTest, SilentStationKeepsOnlyTheBasesFromBeforeARestartUntilItIsDecommissioned) {
+  scenario.events = {{6s, EventAction::kKill, kStation, 45s},
+                     {7s, EventAction::kKill, kSatellite, 1s},
+                     {30s, EventAction::kKill, kSatellite, 1s}};
+  for (const Duration time : {0s, 24s, 27s, 35s, 38s}) add_checkpoint(time);
+  simulation_case.decommissions = {{kArchive, 43s, kStation}};
+  record_retained_bases();
+  expect_all_visible();
+  EXPECT_THAT(retained_sequences.at(42s), ElementsAre(1, 3, 5));
+  EXPECT_THAT(retained_sequences.at(48s), ElementsAre(5));
+}
+
+TEST_P(SimulatedDeltaTest, BaseFromBeforeAWipeStaysUntilADecommissionedStationReturns) {
+  scenario.events = {{6s, EventAction::kKill, kStation, 34s}, {7s, EventAction::kWipe, kSatellite, 1s}};
+  simulation_case.decommissions = {{kArchive, 19s, kStation}};
+  for (const Duration time : {0s, 24s, 27s}) add_checkpoint(time);
+  record_retained_bases();
+  expect_all_visible();
+  EXPECT_THAT(retained_sequences.at(39s), ElementsAre(1, 3));
+  EXPECT_THAT(retained_sequences.at(48s), ElementsAre(3));
+}
+
+TEST_P(SimulatedDeltaTest, SpillOfARetiredGatewayIsRemovedOnceItsFileIsVisible) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  scenario.nodes[kArchive - 1].storage_bytes = kFileBytes;
+  scenario.events = {{0s, EventAction::kKill, kArchive + 1, 10s}, {8s, EventAction::kKill, kArchive}};
+  add_push(8 * kBytesPerSecond);
+  std::map<Duration, std::uint64_t> spilled_bytes;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    nodes.at(kArchive).get_store_disk().visit_files(Path(context.cluster.archive.store) / "spill",
+                                                    [&](const Path&, const SparseBytes& bytes) {
+                                                      spilled_bytes[context.get_time()] += bytes.get_size();
+                                                    });
+  };
+  expect_all_visible();
+  EXPECT_GT(spilled_bytes[20s], 3 * kBytesPerSecond);
+  EXPECT_EQ(spilled_bytes[50s], 0);
+}
+
 TEST_P(SimulatedDeltaTest, ArchiveOutageRefusesNothing) {
   scenario.nodes.front().storage_bytes = 4 * kFileBytes;
   scenario.events = {{8s, EventAction::kKill, kArchive, 37s}};
@@ -89,9 +202,40 @@ TEST_P(SimulatedDeltaTest, PullIsADeltaAgainstTheInbox) {
   expect_one_delta(expect_all_visible().uplink);
 }
 
-TEST_P(SimulatedDeltaTest, PullFetchesABaseThatItsUserHasDeletedMeanwhile) {
+TEST_P(SimulatedDeltaTest, PullKeepsABaseThatItsUserHasDeletedMeanwhile) {
   add_delta_with_faults({kDeletedInboxFiles}, Direction::kPull);
+  options.inspect_nodes = [](const SimulationContext&, SimulatedNodes& nodes) {
+    nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([](const TransferStatus& status) {
+      EXPECT_EQ(status.stream, "model");
+    });
+  };
   expect_one_delta(expect_all_visible().uplink);
+}
+
+// The push takes half of the storage, and the other half has no room for a second copy of the base.
+TEST_P(SimulatedDeltaTest, PullFitsBesideItsBaseAfterALargePush) {
+  scenario.nodes.front().storage_bytes = 5 * kFileBytes;
+  add_delta_with_faults({}, Direction::kPull);
+  add_push(5 * kFileBytes / 2, 11s);
+  expect_one_delta(expect_all_visible().uplink);
+}
+
+// Only the hard link for the third pull keeps the first file, and the second pull does not fit beside it.
+TEST_P(SimulatedDeltaTest, EarlierPullTakesTheStorageOfADeletedBase) {
+  scenario.nodes.front().storage_bytes = 5 * kFileBytes;
+  simulation_case.deletes_pulled_files = true;
+  add_pass(kStation, 55s, 80s);
+  add_checkpoint(0s, Direction::kPull);
+  scenario.transfers.push_back({5500ms, kSatellite, Direction::kPull, "model", 7 * kFileBytes / 2});
+  add_checkpoint(5600ms, Direction::kPull);
+  bool was_base_fetched = false;
+  options.inspect_nodes = [&](const SimulationContext&, SimulatedNodes& nodes) {
+    nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+      was_base_fetched |= is_supply_stream(status.stream);
+    });
+  };
+  expect_all_visible();
+  EXPECT_TRUE(was_base_fetched);
 }
 
 TEST_P(SimulatedDeltaTest, PullOffersNoBaseThatIsDeletedAlready) {

@@ -9,6 +9,7 @@ import pytest
 from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
 from command_support import FUTURE_CONTACT, hash_file, push_path, read_tree
 from lab_support import REPOSITORY, run_obt, run_scenario, wait_until, write_scenario, write_table
+from s3_support import FaultyHandler, FaultyProxy
 
 FIXTURES = REPOSITORY / "tests" / "content" / "fixtures"
 STANDALONE_RATIO = pytest.approx(16 / 11, rel=0.02)
@@ -42,6 +43,10 @@ def assert_archive_has(cluster, transfer, path):
 @pytest.fixture
 def fleet(archive_cluster):  # noqa: F811
     return archive_cluster
+
+
+def list_retained_sequences(fleet):
+    return sorted(int(base.name[:8]) for base in fleet.store.glob("bases/sat-01/checkpoints/*"))
 
 
 def submit_pending_delta(fleet, directory):
@@ -84,9 +89,11 @@ def test_series_travels_as_deltas_and_old_bases_are_released(fleet, tmp_path):
         assert transfer.get("base_sequence", 0) == step - 1
         assert_archive_has(fleet, transfer, path)
         wait_until((copy_directory / f"{transfer['id']}.index").exists)
-    pin_directory = fleet.store / "bases" / "sat-01" / "checkpoints"
-    wait_until(lambda: sorted(int(pin.name[:8]) for pin in pin_directory.iterdir()) == [3, 4])
+    wait_until(lambda: list_retained_sequences(fleet) == [4])
     wait_until(lambda: {copy.stem for copy in copy_directory.iterdir()} == {transfer["id"]})
+    fleet.run_command("archive-1", "prune", "--stream", "checkpoints", "--older-than", "0s", "--keep", 0)
+    wait_until(lambda: not list_retained_sequences(fleet) and not list(copy_directory.iterdir()))
+    assert "base_sequence" not in push_path(fleet, write_checkpoint(tmp_path, 5, 7_000_000), "--wait")
 
 
 def test_delta_survives_removal_of_its_base_and_the_loss_of_the_nodes_disk(fleet, tmp_path):
@@ -124,6 +131,26 @@ def test_node_resends_a_base_that_a_restored_store_lacks(fleet, tmp_path):
     assert_archive_has(fleet, transfer, path)
 
 
+def test_nodes_base_restores_the_newest_checkpoint_that_a_restored_store_lacks(fleet, tmp_path):
+    push_path(fleet, write_checkpoint(tmp_path, 1), "--wait")
+    fleet.kill_nodes("archive-1")
+    copy_path(fleet.store, tmp_path / "backup")
+    fleet.start_nodes("archive-1")
+    path = write_checkpoint(tmp_path, 2)
+    transfer = push_path(fleet, path, "--wait")
+    fleet.kill_nodes("archive-1")
+    remove_path(fleet.store)
+    copy_path(tmp_path / "backup", fleet.store)
+    fleet.start_nodes("archive-1")
+    wait_until((fleet.store / "objects/sat-01/checkpoints/00000002" / path.name).exists)
+    for node in ("archive-1", "sat-01"):
+        wait_until(lambda node=node: fleet.get_status(transfer, node).get("state") == "visible")
+    for step in (3, 4):
+        push_path(fleet, write_checkpoint(tmp_path, step), "--wait")
+    assert_archive_has(fleet, transfer, path)
+    wait_until(lambda: list_retained_sequences(fleet) == [4])
+
+
 @pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 def test_delta_without_any_base_fails_until_its_file_is_pushed_again(fleet, tmp_path):
     transfer, path = submit_pending_delta(fleet, tmp_path)
@@ -144,6 +171,35 @@ def test_visible_file_replaces_a_truncated_pin(fleet, tmp_path):
     pin.write_bytes(pin.read_bytes()[:1000])
     move_to_ground_and_wipe_node(fleet, transfer)
     assert_archive_has(fleet, transfer, path)
+
+
+class ArchivingHandler(FaultyHandler):
+    """Answers reads of the keys that contain one of the server's archived_keys as Glacier does."""
+
+    def do_GET(self):
+        if any(key in self.path.partition("?")[0] for key in self.server.archived_keys):
+            return self.send_error_document(403, "InvalidObjectState")
+        return self.relay_request()
+
+    def do_DELETE(self):
+        self.server.archived_keys = [key for key in self.server.archived_keys if key not in self.path]
+        self.relay_request()
+
+
+@pytest.mark.parametrize("archive_cluster", ["s3"], indirect=True)
+@pytest.mark.parametrize("archived_prefixes", [["bases"], ["bases", "objects"]])
+def test_archived_base_does_not_block_its_stream(fleet, tmp_path, archived_prefixes):
+    transfer, path = submit_pending_delta(fleet, tmp_path)
+    with FaultyProxy(fleet.minio.port, [None]) as proxy:
+        proxy.RequestHandlerClass = ArchivingHandler
+        proxy.archived_keys = [f"/{prefix}/sat-01/checkpoints/00000001" for prefix in archived_prefixes]
+        text = fleet.cluster_file.read_text()
+        fleet.cluster_file.write_text(text.replace(f':{fleet.minio.port}"', f':{proxy.server_port}"'))
+        fleet.start_nodes("gs-01", "archive-1")
+        fleet.wait_for_file(transfer)
+        assert_archive_has(fleet, transfer, path)
+    streams = {status["stream"] for status in fleet.run_json("sat-01", "status")["transfers"]}
+    assert any(stream.startswith(".obt-base-") for stream in streams) == ("objects" in archived_prefixes)
 
 
 def test_delta_on_a_decommissioned_station_is_recovered_after_its_base_was_removed(fleet, tmp_path):
@@ -179,6 +235,31 @@ def test_directories_of_pytorch_files_travel_as_deltas_both_ways(cluster):
             assert read_tree(transfer["path"]) == read_tree(source)
     data_directory = Path(pull["path"]).parents[3]
     wait_until(lambda: not list((data_directory / "bases" / "inbox" / "models").iterdir()))
+
+
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+@pytest.mark.parametrize("change", ["delete", "overwrite"])
+def test_pull_fetches_its_base_again_only_if_the_user_overwrites_it(fleet, change):
+    for step in (1, 2):
+        fleet.run_command("archive-1", "put", FIXTURES / f"step-{step}", f"model-{step}")
+    base_directory = Path(fleet.run_json("sat-01", "pull", "model-1", "--stream", "models", "--wait")["path"])
+    fleet.kill_nodes("gs-01")
+    pull = fleet.run_json("sat-01", "pull", "model-2", "--stream", "models")
+    files = [path for path in base_directory.rglob("*") if path.is_file()]
+    assert {path.stat().st_nlink for path in files} == {2}
+    if change == "delete":
+        remove_path(base_directory)
+    else:
+        for path in files:
+            path.write_bytes(bytes(path.stat().st_size))
+    fleet.kill_nodes("sat-01")
+    fleet.start_nodes("sat-01", "gs-01")
+    pull = fleet.wait_for_file(pull)
+    assert pull["base_sequence"] == 1
+    assert read_tree(pull["path"]) == read_tree(FIXTURES / "step-2")
+    streams = {status["stream"] for status in fleet.run_json("sat-01", "status")["transfers"]}
+    assert (streams == {"models"}) == (change == "delete")
+    wait_until(lambda: not list(fleet.get_data_directory("sat-01").glob("bases/inbox/models/*")))
 
 
 def test_admission_counts_compressed_bytes(start_cluster, tmp_path):

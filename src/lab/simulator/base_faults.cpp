@@ -33,7 +33,8 @@ void apply_base_fault(SimulationContext& context, const SimulatedNode& orbital_n
     case BaseFaultType::kCorruptPin:
       return corrupt_files(orbital_node.get_store_disk(), pin_directory, context.random);
     case BaseFaultType::kCorruptCopy:
-      return corrupt_files(orbital_node.get_disk(), config.data_directory / "bases", context.random);
+      return corrupt_files(orbital_node.get_disk(), config.data_directory / "bases" / "pushes",
+                           context.random);
     case BaseFaultType::kDeletedInboxFiles:
       return publications.delete_files(config.id, Direction::kPull);
   }

@@ -25,7 +25,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
       space_(space),
       problems_(problems),
       tickets_(environment.store),
-      bases_(environment, space),
+      bases_(environment, space, problems),
       publisher_(create_inbox_publisher(environment, *this)) {
   restore_pulls();
   ledger_.subscribe({EntryEvent::kManifestChanged}, std::bind_front(&Inbox::handle_manifest_change, this));
@@ -59,7 +59,8 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
                       .boot_id = boot_id_};
     update_pull(registry_.register_transfer(request, submission.idempotency_key));
   }
-  statuses_.reply_when_durable(request.id, callback);
+  bases_.call_after_linking(
+      [this, id = request.id, callback] { statuses_.reply_when_durable(id, callback); });
 }
 
 // Once the publisher knows the pull, the abandonment competes with its publication.

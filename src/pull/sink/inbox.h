@@ -39,6 +39,7 @@ class Inbox final : private PublisherClient {
   // `earlier` is before `entry` in the queue, whose order is provisional for pulls that await their turn.
   bool is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const;
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
+  InboxBases& get_bases() { return bases_; }
   PullQueue& get_queue() { return queue_; }
   const PullQueue& get_queue() const { return queue_; }
 

@@ -7,8 +7,10 @@ constexpr Duration kRecountInterval = 2s;
 constexpr Duration kRecountPausePerFile = 20us;  // Keeps the checks to about a tenth of a core.
 constexpr std::size_t kFilesPerCheck = 1024;
 
-// Pushes keep a quarter of the storage at least, and up to half if they have needed that much.
+// Pushes keep a quarter of the storage at least, and up to half if they have recently needed that much.
 std::uint64_t compute_pull_limit(std::uint64_t capacity_bytes) { return capacity_bytes - capacity_bytes / 4; }
+
+std::int64_t get_day_number(MonotonicTime time) { return time.time_since_epoch() / 24h; }
 
 }  // namespace
 
@@ -31,9 +33,15 @@ std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t st
 
 std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) const {
   const std::uint64_t capacity_bytes = storage_.get_capacity_bytes();
-  const std::uint64_t pull_bytes = file_bytes_ + reservations_.get_total() - cancelled_bytes;
-  // A single file may always use the maximum, or it would wait forever.
-  const std::uint64_t push_bytes = pull_bytes == 0 ? 0 : std::min(peak_push_bytes_, capacity_bytes / 2);
+  const std::uint64_t pull_bytes = get_stored_bytes() + reservations_.get_total() - cancelled_bytes;
+  // A single file may always use the maximum, together with the bases, or it would wait forever.
+  std::uint64_t base_bytes = 0;
+  for (const auto& [key, base] : bases_) {
+    base_bytes += get_base_bytes(key);
+    if (files_.contains({key.sha256, base.visible_path, base.size_bytes})) base_bytes += base.size_bytes;
+  }
+  const std::uint64_t push_bytes =
+      pull_bytes <= base_bytes ? 0 : std::min(get_peak_push_bytes(), capacity_bytes / 2);
   const std::uint64_t limit_bytes = std::min(compute_pull_limit(capacity_bytes), capacity_bytes - push_bytes);
   return std::min(subtract_saturating(limit_bytes, pull_bytes),
                   storage_.get_obtainable_bytes() + cancelled_bytes);
@@ -44,11 +52,8 @@ bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_byte
   if (size_bytes <= reserved_bytes) return true;
   // A pull that has data had its reservation before a restart.
   const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
-  // The reservation of the delta that waits for a supply includes the base.
-  const bool is_supply = entry.manifest && is_supply_stream(entry.manifest->stream);
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && !is_supply &&
-      (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
+  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
   update_usage(entry);
@@ -60,12 +65,43 @@ void InboxSpace::cancel_reservation(const TransferId& id) {
   storage_.set_reservation(id, 0);
 }
 
+// Covers the last 24 to 48 hours.
+std::uint64_t InboxSpace::get_peak_push_bytes() const {
+  std::uint64_t peak_bytes = 0;
+  for (const auto& [day, size_bytes] : peak_push_bytes_) {
+    if (day + 1 >= get_day_number(loop_.get_time())) peak_bytes = std::max(peak_bytes, size_bytes);
+  }
+  return peak_bytes;
+}
+
+void InboxSpace::set_base(const BaseKey& key, const std::optional<KeptBase>& base) {
+  bases_.erase(key);
+  if (base) bases_.emplace(key, *base);
+  storage_.set_external_file_bytes(get_stored_bytes());
+}
+
+std::uint64_t InboxSpace::get_base_bytes(const BaseKey& key) const {
+  if (!bases_.contains(key)) return 0;
+  const KeptBase& base = bases_.at(key);
+  const bool is_last_link =
+      base.has_link && !files_.contains({key.sha256, base.visible_path, base.size_bytes});
+  return (is_last_link ? base.size_bytes : 0) + (base.has_copy ? base.size_bytes : 0);
+}
+
+std::uint64_t InboxSpace::get_stored_bytes() const {
+  std::uint64_t size_bytes = file_bytes_;
+  for (const auto& [key, base] : bases_) size_bytes += get_base_bytes(key);
+  return size_bytes;
+}
+
 void InboxSpace::update_usage(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t other_bytes =
-        storage_.get_evictable_bytes() + file_bytes_ + reservations_.get_total();
-    peak_push_bytes_ =
-        std::max(peak_push_bytes_, subtract_saturating(storage_.get_used_bytes(), other_bytes));
+        storage_.get_evictable_bytes() + get_stored_bytes() + reservations_.get_total();
+    const std::int64_t day = get_day_number(loop_.get_time());
+    peak_push_bytes_.erase(peak_push_bytes_.begin(), peak_push_bytes_.lower_bound(day - 1));
+    peak_push_bytes_[day] =
+        std::max(peak_push_bytes_[day], subtract_saturating(storage_.get_used_bytes(), other_bytes));
   } else if (is_reserved(entry.id)) {
     const std::uint64_t stored_bytes = (ledger_.get_held_ranges(entry) | entry.receiving).count_bytes();
     storage_.set_reservation(entry.id, subtract_saturating(reservations_.get_bytes(entry.id), stored_bytes));
@@ -76,12 +112,12 @@ void InboxSpace::add_file(const Path& path, const Content& content) {
   if (files_.insert({content.sha256, path, content.size_bytes}).second) file_bytes_ += content.size_bytes;
   if (!is_recounting_)
     recount_timer_.arm_at(std::max(loop_.get_time() + kRecountInterval, earliest_recount_time_));
-  storage_.set_external_file_bytes(file_bytes_);
+  storage_.set_external_file_bytes(get_stored_bytes());
 }
 
 void InboxSpace::forget_file(const InboxFile& file) {
   if (const auto removed = files_.extract(file)) file_bytes_ -= removed.value().size_bytes;
-  storage_.set_external_file_bytes(file_bytes_);
+  storage_.set_external_file_bytes(get_stored_bytes());
 }
 
 // The files still take storage if they exist, so only their digest is forgotten.

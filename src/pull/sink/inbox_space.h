@@ -2,12 +2,21 @@
 #pragma once
 
 #include "custody/storage_budget.h"
+#include "manifest/base_key.h"
 #include "status/catalog.h"
 
 namespace obt {
 
 // The reason to refuse a pull that can never fit into storage_bytes.
 std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes);
+
+// A base that an open pull may need.
+struct KeptBase {
+  std::string visible_path;
+  std::uint64_t size_bytes = 0;
+  bool has_link = false;  // A hard link takes storage once the user has deleted visible_path.
+  bool has_copy = false;  // The base was fetched again.
+};
 
 class InboxSpace {
  public:
@@ -18,7 +27,7 @@ class InboxSpace {
   bool reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes);
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
-  // What a pull could reserve after reservations of cancelled_bytes were cancelled.
+  // What a pull could reserve after reservations or bases of cancelled_bytes were removed.
   std::uint64_t get_unreserved_bytes(std::uint64_t cancelled_bytes = 0) const;
   std::uint64_t get_reserved_bytes(const TransferId& id) const { return reservations_.get_bytes(id); }
   const std::map<TransferId, std::uint64_t>& get_reservations() const { return reservations_.get_parts(); }
@@ -30,6 +39,9 @@ class InboxSpace {
   std::optional<std::vector<Sha256Digest>> list_digests(std::size_t limit) const;
   void recount_files();  // Advances the next background check of which files still exist.
 
+  void set_base(const BaseKey& key, const std::optional<KeptBase>& base);
+  std::uint64_t get_base_bytes(const BaseKey& key) const;  // What removing it would free.
+
  private:
   struct InboxFile {
     Sha256Digest sha256{};
@@ -38,6 +50,8 @@ class InboxSpace {
     auto operator<=>(const InboxFile&) const = default;
   };
 
+  std::uint64_t get_stored_bytes() const;  // Of visible files and bases.
+  std::uint64_t get_peak_push_bytes() const;
   void update_usage(const CustodyEntry& entry);
   void check_files_after(const InboxFile& last_checked_file);
   void forget_file(const InboxFile& file);
@@ -49,7 +63,9 @@ class InboxSpace {
   ByteTotal reservations_;
   std::set<InboxFile> files_;
   std::uint64_t file_bytes_ = 0;
-  std::uint64_t peak_push_bytes_ = 0;  // The most that pushes have held without being evictable.
+  std::map<BaseKey, KeptBase> bases_;
+  // By day of the monotonic clock: the most that pushes have held without being evictable.
+  std::map<std::int64_t, std::uint64_t> peak_push_bytes_;
   bool is_recounting_ = false;
   MonotonicTime earliest_recount_time_;
   Timer recount_timer_{loop_, [this] { check_files_after({}); }};

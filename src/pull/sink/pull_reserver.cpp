@@ -12,7 +12,13 @@ constexpr Duration kStatusDelayPerEntry = 200us;  // Updating a stream's statuse
 
 std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
   const Content& content = *entry.manifest->content;
-  return std::max(content.size_bytes, content.payload_bytes) + (content.base ? content.base->size_bytes : 0);
+  return std::max(content.size_bytes, content.payload_bytes);
+}
+
+bool is_supply_for(const CustodyEntry& supply, const CustodyEntry& pull) {
+  const Content* content = pull.find_content();
+  return content != nullptr && content->base &&
+         supply.manifest->stream == format_supply_stream(*content->base);
 }
 
 }  // namespace
@@ -91,8 +97,9 @@ bool PullReserver::is_unreserved(const CustodyEntry& entry) const {
   return unreserved != unreserved_ids_.end() && unreserved->second == entry.id;
 }
 
-// Reserves storage for `entry` at the expense of the pulls that wait for an unreserved predecessor, which
-// would deadlock otherwise, and of later pulls that have not begun. Changes nothing if that is not enough.
+// Reserves storage for `entry` at the expense of the pulls that wait for an unreserved predecessor or for
+// `entry` as their base, which would deadlock otherwise, and of later pulls that have not begun. If necessary
+// it also removes the bases that only unreserved pulls need. Changes nothing if all that is not enough.
 bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
   const PullQueue& queue = inbox_.get_queue();
   const auto is_other_reserved = [&](const CustodyEntry* pull) {
@@ -105,12 +112,23 @@ bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
     if (!has_begun && (schedule_.get_rank(*other) > schedule_.get_rank(entry) || inbox_.find_failure(*other)))
       displaced_ids.insert(id);
     const CustodyEntry* predecessor = queue.find_predecessor(*other);
-    if (predecessor == nullptr || is_other_reserved(predecessor)) continue;
+    if ((predecessor == nullptr || is_other_reserved(predecessor)) && !is_supply_for(entry, *other)) continue;
     for (; is_other_reserved(other); other = queue.find_successor(*other)) displaced_ids.insert(other->id);
   }
   std::uint64_t reclaimable_bytes = space_.get_reserved_bytes(entry.id);
   for (const TransferId& id : displaced_ids) reclaimable_bytes += space_.get_reserved_bytes(id);
-  if (get_storage_bytes(entry) > space_.get_unreserved_bytes(reclaimable_bytes)) return false;
+  const auto can_fit = [&] {
+    return get_storage_bytes(entry) <= space_.get_unreserved_bytes(reclaimable_bytes);
+  };
+  const auto stays_reserved = [&](const TransferId& id) {
+    return id == entry.id || (space_.is_reserved(id) && !displaced_ids.contains(id));
+  };
+  std::vector<BaseKey> removed_keys;
+  for (const BaseKey& key : inbox_.get_bases().list_removable_bases(stays_reserved)) {
+    if (!can_fit()) reclaimable_bytes += space_.get_base_bytes(removed_keys.emplace_back(key));
+  }
+  if (!can_fit()) return false;
+  for (const BaseKey& key : removed_keys) inbox_.get_bases().remove_base(key);
   for (const TransferId& id : displaced_ids) cancel_reservation(*ledger_.find_entry(id));
   return space_.reserve_file(entry, get_storage_bytes(entry));
 }

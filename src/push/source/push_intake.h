@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "push/source/base_cache.h"
+#include "push/bases/base_cache.h"
 #include "push/source/chain_writer.h"
 #include "transfer/transfer_registry.h"
 

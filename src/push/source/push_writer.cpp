@@ -35,8 +35,8 @@ EncodedFile PushWriter::encode_file(const ByteSource& source) {
   EncoderOptions options{.thread_count = plan_->thread_count};
   if (plan_->base) options.base = plan_->base->open_base();
   if (plan_->copy) {
-    options.copy = {std::bind_front(&CheckpointCopy::write_range, plan_->copy),
-                    std::bind_front(&CheckpointCopy::read_written_range, plan_->copy)};
+    options.copy = {std::bind_front(&BaseCopy::write_range, plan_->copy),
+                    std::bind_front(&BaseCopy::read_written_range, plan_->copy)};
   }
   const auto read_file = [&](MutableByteView buffer) {
     const std::size_t count = source(buffer);

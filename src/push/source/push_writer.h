@@ -2,7 +2,7 @@
 #pragma once
 
 #include "manifest/manifest.h"
-#include "push/source/checkpoint_copy.h"
+#include "push/bases/base_copy.h"
 #include "store/custody_store.h"
 
 namespace obt {
@@ -12,8 +12,8 @@ inline constexpr std::uint64_t kMaximumAssumedRatio = 256;
 
 struct EncodingPlan {
   int thread_count = 0;
-  std::shared_ptr<CheckpointCopy> base;  // Either may be null.
-  std::shared_ptr<CheckpointCopy> copy;
+  std::shared_ptr<BaseCopy> base;  // Either may be null.
+  std::shared_ptr<BaseCopy> copy;
 };
 
 class PushWriter {

@@ -1,10 +1,12 @@
-// An orbital node's copies of the checkpoints that it pushed. The newest visible one of a stream is the base
-// of the next push. A copy takes reserved storage only while a pending transfer needs it; otherwise it
-// yields.
+// An orbital node's copies of the checkpoints that it pushed. The base of a stream's next push is its newest
+// visible copy that a gateway has confirmed to this process. A copy takes reserved storage only while a
+// pending transfer needs it; otherwise it is removed when storage is short.
 #pragma once
 
 #include "custody/storage_budget.h"
+#include "manifest/base_key.h"
 #include "push/source/push_writer.h"
+#include "status/catalog.h"
 
 namespace obt {
 
@@ -12,7 +14,7 @@ class BaseCache final : private StorageCache {
  public:
   // encoder_thread_count is 0 in simulation.
   BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
-            int encoder_thread_count);
+            const Catalog& catalog, int encoder_thread_count);
 
   // Sets the base that the content may use. Returns nullopt if the node does not compress. unreserved_bytes
   // is how much storage the payload may still need, if that is known.
@@ -22,9 +24,18 @@ class BaseCache final : private StorageCache {
   void release_transfer(const TransferId& id);
   void mark_visible(const TransferId& id, std::uint64_t sequence);
 
-  // The archive has lost this base, so no further push uses it. Returns its copy, or null.
-  std::shared_ptr<CheckpointCopy> suspend_base(const Sha256Digest& sha256);
-  void remove_corrupt_copy(const CheckpointCopy& files);
+  // The copies of earlier processes need a BaseConfirmation: the disk may have been rolled back to a base
+  // that the archive has deleted.
+  bool has_unconfirmed_copies() const;
+  std::vector<BaseKey> list_unconfirmed_bases() const;  // The visible ones.
+  void apply_confirmation(const BaseKey& key, bool is_retained);
+  bool may_use_base(const BaseKey& key) const;  // In a running upload or a later one.
+  void retire_base(const TransferId& id);       // No further push uses the copy of push `id`.
+
+  // The archive has lost this base, so no further push uses it. Keeps its copy until transfer supply_id is
+  // released, and returns the copy's path. Returns nullopt if there is no copy.
+  std::optional<Path> begin_supply(const TransferId& supply_id, const Content& content);
+  void remove_corrupt_copy(const TransferId& supply_id);
 
  private:
   // A value of RecordTable::kBase.
@@ -36,11 +47,13 @@ class BaseCache final : private StorageCache {
 
     OBT_FIELDS(id, commit_number, stream, file)
   };
+  enum class Usability { kUnconfirmed, kUsable, kUnusable };
   struct Copy : Record {
-    std::shared_ptr<CheckpointCopy> files;
+    std::shared_ptr<BaseCopy> files;
     bool is_durable = false;
+    Usability usability = Usability::kUsable;  // A FinalNotice confirms a push of this process.
     std::size_t dependent_count = 0;
-    bool is_suspended = false;
+    bool is_retired = false;
 
     std::uint64_t get_size_bytes() const {
       return commit_number == 0 ? files->get_written_bytes() : file.size_bytes;
@@ -55,6 +68,7 @@ class BaseCache final : private StorageCache {
   void remove_unknown_files();
   std::vector<Copy*> list_committed_copies(const std::string& stream);  // The newest first.
   Copy* select_base(const std::string& stream, std::optional<std::uint64_t> unreserved_bytes);
+  bool is_missing_from_archive(const Copy& copy) const;
   void make_durable(const Copy& copy, std::vector<IndexedBlock> index);
   void store_record(const Copy& copy);
   void add_dependent(const TransferId& id, Copy& base);
@@ -65,6 +79,7 @@ class BaseCache final : private StorageCache {
   NodeContext& context_;
   FileSystem& file_system_;
   StorageBudget& storage_;
+  const Catalog& catalog_;
   const int encoder_thread_count_;
   const Path directory_;
   std::map<TransferId, Copy> copies_;

@@ -1,4 +1,4 @@
-#include "push/source/base_cache.h"
+#include "push/bases/base_cache.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,10 +14,11 @@ constexpr std::uint64_t kTotalShareDivisor = 2;
 }  // namespace
 
 BaseCache::BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
-                     int encoder_thread_count)
+                     const Catalog& catalog, int encoder_thread_count)
     : context_(context),
       file_system_(file_system),
       storage_(storage),
+      catalog_(catalog),
       encoder_thread_count_(encoder_thread_count),
       directory_(context.cluster.get_node(context.self).data_directory / "bases" / "pushes") {
   restore_copies(ledger);
@@ -29,9 +30,9 @@ BaseCache::BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledg
 void BaseCache::restore_copies(Ledger& ledger) {
   context_.store.visit_records(RecordTable::kBase, [&](ByteView, ByteView value) {
     const auto record = decode_stored_value<Record>(value);
-    copies_[record.id] = {
-        record, std::make_shared<CheckpointCopy>(file_system_, directory_ / to_string(record.id), 0),
-        /*is_durable=*/true};
+    copies_[record.id] = {record,
+                          std::make_shared<BaseCopy>(file_system_, directory_ / to_string(record.id), 0),
+                          /*is_durable=*/true, Usability::kUnconfirmed};
     last_commit_number_ = std::max(last_commit_number_, record.commit_number);
   });
   for (const auto& [id, entry] : ledger.get_entries()) {
@@ -43,7 +44,7 @@ void BaseCache::restore_copies(Ledger& ledger) {
   }
 }
 
-// They are of interrupted uploads and removals. No file here is the only copy of its bytes.
+// Files without a record are left by interrupted uploads and removals.
 void BaseCache::remove_unknown_files() {
   std::set<Path> names;
   for (const auto& [id, copy] : copies_) names.insert(to_string(id));
@@ -72,8 +73,7 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
   const std::uint64_t limit_bytes = subtract_saturating(
       storage_.get_free_bytes(), unreserved_bytes == 0 ? get_stored_bytes() - required_bytes_ : 0);
   if (size_bytes > limit_bytes) return plan;
-  plan.copy =
-      std::make_shared<CheckpointCopy>(file_system_, directory_ / to_string(manifest.id), limit_bytes);
+  plan.copy = std::make_shared<BaseCopy>(file_system_, directory_ / to_string(manifest.id), limit_bytes);
   copies_[manifest.id] = {{.id = manifest.id, .stream = manifest.stream}, plan.copy};
   return plan;
 }
@@ -81,7 +81,7 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
 BaseCache::Copy* BaseCache::select_base(const std::string& stream,
                                         std::optional<std::uint64_t> unreserved_bytes) {
   for (Copy* copy : list_committed_copies(stream)) {
-    if (copy->file.sequence == 0 || !copy->is_durable || copy->is_suspended) continue;
+    if (copy->file.sequence == 0 || !copy->is_durable || copy->usability != Usability::kUsable) continue;
     const std::uint64_t size_bytes = copy->file.size_bytes;
     const bool fits = required_bytes_ + size_bytes <= storage_.get_capacity_bytes() / kRequiredShareDivisor &&
                       size_bytes + unreserved_bytes.value_or(size_bytes) <= storage_.get_free_bytes();
@@ -98,8 +98,7 @@ void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> inde
   }
   if (!copies_.contains(manifest.id)) return;
   Copy& copy = copies_.at(manifest.id);
-  if (index.empty() || copy.files->is_discarded() || is_supply_stream(manifest.stream) ||
-      content.size_bytes < kMinimumCopyBytes ||
+  if (index.empty() || copy.files->is_discarded() || content.size_bytes < kMinimumCopyBytes ||
       content.size_bytes > storage_.get_capacity_bytes() / kRequiredShareDivisor) {
     return remove_copy(manifest.id);
   }
@@ -139,20 +138,65 @@ void BaseCache::store_record(const Copy& copy) {
   remove_superseded_copies(copy.stream);
 }
 
-std::shared_ptr<CheckpointCopy> BaseCache::suspend_base(const Sha256Digest& sha256) {
-  std::shared_ptr<CheckpointCopy> files;
-  for (auto& [id, copy] : copies_) {
-    if (copy.commit_number == 0 || copy.file.sha256 != sha256) continue;
-    copy.is_suspended = copy.file.sequence != 0;
-    files = copy.files;
-  }
-  return files;
+bool BaseCache::has_unconfirmed_copies() const {
+  return std::ranges::any_of(
+      copies_, [](const auto& item) { return item.second.usability == Usability::kUnconfirmed; });
 }
 
-void BaseCache::remove_corrupt_copy(const CheckpointCopy& files) {
+std::vector<BaseKey> BaseCache::list_unconfirmed_bases() const {
+  std::vector<BaseKey> keys;
   for (const auto& [id, copy] : copies_) {
-    if (copy.files.get() == &files) return remove_copy(id);
+    if (copy.usability == Usability::kUnconfirmed && copy.file.sequence != 0)
+      keys.push_back(create_base_key(copy.stream, copy.file));
   }
+  return keys;
+}
+
+void BaseCache::apply_confirmation(const BaseKey& key, bool is_retained) {
+  for (auto& [id, copy] : copies_) {
+    if (copy.usability == Usability::kUnconfirmed && create_base_key(copy.stream, copy.file) == key)
+      copy.usability = is_retained ? Usability::kUsable : Usability::kUnusable;
+  }
+}
+
+// A copy's FinalNotice, with its sequence number, or its BaseConfirmation may be in flight.
+bool BaseCache::may_use_base(const BaseKey& key) const {
+  return std::ranges::any_of(copies_, [&](const auto& item) {
+    const Copy& copy = item.second;
+    return copy.stream == key.stream && copy.file.sha256 == key.sha256 &&
+           (copy.file.sequence == 0 || copy.file.sequence == key.sequence) &&
+           (copy.usability != Usability::kUnusable || copy.dependent_count > 0);
+  });
+}
+
+void BaseCache::retire_base(const TransferId& id) {
+  if (!copies_.contains(id)) return;
+  Copy& copy = copies_.at(id);
+  copy.usability = Usability::kUnusable;
+  copy.is_retired = true;
+  if (copy.dependent_count == 0) remove_copy(id);
+}
+
+std::optional<Path> BaseCache::begin_supply(const TransferId& supply_id, const Content& content) {
+  Copy* source = nullptr;
+  for (auto& [id, copy] : copies_) {
+    if (copy.file.sha256 != content.sha256 || copy.file.size_bytes != content.size_bytes) continue;
+    if (copy.file.sequence != 0) copy.usability = Usability::kUnusable;
+    if (source == nullptr || copy.dependent_count > source->dependent_count) source = &copy;
+  }
+  if (source == nullptr) return std::nullopt;
+  add_dependent(supply_id, *source);
+  return directory_ / to_string(source->id);
+}
+
+void BaseCache::remove_corrupt_copy(const TransferId& supply_id) {
+  if (base_ids_.contains(supply_id)) remove_copy(base_ids_.at(supply_id));
+}
+
+// The copy may then be the only one of its file.
+bool BaseCache::is_missing_from_archive(const Copy& copy) const {
+  const std::optional<TransferStatus> status = catalog_.find_status(copy.id);
+  return status && status->is_missing;
 }
 
 std::uint64_t BaseCache::get_stored_bytes() const {
@@ -163,9 +207,10 @@ std::uint64_t BaseCache::get_stored_bytes() const {
 
 // The oldest copies go first, so that streams which have ended do not keep theirs.
 void BaseCache::limit_disposable_bytes(std::uint64_t limit_bytes) {
-  const auto get_value = [](const auto& item) {
+  const auto get_value = [this](const auto& item) {
     const Copy& copy = item.second;
-    return std::tuple(copy.dependent_count > 0, copy.commit_number == 0, copy.commit_number);
+    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.commit_number == 0,
+                      copy.commit_number);
   };
   while (get_stored_bytes() - required_bytes_ > limit_bytes || copies_.size() > kMaximumCopyCount) {
     const Copy& copy = std::ranges::min_element(copies_, {}, get_value)->second;
@@ -196,16 +241,18 @@ void BaseCache::remove_dependent(const TransferId& id) {
   remove_superseded_copies(base.stream);
 }
 
-// That includes a copy whose own notice is late, because the archive may already have released its pin.
+// Removes the copies of `stream` that a newer visible checkpoint supersedes and that no pending delta uses.
+// A copy whose FinalNotice has not arrived is removed too: the archive may already have deleted its base.
 void BaseCache::remove_superseded_copies(const std::string& stream) {
   bool has_newer_visible_copy = false;
   bool has_newer_base = false;
   for (const Copy* copy : list_committed_copies(stream)) {
     const bool is_visible = copy->file.sequence != 0;
-    const bool is_superseded = is_visible ? has_newer_base : has_newer_visible_copy;
+    const bool is_usable = is_visible && copy->usability == Usability::kUsable;
+    const bool is_superseded = copy->is_retired || (is_usable ? has_newer_base : has_newer_visible_copy);
     has_newer_visible_copy |= is_visible;
-    has_newer_base |= is_visible && copy->is_durable;
-    if (is_superseded && copy->dependent_count == 0) remove_copy(copy->id);
+    has_newer_base |= is_usable && copy->is_durable;
+    if (is_superseded && copy->dependent_count == 0 && !is_missing_from_archive(*copy)) remove_copy(copy->id);
   }
 }
 

@@ -9,10 +9,10 @@
 namespace obt {
 
 // Thread-safe. Only the constructor and the getters do not block.
-class CheckpointCopy {
+class BaseCopy {
  public:
   // The files are PATH and PATH.index. A write beyond limit_bytes, or one that fails, discards the copy.
-  CheckpointCopy(FileSystem& file_system, Path path, std::uint64_t limit_bytes)
+  BaseCopy(FileSystem& file_system, Path path, std::uint64_t limit_bytes)
       : file_system_(file_system), path_(std::move(path)), limit_bytes_(limit_bytes) {}
 
   void write_range(std::uint64_t offset, ByteView bytes);  // The first call creates the file.

@@ -1,4 +1,4 @@
-#include "push/source/checkpoint_copy.h"
+#include "push/bases/base_copy.h"
 
 #include <spdlog/spdlog.h>
 
@@ -16,23 +16,23 @@ struct StoredIndex {
 
 }  // namespace
 
-void CheckpointCopy::write_range(std::uint64_t offset, ByteView bytes) {
+void BaseCopy::write_range(std::uint64_t offset, ByteView bytes) {
   if (is_discarded_) return;
   if (offset + bytes.size() > limit_bytes_) return discard_files();
   try {
     open_for_writing()->write_at(offset, bytes);
     written_bytes_ += bytes.size();
   } catch (const Error& error) {
-    spdlog::info("event=checkpoint_copy_discarded error=\"{}\"", error.what());
+    spdlog::info("event=base_copy_discarded error=\"{}\"", error.what());
     discard_files();
   }
 }
 
-void CheckpointCopy::read_written_range(std::uint64_t offset, MutableByteView bytes) {
+void BaseCopy::read_written_range(std::uint64_t offset, MutableByteView bytes) {
   create_range_reader(open_for_writing())(offset, bytes);
 }
 
-void CheckpointCopy::finish_writing(const std::vector<IndexedBlock>& index) {
+void BaseCopy::finish_writing(const std::vector<IndexedBlock>& index) {
   open_for_writing()->sync_data();
   const std::scoped_lock lock(mutex_);
   file_.reset();
@@ -40,7 +40,7 @@ void CheckpointCopy::finish_writing(const std::vector<IndexedBlock>& index) {
     replace_file_durably(file_system_, get_index_path(), encode_stored_value(StoredIndex{index}));
 }
 
-void CheckpointCopy::discard_files() {
+void BaseCopy::discard_files() {
   const std::scoped_lock lock(mutex_);
   is_discarded_ = true;
   file_.reset();
@@ -51,7 +51,7 @@ void CheckpointCopy::discard_files() {
   }
 }
 
-std::optional<EncodingBase> CheckpointCopy::open_base() const {
+std::optional<EncodingBase> BaseCopy::open_base() const {
   try {
     RangeReader reader =
         create_range_reader(file_system_.open_file(path_, OpenMode::kRead, CacheMode::kBuffered));
@@ -64,7 +64,7 @@ std::optional<EncodingBase> CheckpointCopy::open_base() const {
   }
 }
 
-ByteSource CheckpointCopy::open_source() const {
+ByteSource BaseCopy::open_source() const {
   const std::shared_ptr<File> file = file_system_.open_file(path_, OpenMode::kRead, CacheMode::kBuffered);
   return [file, offset = std::uint64_t{0}](MutableByteView bytes) mutable {
     const std::size_t count = file->read_at(offset, bytes);
@@ -73,7 +73,7 @@ ByteSource CheckpointCopy::open_source() const {
   };
 }
 
-std::shared_ptr<File> CheckpointCopy::open_for_writing() {
+std::shared_ptr<File> BaseCopy::open_for_writing() {
   const std::scoped_lock lock(mutex_);
   if (is_discarded_) throw Error(ErrorCode::kNotFound, "{} was discarded", path_.string());
   if (!file_) {

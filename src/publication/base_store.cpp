@@ -1,0 +1,249 @@
+#include "publication/base_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manifest/hash_chain.h"
+#include "publication/part_writer.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kBasesKey = "bases";  // The first component of format_base_key().
+constexpr std::string_view kInboxPrefix = "inbox";
+
+enum class CopyState { kIntact, kAbsent, kCorrupt, kUnreadable };
+
+struct CopyCheck {
+  CopyState state = CopyState::kIntact;
+  Range failed_range;
+};
+
+class RetainingWriter final : public ObjectWriter {
+ public:
+  RetainingWriter(std::unique_ptr<ObjectWriter> object, std::unique_ptr<ObjectWriter> base,
+                  std::function<void(ObjectWriter&)> expose_base)
+      : object_(std::move(object)), base_(std::move(base)), expose_base_(std::move(expose_base)) {}
+
+  // A user who edits the visible file must not change the retained base.
+  bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
+  void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) override {
+    object_->write_part(part_index, offset, bytes);
+    base_->write_part(part_index, offset, bytes);
+  }
+  void unpack_prefix(std::uint64_t size_bytes) override { object_->unpack_prefix(size_bytes); }
+  std::vector<BlockingJob> begin_unpacking() override { return object_->begin_unpacking(); }
+  StagedObject finish_object() override {
+    expose_base_(*base_);
+    return object_->finish_object();
+  }
+
+ private:
+  std::unique_ptr<ObjectWriter> object_;
+  std::unique_ptr<ObjectWriter> base_;
+  std::function<void(ObjectWriter&)> expose_base_;
+};
+
+void finish_and_expose(ObjectStore& store, ObjectWriter& writer) {
+  const StagedObject object = writer.finish_object();
+  if (store.expose_object(object, StagingOrigin::kThisProcess)) return;
+  throw Error(ErrorCode::kUnavailable, "cannot create {}", store.format_location(object.descriptor.key));
+}
+
+// Throws kMalformedData if the object is too short.
+void read_copy(ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t offset,
+               MutableByteView bytes) {
+  if (!copy.is_directory) return store.read_range(copy.key, offset, bytes);
+  const Range range{offset, offset + bytes.size()};
+  store.read_object_range(copy, range, [&](ByteView chunk) {
+    const std::size_t count = std::min(chunk.size(), bytes.size());
+    std::copy_n(chunk.data(), count, bytes.data());
+    bytes = bytes.subspan(count);
+  });
+  if (!bytes.empty())
+    throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", store.format_location(copy.key),
+                range.end);
+}
+
+// A copy is unreadable if two reads fail although the store answers a listing, as with a bad sector or an
+// archived storage class. An outage of the whole store throws.
+CopyState try_read_copy(ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t offset,
+                        MutableByteView bytes) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    try {
+      read_copy(store, copy, offset, bytes);
+      return CopyState::kIntact;
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kNotFound) return CopyState::kAbsent;
+      if (error.get_code() == ErrorCode::kMalformedData) return CopyState::kCorrupt;
+      if (error.get_code() == ErrorCode::kUnavailable) throw;
+      spdlog::warn("event=base_unreadable error=\"{}\"", error.what());
+    }
+    list_base_owners(store);
+  }
+  return CopyState::kUnreadable;
+}
+
+CopyState probe_copy(ObjectStore& store, const ObjectDescriptor& copy, const BaseFile& base,
+                     const BaseDamage& damage) {
+  if (damage.corrupt_keys.contains(copy.key)) return CopyState::kCorrupt;
+  const Range range = damage.unreadable_ranges.contains(copy.key)
+                          ? damage.unreadable_ranges.at(copy.key)
+                          : Range{base.size_bytes - 1, base.size_bytes};
+  Bytes bytes(range.end - range.begin);
+  return try_read_copy(store, copy, range.begin, bytes);
+}
+
+// Passes the copy's bytes to `sink`, up to the first failure.
+CopyCheck check_copy(
+    ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t size_bytes,
+    const ByteSink& sink = [](ByteView) {}) {
+  Sha256Hasher hasher;
+  Bytes bytes;
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += bytes.size()) {
+    bytes.resize(std::min(kMinimumPartBytes, size_bytes - offset));
+    const CopyState state = try_read_copy(store, copy, offset, bytes);
+    if (state != CopyState::kIntact) return {state, {offset, offset + bytes.size()}};
+    hasher.append_bytes(bytes);
+    sink(bytes);
+  }
+  return {hasher.get_digest() == copy.sha256 ? CopyState::kIntact : CopyState::kCorrupt};
+}
+
+// Creates `destination` only if `source` is intact.
+CopyCheck copy_object(ObjectStore& store, const ObjectDescriptor& source, const ObjectDescriptor& destination,
+                      std::uint64_t size_bytes) {
+  const std::string staging_name = store.create_staging_name();
+  CopyCheck check;
+  try {
+    const auto writer = store.begin_object(staging_name, destination);
+    write_verified_parts(*writer, size_bytes, source.sha256,
+                         [&](const ByteSink& sink) { check = check_copy(store, source, size_bytes, sink); });
+    store.run_jobs(writer->begin_unpacking());
+    finish_and_expose(store, *writer);
+  } catch (const Error&) {
+    if (check.state == CopyState::kIntact) {
+      store.discard_staging(staging_name);
+      throw;
+    }
+  }
+  store.discard_staging(staging_name);
+  return check;
+}
+
+void record_damage(BaseDamage& damage, const std::string& key, const CopyCheck& check) {
+  if (check.state == CopyState::kCorrupt) damage.corrupt_keys.insert(key);
+  if (check.state == CopyState::kUnreadable) damage.unreadable_ranges[key] = check.failed_range;
+}
+
+}  // namespace
+
+std::vector<std::string> list_base_owners(ObjectStore& store) { return store.list_children(kBasesKey); }
+
+std::vector<std::string> list_base_streams(ObjectStore& store, const std::string& owner_name) {
+  return store.list_children(fmt::format("{}/{}", kBasesKey, owner_name));
+}
+
+bool verify_or_remove_base(ObjectStore& store, const ObjectDescriptor& object, std::uint64_t size_bytes) {
+  const CopyState state = check_copy(store, object, size_bytes).state;
+  if (state == CopyState::kCorrupt || state == CopyState::kUnreadable) store.remove_object(object.key);
+  return state == CopyState::kIntact;
+}
+
+std::string format_inbox_link_key(const BaseKey& key) {
+  return format_base_key(kInboxPrefix, key.stream, format_base_label(key.sequence, key.sha256) + ".link");
+}
+
+// An earlier attempt may have left the base, which a delta may already need.
+std::unique_ptr<ObjectWriter> BaseStore::retain_file(std::unique_ptr<ObjectWriter> writer,
+                                                     const std::string& staging_name,
+                                                     const BaseFile& file) const {
+  const ObjectDescriptor base = describe_retained_base(file.sequence, file.sha256);
+  if (verify_or_remove_base(store_, base, file.size_bytes)) return writer;
+  return std::make_unique<RetainingWriter>(std::move(writer), store_.begin_object(staging_name, base),
+                                           std::bind_front(finish_and_expose, std::ref(store_)));
+}
+
+RangeReader BaseStore::open_base(const BaseFile& base, BaseDamage& damage) const {
+  if (visible_prefix_ != kInboxPrefix) restore_retained_base(base, damage);
+  for (const ObjectDescriptor& copy : list_copies(base)) {
+    if (probe_copy(store_, copy, base, damage) != CopyState::kIntact) continue;
+    return [&store = store_, copy](std::uint64_t offset, MutableByteView bytes) {
+      if (try_read_copy(store, copy, offset, bytes) != CopyState::kIntact) {
+        throw Error(ErrorCode::kNotFound, "cannot read the base {} at offset {}",
+                    store.format_location(copy.key), offset);
+      }
+    };
+  }
+  return {};
+}
+
+// An unreadable base is not replaced here, because it may become readable, and the visible file be deleted.
+void BaseStore::restore_retained_base(const BaseFile& base, BaseDamage& damage) const {
+  const ObjectDescriptor retained = describe_retained_base(base.sequence, base.sha256);
+  const CopyState state = probe_copy(store_, retained, base, damage);
+  if (state == CopyState::kIntact || state == CopyState::kUnreadable) return;
+  if (state == CopyState::kCorrupt) remove_corrupt_base(retained);
+  const ObjectDescriptor visible = describe_visible_file(base);
+  if (probe_copy(store_, visible, base, damage) == CopyState::kIntact)
+    record_damage(damage, visible.key, copy_object(store_, visible, retained, base.size_bytes));
+}
+
+// The size in a delta's manifest may be wrong, so only the hash of the whole object proves corruption.
+void BaseStore::remove_corrupt_base(const ObjectDescriptor& retained) const {
+  if (compute_streamed_sha256([&](const ByteSink& sink) { store_.read_object(retained, sink); }) !=
+      retained.sha256)
+    store_.remove_object(retained.key);
+}
+
+void BaseStore::find_damage(const BaseFile& base, BaseDamage& damage) const {
+  const ObjectDescriptor retained = describe_retained_base(base.sequence, base.sha256);
+  for (const ObjectDescriptor& copy : list_copies(base)) {
+    const CopyCheck check = check_copy(store_, copy, base.size_bytes);
+    if (check.state == CopyState::kIntact) return;
+    if (check.state == CopyState::kCorrupt && copy == retained) return remove_corrupt_base(retained);
+    record_damage(damage, copy.key, check);
+  }
+}
+
+std::vector<BaseKey> BaseStore::list_bases() const {
+  std::vector<BaseKey> keys;
+  for (const std::string& label : store_.list_children(format_stream_key())) {
+    if (std::optional<BaseKey> key = parse_base_label(stream_, label)) keys.push_back(*std::move(key));
+  }
+  return keys;
+}
+
+void BaseStore::remove_base(const BaseKey& key) const {
+  store_.remove_object(describe_retained_base(key.sequence, key.sha256).key);
+}
+
+bool BaseStore::restore_visible_file(const BaseFile& base) const {
+  const ObjectDescriptor retained = describe_retained_base(base.sequence, base.sha256);
+  if (probe_copy(store_, retained, base, {}) != CopyState::kIntact) return false;
+  const CopyState state = copy_object(store_, retained, describe_visible_file(base), base.size_bytes).state;
+  if (state == CopyState::kCorrupt) remove_corrupt_base(retained);
+  return state == CopyState::kIntact;
+}
+
+std::string BaseStore::format_stream_key() const {
+  return Path(describe_retained_base(0, {}).key).parent_path().parent_path();
+}
+
+ObjectDescriptor BaseStore::describe_retained_base(std::uint64_t sequence, const Sha256Digest& sha256) const {
+  return {format_base_key(visible_prefix_, stream_, format_base_label(sequence, sha256)), sha256};
+}
+
+ObjectDescriptor BaseStore::describe_visible_file(const BaseFile& base) const {
+  return {format_object_key(visible_prefix_, stream_, base.sequence, base.name), base.sha256,
+          base.is_directory};
+}
+
+std::vector<ObjectDescriptor> BaseStore::list_copies(const BaseFile& base) const {
+  std::vector copies{describe_retained_base(base.sequence, base.sha256)};
+  if (visible_prefix_ == kInboxPrefix)
+    copies.push_back({format_inbox_link_key(create_base_key(stream_, base)), base.sha256, base.is_directory});
+  copies.push_back(describe_visible_file(base));
+  return copies;
+}
+
+}  // namespace obt

@@ -1,0 +1,34 @@
+// A gateway's part in the life of the bases of deltas. docs/compression.md describes it.
+#pragma once
+
+#include "custody/custody_agent.h"
+#include "publication/publisher.h"
+#include "push/bases/base_collector.h"
+#include "push/bases/base_confirmer.h"
+#include "push/bases/base_tracker.h"
+#include "push/bases/checkpoint_restorer.h"
+
+namespace obt {
+
+class GatewayBases {
+ public:
+  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, StatusPublisher& statuses,
+               FailureDetector& failures, DecommissionList& decommissions,
+               const BaseConfirmer::HistoryPredicate& is_history_known,
+               const std::function<bool()>& is_catalog_current);
+
+  void handle_outcome(const PublicationOutcome& outcome);
+  void handle_missing_base(CustodyEntry& entry) { tracker_.handle_missing_base(entry); }
+  void send_requests(NodeId orbital_node);  // The node is in contact.
+  std::optional<Reason> find_wait_reason(const CustodyEntry& entry) const {
+    return tracker_.find_wait_reason(entry);
+  }
+
+ private:
+  BaseTracker tracker_;
+  BaseConfirmer confirmer_;
+  BaseCollector collector_;
+  CheckpointRestorer restorer_;
+};
+
+}  // namespace obt
