@@ -55,6 +55,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/stream"
         - {name: node, in: query, schema: {type: string}, description: The destination; required on an archive node.}
+        - {name: prefix, in: query, schema: {type: string, example: corpus/}, description: The shard appears under its name without this prefix; by default under its last component.}
         - $ref: "#/components/parameters/deadline"
         - $ref: "#/components/parameters/if_infeasible"
         - $ref: "#/components/parameters/priority"
@@ -171,10 +172,11 @@ paths:
     parameters: *id_parameter
     get:
       summary: The stored bytes of a visible file or of a complete failed push, or a directory's tar archive. Compare them with `sha256`.
-      description: "For a visible file, a `Range` header may select one range, such as `bytes=1000-`."
+      description: "For a visible file, a `Range` header may select one range, such as `bytes=1000-`. `If-Range` and `If-Match` take the ETag, which is the quoted `sha256`."
       responses:
         "200": {description: The bytes, content: {application/octet-stream: {}}}
         "206": {description: The range, content: {application/octet-stream: {}}}
+        "412": {description: "`If-Match` names other content."}
         "416": {description: The range starts after the end of the file.}
         default: *error
   /v1/transfers/{id}/delete:
@@ -184,15 +186,16 @@ paths:
       responses: *transfer_responses
   /v1/prune:
     post:
-      summary: Delete the files that both `keep` and `older_than` allow. At least one of the two is required.
+      summary: Delete the files that both `keep` and `older_than` allow. At least one of the two is required, or `vanished`. No parameter may be empty.
       parameters:
         - $ref: "#/components/parameters/node_filter"
         - $ref: "#/components/parameters/stream_filter"
         - {name: keep, in: query, schema: {type: integer, default: 1}, description: The newest files of each stream to keep.}
-        - {name: older_than, in: query, schema: {type: string, example: 30d}}
+        - {name: older_than, in: query, schema: {type: string, example: 30d}, description: It needs a unit.}
+        - {name: vanished, in: query, schema: {type: boolean}, description: Record the files that the store lacks as deleted.}
         - {name: dry_run, in: query, schema: {type: boolean}}
       responses:
-        "200": {description: "`file_count`, their `size_bytes`, and the first 10,000 `files`."}
+        "200": {description: "`file_count`, their `size_bytes`, the first 10,000 `files`, and the cutoff `published_before`."}
         default: *error
   /v1/archive/accept:
     post:
@@ -382,6 +385,7 @@ components:
         direction: {type: string, enum: [push, pull]}
         stream: {type: string}
         name: {type: string}
+        prefix: {type: string, description: The part of a pull's name that its path omits; only if it was requested.}
         size_bytes: {type: integer, format: int64, nullable: true, description: Null until the archive answers a pull.}
         sha256: {type: string, nullable: true, description: Null until the content is known.}
         state: {type: string, enum: [queued, active, failed, visible, refused, abandoned, recovered]}

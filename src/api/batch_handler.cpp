@@ -1,11 +1,13 @@
 // Submits many small transfers in order, so that they share disk syncs instead of waiting for one each.
 #include "api/submission_steps.h"
 #include "content/containers/input_stream.h"
+#include "core/parallel_jobs.h"
 
 namespace obt {
 namespace {
 
 constexpr std::uint64_t kMaximumBatchBodyBytes = 8 * kMebibyte;
+constexpr int kLookupThreadCount = 32;  // A lookup's time is the latency of the store.
 
 struct BatchItem {
   Submission submission;
@@ -42,7 +44,7 @@ class ReplyList {
 BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   std::erase_if(parameters, [](const auto& parameter) { return parameter.second.empty(); });
   check_parameter_names(parameters,
-                        list_submission_parameters({"direction", "directory", "content", "node"}));
+                        list_submission_parameters({"direction", "directory", "content", "node", "prefix"}));
   BatchItem item{.submission = parse_submission(parameters)};
   validate_stream_name(item.submission.stream);
   if (parse_parameter(parameters, "direction", parse_enum<Direction, kDirectionNames>) == Direction::kPush) {
@@ -101,7 +103,12 @@ bool submit_item(const ApiCall& call, const BatchItem& item, const std::shared_p
 }  // namespace
 
 HttpResponse submit_batch(const ApiCall& call) {
-  const std::vector<BatchItem> items = parse_items(call);
+  std::vector<BatchItem> items = parse_items(call);
+  const auto prepare_item = [&](std::size_t index) {
+    if (!items[index].content) prepare_pull(call, items[index].submission);
+  };
+  run_parallel_jobs(items.size(), prepare_item,
+                    call.node.get_self().role == Role::kArchive ? kLookupThreadCount : 1);
   const auto replies = std::make_shared<ReplyList>();
   const auto wait_for_replies = [&] {
     auto statuses = call.node.call_engine<std::vector<TransferStatus>>(

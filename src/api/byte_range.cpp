@@ -1,6 +1,8 @@
 #include "api/byte_range.h"
 
+#include <algorithm>
 #include <charconv>
+#include <ranges>
 
 #include "config/text_values.h"
 
@@ -16,6 +18,13 @@ std::optional<std::uint64_t> parse_offset(std::string_view text) {
 }
 
 }  // namespace
+
+bool satisfies_if_match(const RangeHeaders& headers, std::string_view entity_tag) {
+  return headers.if_match.empty() || headers.if_match == "*" ||
+         std::ranges::any_of(std::views::split(headers.if_match, ','), [&](const auto& tag) {
+           return trim_whitespace({tag.begin(), tag.end()}) == entity_tag;
+         });
+}
 
 std::optional<Range> parse_range_header(std::string_view header, std::uint64_t size_bytes) {
   constexpr std::string_view kUnit = "bytes=";

@@ -133,7 +133,10 @@ ContactPlan ApiClient::get_plan() {
 }
 
 void ApiClient::download_content(const std::string& id, std::uint64_t offset, const ByteSink& sink) {
-  perform_call({.target = {get_transfer_path(id) + "/content"}, .sink = sink, .response_offset = offset});
+  perform_call({.target = {get_transfer_path(id) + "/content"},
+                .sink = sink,
+                .response_offset = offset,
+                .stall_timeout = kResponseTimeout});
 }
 
 }  // namespace obt

@@ -8,7 +8,7 @@
 namespace obt {
 namespace {
 
-constexpr unsigned kPartialContent = 206;
+constexpr unsigned kPreconditionFailed = 412;
 constexpr unsigned kRangeNotSatisfiable = 416;
 
 enum class FileState { kVisible, kRecovered, kDeleted };
@@ -123,7 +123,13 @@ HttpResponse download_content(const ApiCall& call) {
   }
   const TransferStatus file = get_existing_file(call);
   const std::uint64_t size_bytes = file.content->size_bytes;
-  const std::optional<Range> requested_range = parse_range_header(call.request.range, size_bytes);
+  const std::string entity_tag = '"' + format_hex(file.content->sha256) + '"';
+  const RangeHeaders& headers = call.request.range_headers;
+  if (!satisfies_if_match(headers, entity_tag))
+    return make_json_response({{"error", "If-Match does not name ETag " + entity_tag}}, kPreconditionFailed);
+  const std::optional<Range> requested_range = headers.if_range.empty() || headers.if_range == entity_tag
+                                                   ? parse_range_header(headers.range, size_bytes)
+                                                   : std::nullopt;
   if (requested_range && requested_range->empty()) {
     response = make_json_response({{"error", fmt::format("the range is outside size_bytes={}", size_bytes)}},
                                   kRangeNotSatisfiable);
@@ -131,7 +137,7 @@ HttpResponse download_content(const ApiCall& call) {
     return response;
   }
   const Range range = requested_range.value_or(Range{0, size_bytes});
-  response.headers = {{"Accept-Ranges", "bytes"}, {"ETag", '"' + format_hex(file.content->sha256) + '"'}};
+  response.headers = {{"Accept-Ranges", "bytes"}, {"ETag", entity_tag}};
   if (requested_range) {
     response.status = kPartialContent;
     response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range.begin, range.end - 1, size_bytes);
@@ -175,20 +181,23 @@ HttpResponse delete_file(const ApiCall& call) {
 }
 
 HttpResponse prune_files(const ApiCall& call) {
-  if (!call.query.contains("keep") && !call.query.contains("older_than"))
-    throw Error(ErrorCode::kInvalidArgument, "a retention rule needs keep, older_than or both");
+  if (const std::string& name = call.request.target.empty_parameter; !name.empty())
+    throw Error(ErrorCode::kInvalidArgument, "parameter '{}' is empty", name);
+  const bool selects_vanished = get_boolean_parameter(call.query, "vanished");
+  if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
+    throw Error(ErrorCode::kInvalidArgument,
+                "a retention rule needs keep, older_than or both; or vanished alone");
   RetentionRule rule;
   rule.kept_count = get_integer_parameter(call.query, "keep", rule.kept_count);
   if (call.query.contains("older_than"))
-    rule.published_before =
-        call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_duration);
+    rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
   const CatalogQuery query = parse_file_query(call);
   const PublishedFiles published_files = call.get_published_files();
   std::vector<TransferStatus> listed_files;
   std::uint64_t file_count = 0;
   std::uint64_t size_bytes = 0;
-  published_files.visit_expired_files(query, rule, [&](std::vector<TransferStatus> files) {
+  const auto delete_batch = [&](std::vector<TransferStatus> files) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     if (!is_dry_run) published_files.delete_files(files);
     for (TransferStatus& file : files) {
@@ -196,8 +205,14 @@ HttpResponse prune_files(const ApiCall& call) {
       size_bytes += file.content->size_bytes;
       if (++file_count <= kDefaultPageSize) listed_files.push_back(std::move(file));
     }
-  });
+  };
+  if (selects_vanished) {
+    published_files.visit_vanished_files(query, delete_batch);
+  } else {
+    published_files.visit_expired_files(query, rule, delete_batch);
+  }
   JsonWriter document;
+  if (rule.published_before) document.add_field("published_before", rule.published_before);
   document.add_field("dry_run", is_dry_run);
   document.add_field("file_count", file_count);
   document.add_field("size_bytes", size_bytes);

@@ -22,6 +22,7 @@ struct CallState {
   std::string response_body;
   std::exception_ptr exception;  // An exception must not propagate through libcurl.
   MonotonicTime activity_time = std::chrono::steady_clock::now();
+  std::uint64_t skipped_bytes = 0;
 
   bool is_stalled() const { return std::chrono::steady_clock::now() - activity_time > call.stall_timeout; }
 };
@@ -44,7 +45,12 @@ std::size_t read_request_body(char* data, std::size_t, std::size_t size, CallSta
 std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallState* state) {
   try {
     if (state->call.sink && get_response_status(state->handle) / 100 == 2) {
-      state->call.sink(as_bytes({data, size}));
+      // A proxy may ignore the Range header, and send the body from its start.
+      const std::uint64_t repeated_bytes =
+          get_response_status(state->handle) == kPartialContent ? 0 : state->call.response_offset;
+      const std::size_t skipped_bytes = std::min<std::uint64_t>(size, repeated_bytes - state->skipped_bytes);
+      state->skipped_bytes += skipped_bytes;
+      state->call.sink(as_bytes({data, size}).subspan(skipped_bytes));
     } else {
       state->response_body.append(data, size);
     }
@@ -119,7 +125,8 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
-  curl_easy_setopt(handle, CURLOPT_RESUME_FROM_LARGE, static_cast<curl_off_t>(call.response_offset));
+  if (call.response_offset > 0)
+    curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", call.response_offset).c_str());
   if (call.source) configure_upload(handle, call.body_bytes, headers.get());
 
   const CURLcode result = curl_easy_perform(handle);

@@ -126,13 +126,15 @@ class Exchange {
     needs_continue_ = !is_http_1_0() && beast::iequals(header[http::field::expect], "100-continue");
     check_body_encoding();
     if (!parser_.chunked()) remaining_bytes_ = parser_.content_length().value_or(0);
-    return {.method = is_head_request() ? "GET" : std::string(header.method_string()),
-            .target = parse_target(std::string(header.target())),
-            .authorization = std::string(header[http::field::authorization]),
-            .range = std::string(header[http::field::range]),
-            .body_bytes = remaining_bytes_,
-            .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
-            .is_connected = [this] { return stream_.is_connected(); }};
+    return {
+        .method = is_head_request() ? "GET" : std::string(header.method_string()),
+        .target = parse_target(std::string(header.target())),
+        .authorization = std::string(header[http::field::authorization]),
+        .range_headers = {std::string(header[http::field::range]), std::string(header[http::field::if_range]),
+                          std::string(header[http::field::if_match])},
+        .body_bytes = remaining_bytes_,
+        .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
+        .is_connected = [this] { return stream_.is_connected(); }};
   }
 
   bool write_response(HttpResponse response) {

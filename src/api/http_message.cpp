@@ -38,7 +38,10 @@ HttpTarget parse_target(std::string_view text) {
   std::getline(stream, target.path, '?');
   for (std::string parameter; std::getline(stream, parameter, '&');) {
     const std::size_t equals_index = parameter.find('=');
-    if (equals_index == std::string::npos || equals_index + 1 == parameter.size()) continue;
+    if (equals_index == std::string::npos || equals_index + 1 == parameter.size()) {
+      if (!parameter.empty()) target.empty_parameter = decode_component(parameter.substr(0, equals_index));
+      continue;
+    }
     target.query[decode_component(parameter.substr(0, equals_index))] =
         decode_component(parameter.substr(equals_index + 1));
   }

@@ -10,11 +10,14 @@
 
 namespace obt {
 
+inline constexpr unsigned kPartialContent = 206;
+
 using QueryParameters = std::map<std::string, std::string>;
 
 struct HttpTarget {
   std::string path;  // Not percent-encoded: paths hold only fixed words and transfer ids.
   QueryParameters query;
+  std::string empty_parameter;  // The name of a parameter that `query` omits because it has no value.
 };
 
 std::string format_target(const HttpTarget& target);  // Omits parameters whose value is empty.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "api/byte_range.h"
 #include "api/http_message.h"
 #include "platform/file_descriptor.h"
 #include "platform/system_event_loop.h"
@@ -15,7 +16,7 @@ struct HttpRequest {
   std::string method;
   HttpTarget target;
   std::string authorization;
-  std::string range;                        // The Range header.
+  RangeHeaders range_headers;
   std::optional<std::uint64_t> body_bytes;  // nullopt for a chunked body.
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
   ByteSource read_body;

@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "manifest/restore_path.h"
+
 namespace obt {
 namespace {
 
@@ -52,6 +54,7 @@ std::vector<std::string_view> list_submission_parameters(std::vector<std::string
 QueryParameters format_submission(const Submission& submission) {
   return {{"stream", submission.stream},
           {"name", submission.name},
+          {"prefix", submission.name.substr(0, submission.prefix_bytes)},
           {"directory", submission.is_directory ? "true" : ""},
           {"deadline", submission.deadline ? format_time(*submission.deadline) : ""},
           {"if_infeasible",
@@ -67,6 +70,15 @@ Submission parse_submission(const QueryParameters& query) {
                         .priority = get_integer_parameter<std::int32_t>(query, "priority", 0),
                         .idempotency_key = get_parameter(query, "idempotency_key")};
   reject_reserved_name(submission.stream);
+  if (const std::string prefix = get_parameter(query, "prefix"); !prefix.empty()) {
+    if (!prefix.ends_with('/') || !submission.name.starts_with(prefix) ||
+        parse_restore_path(submission.name)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "prefix='{}' must end with '/', and name='{}' must be a shard below it", prefix,
+                  submission.name);
+    }
+    submission.prefix_bytes = prefix.size();
+  }
   if (query.contains("deadline")) submission.deadline = parse_parameter(query, "deadline", parse_time);
   if (query.contains("if_infeasible")) {
     submission.if_infeasible =

@@ -72,8 +72,9 @@ HttpResponse push_file(const ApiCall& call) {
 }
 
 HttpResponse pull_shard(const ApiCall& call) {
-  const Submission submission = parse_submission(call.query);
+  Submission submission = parse_submission(call.query);
   const NodeId destination = get_pull_destination(call);
+  prepare_pull(call, submission);
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   const auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
     engine.submit_pull(destination, submission, callbacks...);
@@ -85,6 +86,9 @@ HttpResponse pull_shard(const ApiCall& call) {
 HttpResponse put_shard(const ApiCall& call) {
   const std::string object = get_required_parameter(call.query, "name");
   validate_object_name(object);
+  if (object.starts_with(kRestorePrefix))
+    throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
+                object, kRestorePrefix);
   const Content content =
       call.node.get_archive().put_shard({object, get_boolean_parameter(call.query, "directory"),
                                          call.request.read_body, count_encoder_threads()});

@@ -18,7 +18,42 @@ void check_same_submission(const TransferStatus& status, Direction direction, co
   if (status.name != submission.name && !is_resolved) throw_key_conflict(status, "name");
 }
 
+std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key) {
+  catalog.load_idempotency_key(key);
+  return catalog.find_by_idempotency_key(key);
+}
+
+// The pulls of one key form a list, in which each pull's key names its predecessor.
+void select_pull_key(const ApiCall& call, Submission& submission) {
+  std::optional<TransferStatus> last_pull;
+  std::string next_key = submission.idempotency_key;
+  while (auto pull = find_by_key(call.node.get_catalog(), next_key)) {
+    check_same_submission(*pull, Direction::kPull, submission);
+    submission.idempotency_key = std::exchange(next_key, "replaces/" + to_string(pull->id));
+    last_pull = std::move(pull);
+  }
+  if (!last_pull || !last_pull->content) return;
+  const std::optional<Content> shard = call.node.get_archive().find_shard(submission.name);
+  if (shard && shard->sha256 != last_pull->content->sha256) submission.idempotency_key = next_key;
+}
+
 }  // namespace
+
+void prepare_pull(const ApiCall& call, Submission& submission) {
+  validate_object_name(submission.name);
+  const bool is_gateway = call.node.get_self().role == Role::kArchive;
+  if (!submission.name.starts_with(kRestorePrefix)) {
+    if (is_gateway && !submission.idempotency_key.empty()) select_pull_key(call, submission);
+    return;
+  }
+  if (!submission.idempotency_key.empty() && find_by_key(call.node.get_catalog(), submission.idempotency_key))
+    return;
+  const std::optional<RestorePath> path = parse_restore_path(submission.name);
+  // Earlier releases stored shards below kRestorePrefix.
+  if (path ? is_gateway && !call.get_published_files().find_push(*path)
+           : !is_gateway || !call.node.get_archive().find_shard(submission.name))
+    throw Error(ErrorCode::kNotFound, "{}", explain_unknown_push(submission.name));
+}
 
 PushStart begin_push(const ApiCall& call, const Submission& submission) {
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);

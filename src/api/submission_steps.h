@@ -9,6 +9,9 @@ namespace obt {
 PushStart begin_push(const ApiCall& call, const Submission& submission);
 void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content);
+// Throws for a restore that names no push. On a gateway, it gives the repeated pull of a shard that has been
+// replaced since a new idempotency key.
+void prepare_pull(const ApiCall& call, Submission& submission);
 NodeId get_pull_destination(const ApiCall& call);
 
 // These throw kAlreadyExists if `status` is another transfer that has the submission's idempotency key.

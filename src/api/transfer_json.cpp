@@ -37,6 +37,7 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   transfer.add_field("direction", to_string(status.direction));
   transfer.add_field("stream", status.stream);
   transfer.add_field("name", status.name);
+  if (status.prefix_bytes > 0) transfer.add_field("prefix", status.name.substr(0, status.prefix_bytes));
   transfer.add_field("size_bytes", content ? std::optional(content->size_bytes) : std::nullopt);
   const bool has_sha256 =
       content && content->sha256 != Content().sha256;  // A refusal can precede the upload.

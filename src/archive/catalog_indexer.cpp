@@ -51,6 +51,11 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
   }
 }
 
+void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name) {
+  index_log(catalog, store, node_name, catalog.read_position(format_log_source(node_name)),
+            [](const TransferId&) {});
+}
+
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
                                std::shared_ptr<ObjectStore> store)
     : loop_(loop), problems_(problems), catalog_(catalog), store_(std::move(store)) {
@@ -78,8 +83,7 @@ void CatalogIndexer::start_indexing() {
   const auto index_all_logs = [this, rebuild_count = catalog_.get_rebuild_count(),
                                was_complete = is_complete()] {
     for (const std::string& name : store_->list_children(kRecordsKey))
-      index_log(catalog_, *store_, name, catalog_.read_position(format_log_source(name)),
-                [](const TransferId&) {});
+      index_new_records(catalog_, *store_, name);
     if (was_complete || rebuild_count != catalog_.get_rebuild_count()) return;
     files_.finish_deletions();
     catalog_.apply_change({.positions = {{kCompletionSource, 1}}});

@@ -9,6 +9,7 @@ namespace obt {
 // Adds the outcomes of the node's log, from batch `index` on, to the catalog. Blocks and throws Error.
 void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, std::uint64_t index,
                const std::function<void(const TransferId&)>& visitor);
+void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name);  // Blocks.
 
 class CatalogIndexer {
  public:

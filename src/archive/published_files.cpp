@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/catalog_indexer.h"
 #include "object_store/record_format.h"
 #include "status/status_text.h"
 
@@ -76,8 +77,12 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
     if (has_more) query.before = page.statuses.front().id;
     query.limit = std::min(2 * query.limit, kMaximumPageSize);
     mark_absent_files(page.statuses);
+    if (query.direction == Direction::kPush &&
+        std::ranges::any_of(page.statuses, &TransferStatus::is_deleted))
+      apply_new_deletions();  // Those of another gateway must not count as vanished.
     for (auto file = page.statuses.rbegin(); file != page.statuses.rend(); ++file) {
-      if (file->is_deleted && !is_deleted) ++skipped_count;
+      if (file->is_deleted && !is_deleted && !catalog_.read_status(file->id).value_or(*file).is_deleted)
+        ++skipped_count;
       if (file->is_deleted != is_deleted) continue;
       result.is_truncated = result.statuses.size() == limit;
       if (result.is_truncated) break;
@@ -106,6 +111,13 @@ void PublishedFiles::visit_stream(const CatalogStream& stream,
 std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery& query) const {
   std::vector<TransferStatus> latest_files;
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
+    if (const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
+        file && file->is_deleted) {
+      throw Error(ErrorCode::kNotFound,
+                  "the newest file, {}, has vanished from the store: copy it back, or run `obt prune "
+                  "--vanished` if it was deleted deliberately",
+                  file->path);
+    }
     visit_stream(stream, [&](std::vector<TransferStatus> files) {
       if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
         latest_files.push_back(std::move(files.front()));
@@ -127,6 +139,46 @@ std::vector<TransferId> PublishedFiles::list_absent_newest_files(const CatalogQu
     }
   }
   return ids;
+}
+
+std::optional<TransferStatus> PublishedFiles::find_newest_push(const CatalogStream& stream) const {
+  for (std::optional<TransferId> absent_id;; apply_new_deletions()) {
+    std::vector<TransferStatus> files = catalog_.list_files(stream, UINT64_MAX, 1);
+    if (files.empty()) return std::nullopt;
+    mark_absent_files(files);
+    if (!files[0].is_deleted || std::exchange(absent_id, files[0].id) == files[0].id) return files[0];
+  }
+}
+
+std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path) const {
+  if (path.sequence == 0) return std::nullopt;
+  index_new_records(catalog_, *store_, path.node_name);
+  const auto find_match = [&](std::uint64_t sequence, const std::set<TransferState>& states) {
+    const CatalogPage page = catalog_.list_statuses(
+        {path.node_name, Direction::kPush, path.stream, sequence, path.file_name, states, {}, {}, 1});
+    return page.statuses.empty() ? std::nullopt : std::optional(page.statuses.back());
+  };
+  // The pending pushes are read first, so that one which is published meanwhile is found either way.
+  const auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
+  std::optional<TransferStatus> file =
+      path.sequence ? find_match(*path.sequence, {})
+                    : find_newest_push({path.node_name, Direction::kPush, path.stream});
+  if (!file || (!path.file_name.empty() && path.file_name != file->name)) return pending_push;
+  mark_absent_files({&*file, 1});
+  return file;
+}
+
+void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction == Direction::kPush) apply_new_deletions();
+  query.limit = kMaximumBatchSize;
+  for (bool has_more = true; has_more;) {
+    CatalogPage page = catalog_.list_statuses(query);
+    has_more = page.is_truncated;
+    if (has_more) query.before = page.statuses.front().id;
+    mark_absent_files(page.statuses);
+    std::erase_if(page.statuses, std::not_fn(&TransferStatus::is_deleted));
+    if (!page.statuses.empty()) visitor(std::move(page.statuses));
+  }
 }
 
 void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,

@@ -1,6 +1,7 @@
 // The files that transfers have left in the archive or in an inbox: which still exist, and their deletion.
 #pragma once
 
+#include "manifest/restore_path.h"
 #include "object_store/object_store.h"
 #include "status/catalog.h"
 
@@ -27,7 +28,17 @@ class PublishedFiles {
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // The matches that exist, or with query.is_deleted the others.
   FilePage list_files(CatalogQuery query) const;
-  std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;  // One for each stream.
+  // One for each stream. Throws kNotFound if the newest push of a stream has vanished from the store.
+  std::vector<TransferStatus> list_latest_files(const CatalogQuery& query) const;
+  std::vector<CatalogStream> list_push_streams() const {
+    return catalog_.list_streams({.direction = Direction::kPush});
+  }
+  // The newest push whose deletion is not recorded. Its is_deleted is set if it has vanished.
+  std::optional<TransferStatus> find_newest_push(const CatalogStream& stream) const;
+  // The push that has or had `path`, or else a pending one that may get it. Reads the newest records first.
+  std::optional<TransferStatus> find_push(const RestorePath& path) const;
+  // Visits the files that are absent although no deletion is recorded.
+  void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
   // The files of each stream that are absent, and newer than all that exist.
   std::vector<TransferId> list_absent_newest_files(const CatalogQuery& query) const;
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,

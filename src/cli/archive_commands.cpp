@@ -14,6 +14,7 @@ struct PruneOptions {
   std::string selector;
   QueryParameters parameters;
   bool is_dry_run = false;
+  bool selects_vanished = false;
 };
 
 std::string format_deletions(const char* verb, const Json& files) {
@@ -43,14 +44,26 @@ ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
   QueryParameters query = parse_selector(session, options.selector, options.parameters);
   if (query.contains("sequence"))
     throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", options.selector));
-  if (query["keep"].empty() && query["older_than"].empty())
-    throw UsageError("a retention rule needs --keep, --older-than or both");
+  // "$NODE/$STREAM" with an unset variable must not widen the deletion.
+  if (query["stream"].empty() && !options.selector.empty() &&
+      (!query.contains("node") || options.selector.ends_with('/'))) {
+    throw UsageError(fmt::format(
+        "selector '{}' names no stream: write NODE for all of a node's streams, or nothing for all",
+        options.selector));
+  }
+  if ((query["keep"].empty() && query["older_than"].empty()) != options.selects_vanished)
+    throw UsageError("a retention rule needs --keep, --older-than or both; or --vanished alone");
+  if (options.selects_vanished) query["vanished"] = "true";
   if (options.is_dry_run) query["dry_run"] = "true";
   const Json result = session.client.post_json("/v1/prune", query);
   const char* verb = options.is_dry_run ? "would delete" : "deleted";
+  if (options.selects_vanished) verb = options.is_dry_run ? "vanished" : "recorded as deleted";
+  const std::string cutoff = result.contains("published_before")
+                                 ? ", published before " + result["published_before"].get<std::string>()
+                                 : "";
   session.print_result(result,
-                       fmt::format("{}{} {} files, {}\n", format_deletions(verb, result["files"]), verb,
-                                   result["file_count"].dump(), format_bytes(result["size_bytes"])));
+                       fmt::format("{}{} {} files, {}{}\n", format_deletions(verb, result["files"]), verb,
+                                   result["file_count"].dump(), format_bytes(result["size_bytes"]), cutoff));
   return ExitStatus::kSuccess;
 }
 
@@ -72,9 +85,11 @@ void register_prune(Command command) {
       .set_validator(parse_integer<std::uint64_t>);
   command
       .add_option("--older-than", &options.parameters["older_than"],
-                  "Delete only files that have been visible for this long")
+                  "Delete only files that have been visible for this long, such as 30d")
       .set_value_name("DURATION")
-      .set_validator(parse_duration);
+      .set_validator(parse_age);
+  command.add_flag("--vanished", &options.selects_vanished,
+                   "Record that the files which the store lacks were deleted deliberately");
   command.add_flag("--dry-run", &options.is_dry_run, "List the files without deleting them");
   command.set_footer("Example: obt prune sat-01/checkpoints --keep 10 --older-than 30d --node archive-1");
 }

@@ -48,6 +48,9 @@ std::string check_option_value(const std::string& value) {
   return value.starts_with("--") ? "expected a value before " + value : "";
 }
 
+// An empty value is usually an unset shell variable. As an absent filter, it would select everything.
+std::string check_not_empty(const std::string& value) { return value.empty() ? "the value is empty" : ""; }
+
 // `validate` may rewrite the value, and rejects it with an Error.
 CLI::Validator create_validator(const std::function<void(std::string&)>& validate) {
   const auto get_error_message = [validate](std::string& value) -> std::string {
@@ -115,6 +118,7 @@ Option Command::add_option(const std::string& name, OptionTarget target, const s
   option->transform(create_validator([target](std::string& text) {
     std::visit([&](const auto* value) { normalize_value(value, text); }, target);
   }));
+  option->check(check_not_empty);
   if (name.starts_with('-')) option->check(check_option_value);
   return Option(*option);
 }

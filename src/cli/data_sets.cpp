@@ -91,6 +91,7 @@ Json pull_data_set(ClientSession& session, const Submission& submission, const J
          ++index) {
       Submission item = submission;
       item.name = shards[index]["object"];
+      item.prefix_bytes = submission.name.size();
       if (!item.idempotency_key.empty())
         item.idempotency_key += '/' + format_hex(compute_sha256(as_bytes(item.name)));
       items.push_back(ApiClient::format_batch_pull(item, node_name));

@@ -20,12 +20,12 @@ constexpr int kUnpackingThreadCount = 32;  // The file system commits concurrent
 constexpr Duration kReconnectInterval = 500ms;
 constexpr Duration kReconnectTimeout = 60s;
 
-// Holds a download until it is complete. A later run for the same content and destination finds it again.
+// Holds a download until it is complete. A later run for the same destination finds it again.
 // SIGINT, SIGTERM and SIGHUP take effect only after its destruction.
 class DownloadDirectory {
  public:
   DownloadDirectory(const Path& destination, const std::string& sha256) {
-    const Sha256Digest digest = compute_sha256(as_bytes(destination.filename().native() + sha256));
+    const Sha256Digest digest = compute_sha256(as_bytes(destination.filename().native()));
     path_ = destination.parent_path() / (".obt-get-" + format_hex(ByteView(digest).first(8)));
     const bool is_new = mkdir(path_.c_str(), S_IRWXU) == 0;
     if (!is_new && errno != EEXIST) {
@@ -35,6 +35,11 @@ class DownloadDirectory {
     if (struct stat status{}; !is_new && (lstat(path_.c_str(), &status) != 0 || status.st_uid != geteuid()))
       throw Error(ErrorCode::kAlreadyExists, "{} belongs to another user: delete it first", path_.string());
     lock_.emplace(acquire_lock_file(path_ / "lock"));
+    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+      const Path name = entry.path().filename();
+      if (name != "lock" && name != sha256)
+        std::filesystem::remove_all(entry);  // Such as an earlier `latest`.
+    }
   }
   ~DownloadDirectory() {
     lock_.reset();  // NFS cannot remove a directory that has an open file.
@@ -156,12 +161,11 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   std::filesystem::create_directories(directory);
   DownloadDirectory staging(directory / destination.filename(), transfer["sha256"]);
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
-  Path staged_path = staging.get_path() / "content";
+  Path staged_path = staging.get_path() / transfer["sha256"].get<std::string>();
   complete_file(client, transfer, staging, staged_path);
   client.set_cancellation_check([] { return false; });
   if (transfer["is_directory"] == true) {
     const Path tar_path = std::exchange(staged_path, staging.get_path() / "unpacked");
-    file_system.remove_path(staged_path);
     const std::vector<BlockingJob> jobs = begin_unpacking(file_system, tar_path, staged_path);
     run_parallel_jobs(
         jobs.size(), [&](std::size_t index) { jobs[index](); }, kUnpackingThreadCount);

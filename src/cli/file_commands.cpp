@@ -84,7 +84,7 @@ ExitStatus run_get(ClientSession& session, const FileOptions& options) {
     download_to_standard_output(session.client, file);
     return ExitStatus::kSuccess;
   }
-  const std::string name = get_file_name(file);
+  const std::string name = Path(get_file_name(file)).filename();
   validate_file_name(name);
   const bool is_parent =
       !options.destination.has_filename() || std::filesystem::is_directory(options.destination);
@@ -151,9 +151,12 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
     if (page["truncated"] != true) break;
     page_options.filters["before"] = page["next_before"];
   }
-  if (absent_count > 0) {
+  // Users delete inbox files themselves, to free their space.
+  const bool has_vanished_files = absent_count > 0 && session.node.role == Role::kArchive;
+  if (has_vanished_files) {
     fmt::print(stderr,
-               "obt: {} published files are gone without `obt rm`; `obt ls --state deleted` lists them\n",
+               "obt: {} published files have vanished without `obt rm`. `obt prune --vanished --dry-run` "
+               "lists them; without --dry-run, it records their deletion as deliberate.\n",
                absent_count);
   }
   if (verified_count + failed_count == 0 && !options.selector.empty()) {
@@ -164,8 +167,9 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
                         {"failed_count", failed_count},
                         {"absent_count", absent_count},
                         {"files", results}},
-                       fmt::format("{} verified, {} failed\n", verified_count, failed_count));
-  return failed_count == 0 ? ExitStatus::kSuccess : ExitStatus::kError;
+                       fmt::format("{} verified, {} failed{}\n", verified_count, failed_count,
+                                   has_vanished_files ? fmt::format(", {} vanished", absent_count) : ""));
+  return failed_count == 0 && !has_vanished_files ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
 void register_ls(Command command) {
@@ -200,8 +204,9 @@ void register_verify(Command command) {
   command.add_option("--jobs", &options.job_count, "Files to verify at a time")
       .set_range(1, 256)
       .show_default();
-  command.set_footer(
-      fmt::format("{}The exit status is 1 if any file is corrupt or unreadable.", kSelectorHelp));
+  command.set_footer(fmt::format(
+      "{}The exit status is 1 if any file is corrupt, unreadable or has vanished from the archive.",
+      kSelectorHelp));
 }
 
 }  // namespace

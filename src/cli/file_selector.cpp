@@ -27,11 +27,21 @@ QueryParameters parse_selector(const ClientSession& session, const std::string& 
                                QueryParameters filters) {
   constexpr std::array kComponentNames = {"node", "stream", "sequence", "name"};
   std::size_t index = session.node.role == Role::kOrbital ? 1 : 0;
+  QueryParameters components;
   for (const Path& component : remove_root(session, selector).relative_path()) {
     if (component.empty() || component == ".") continue;
-    if (index == kComponentNames.size())
+    if (index < kComponentNames.size()) {
+      components[kComponentNames.at(index++)] = component;
+    } else if (session.node.role == Role::kOrbital) {
+      components["name"] += '/' + component.native();
+    } else {
       throw UsageError(fmt::format("selector '{}' has components after NAME", selector));
-    filters[kComponentNames.at(index++)] = component;
+    }
+  }
+  for (const auto& [name, value] : components) {
+    if (!filters[name].empty() && filters[name] != value)
+      throw UsageError(fmt::format("selector '{}' contradicts --{} {}", selector, name, filters[name]));
+    filters[name] = value;
   }
   return filters;
 }
@@ -45,8 +55,9 @@ std::string resolve_transfer_id(ClientSession& session, const std::string& selec
               files.empty() ? "no" : "more than one", session.node.name);
 }
 
-// A pull is published under the last component of its object name.
-std::string get_file_name(const Json& file) { return Path(file["name"].get<std::string>()).filename(); }
+std::string get_file_name(const Json& file) {
+  return remove_object_prefix(file["name"], file.value("prefix", "").size());
+}
 
 std::string format_selector(const Json& file) {
   if (file["state"] == "recovered") return file["path"];

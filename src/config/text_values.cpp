@@ -246,11 +246,16 @@ std::string format_time(WallTime time) {
 }
 
 Duration parse_duration(std::string_view text) {
-  static const UnitTable units = {{"", 1},         {"ms", 1e-3},    {"s", 1},       {"sec", 1},
-                                  {"second", 1},   {"seconds", 1},  {"m", 60},      {"min", 60},
-                                  {"minute", 60},  {"minutes", 60}, {"h", 3600},    {"hour", 3600},
-                                  {"hours", 3600}, {"d", 86400},    {"day", 86400}, {"days", 86400}};
+  static const UnitTable units = {{"", 1},         {"ms", 1e-3},     {"s", 1},         {"sec", 1},
+                                  {"second", 1},   {"seconds", 1},   {"m", 60},        {"min", 60},
+                                  {"minute", 60},  {"minutes", 60},  {"h", 3600},      {"hour", 3600},
+                                  {"hours", 3600}, {"d", 86400},     {"day", 86400},   {"days", 86400},
+                                  {"w", 604800},   {"week", 604800}, {"weeks", 604800}};
   std::string_view remaining = trim_whitespace(text);
+  if (std::string_view unit = remaining;
+      consume_number(unit) && trim_whitespace(unit.substr(0, unit.find_first_of("0123456789"))) == "M")
+    throw Error(ErrorCode::kInvalidArgument,
+                "'{}' could mean minutes or months: write min, or days such as 30d", text);
   const bool ends_with_unit =
       !remaining.empty() && std::isalpha(static_cast<unsigned char>(remaining.back()));
   std::optional<double> seconds = consume_quantity(remaining, units);
@@ -263,6 +268,14 @@ Duration parse_duration(std::string_view text) {
                 "'{}' is not a duration of 0 to 50 years, such as 90, 250ms, 15m, 2h30m or 7d", text);
   }
   return from_seconds(*seconds);
+}
+
+Duration parse_age(std::string_view text) {
+  const Duration age = parse_duration(text);
+  if (age > 0s && std::isalpha(static_cast<unsigned char>(trim_whitespace(text).back())) == 0)
+    throw Error(ErrorCode::kInvalidArgument, "'{0}' has no unit: write {0}d for days, or {0}s for seconds",
+                text);
+  return age;
 }
 
 std::uint64_t parse_byte_size(std::string_view text) {

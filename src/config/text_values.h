@@ -37,8 +37,11 @@ BitRate convert_mbps(double mbps);  // Rejects a rate outside 0 to 1 Tbit/s.
 WallTime parse_time(std::string_view text);
 // "2027-01-08T12:01:00.250Z": 3, 6 or 9 decimal digits, as many as represent `time` exactly.
 std::string format_time(WallTime time);
-// Plain seconds, or terms with the units ms, s, m, h and d: "90", "1.5h", "2h30m", "3 hours". Not negative.
+// Plain seconds, or terms with the units ms, s, m, h, d and w: "90", "1.5h", "2h30m", "3 hours". Not
+// negative.
 Duration parse_duration(std::string_view text);
+// The age from which files are deleted: a duration that must have a unit.
+Duration parse_age(std::string_view text);
 // Plain bytes, or a number with a decimal or binary unit: "4096", "2.5e9", "40GB", "64 KiB".
 std::uint64_t parse_byte_size(std::string_view text);
 

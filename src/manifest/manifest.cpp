@@ -133,8 +133,10 @@ void validate_manifest(const Manifest& manifest) {
   validate_stream_name(manifest.stream);
   if (manifest.direction == Direction::kPull) {
     validate_object_name(manifest.name);
+    validate_object_name(manifest.get_file_name());
   } else {
     validate_file_name(manifest.name);
+    validate_file_name(manifest.get_file_name());
   }
   if (manifest.offered_base) validate_file_name(manifest.offered_base->name);
   if (manifest.predecessor == manifest.id) {

@@ -55,6 +55,12 @@ struct Content {
                        segment_bytes)
 };
 
+// The path below SEQUENCE/ at which `name` is published. A pull of a data set's shard has the length of the
+// data set's prefix in prefix_bytes. Any other transfer has 0, and is published under its last component.
+inline std::string remove_object_prefix(const std::string& name, std::uint32_t prefix_bytes) {
+  return name.substr(prefix_bytes > 0 && prefix_bytes < name.size() ? prefix_bytes : name.rfind('/') + 1);
+}
+
 // A push has one manifest, signed by its orbital node. A pull has two: the request, which has no content and
 // travels to the archive, and the archive's reply, which has the content and travels with the payload.
 struct Manifest {
@@ -64,7 +70,7 @@ struct Manifest {
   std::string stream;
   std::optional<TransferId> predecessor;
   bool is_first_since_boot = false;  // Unused, but signatures of version 1 cover it.
-  std::string name;  // Push: one path component. Pull: the object name, published under its last component.
+  std::string name;                  // Push: one path component. Pull: the object name.
   std::optional<Content> content;
   std::optional<WallTime> deadline;
   InfeasiblePolicy if_infeasible = InfeasiblePolicy::kQueue;
@@ -83,16 +89,19 @@ struct Manifest {
   Lineage lineage;     // It ends with the header of position.chain. Empty once that is known to be linked.
   bool abandons_predecessors = false;
   std::optional<BaseFile> offered_base;  // Of a pull's request: the reply may be a delta against this file.
+  std::uint32_t prefix_bytes = 0;        // See remove_object_prefix().
+  bool is_unknown_push = false;          // Of a restore's reply: no push has had that path, or may get it.
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
     return content && !content->origin.empty() ? content->origin : name;
   }
+  std::string get_file_name() const { return remove_object_prefix(name, prefix_bytes); }
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
-             position, base, lineage, abandons_predecessors, offered_base)
+             position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

@@ -16,6 +16,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                    *archive.get_object_store()),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
       indexer_(agent_.context.loop, agent_.context.problems, catalog_, archive.get_object_store()),
+      vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
+                      agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
                    catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_, indexer_),
       log_recovery_(agent_.context, archive_monitor_, catalog_, archive.get_object_store(),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/outcome_reconciler.h"
+#include "archive/vanished_file_monitor.h"
 #include "node/node_role.h"
 #include "pull/demand_table.h"
 #include "pull/source/pull_source.h"
@@ -98,6 +99,7 @@ class GatewayRole final : public TransferEndpoint {
   GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
                        agent_.ledger,  agent_.receiver, decommissions_};
   CatalogIndexer indexer_;
+  VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
   LogRecovery log_recovery_;
   OutcomeReconciler reconciler_;

@@ -6,6 +6,7 @@
 #include "config/text_file.h"
 #include "config/text_values.h"
 #include "core/file_operations.h"
+#include "node/data_permissions.h"
 #include "node/known_nodes.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
@@ -18,6 +19,7 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const NodeConfig& no
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
   claim_data_directory(file_system, node.data_directory, node.id, node.name);
+  restrict_data_directory(node);
   return lock;
 }
 

@@ -23,8 +23,14 @@ std::string format_base_key(std::string_view prefix, std::string_view stream, st
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name) {
   if (is_supply_stream(stream))
-    return format_base_key(prefix, Path(name).filename().native(), stream.substr(kSupplyStreamPrefix.size()));
-  return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, Path(name).filename().native());
+    return format_base_key(prefix, name, stream.substr(kSupplyStreamPrefix.size()));
+  return fmt::format("{}/{}/{:08}/{}", prefix, stream, sequence, name);
+}
+
+std::string get_object_name(const std::string& key) {
+  if (!key.starts_with("inbox/")) return Path(key).filename();
+  const std::size_t stream_end = key.find('/', key.find('/') + 1);
+  return key.substr(key.find('/', stream_end + 1) + 1);
 }
 
 std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,

@@ -12,7 +12,7 @@ namespace obt {
 
 class LogRegistry;
 
-// A key is path components joined by '/'. An object is the only child of its key's parent.
+// A key is path components joined by '/'. An object is alone in the directory above its name.
 struct ObjectDescriptor {
   std::string key;
   Sha256Digest sha256{};      // Zero if the key is unique and the content is not known in advance.
@@ -117,6 +117,8 @@ std::string format_base_key(std::string_view prefix, std::string_view stream, st
 // The key of a visible file. `prefix` is "objects/NODE" or "inbox".
 std::string format_object_key(std::string_view prefix, std::string_view stream, std::uint64_t sequence,
                               std::string_view name);
+// The NAME at the end of a key. Only in an inbox can it have several components.
+std::string get_object_name(const std::string& key);
 // The key of a superseded push.
 std::string format_recovered_key(std::string_view node_name, std::string_view stream, const TransferId& id,
                                  std::string_view name);

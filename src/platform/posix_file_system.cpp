@@ -149,7 +149,7 @@ class PosixFile final : public File {
 
 std::unique_ptr<File> PosixFileSystem::open_file(const Path& path, OpenMode mode, CacheMode cache_mode) {
   auto file = std::make_unique<PosixFile>(path, sync_delay_, get_open_flags(mode),
-                                          mode == OpenMode::kCreateExecutable ? 0777 : 0666);
+                                          mode == OpenMode::kCreateExecutable ? 0755 : 0644);
   if (cache_mode == CacheMode::kDirect) file->enable_direct_io();
   return file;
 }
@@ -182,8 +182,11 @@ std::vector<std::string> PosixFileSystem::list_directory(const Path& path) {
   return names;
 }
 
+// Other users may write to the new directory only if they may write to its parent.
 bool PosixFileSystem::create_directory(const Path& path) {
-  if (mkdir(path.c_str(), 0777) == 0) return true;
+  struct stat parent {};
+  stat(std::filesystem::absolute(path).parent_path().c_str(), &parent);  // mkdir() reports any error.
+  if (mkdir(path.c_str(), 0755 | (parent.st_mode & (S_IWGRP | S_IWOTH))) == 0) return true;
   if (errno == EEXIST) return false;
   throw_errno("create directory", path);
 }

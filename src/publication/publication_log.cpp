@@ -48,7 +48,7 @@ std::string format_decided_key(const std::string& node_name, const Manifest& man
                                std::uint64_t sequence) {
   if (sequence == 0) return format_recovered_key(node_name, manifest.stream, manifest.id, manifest.name);
   return format_object_key(manifest.direction == Direction::kPull ? "inbox" : "objects/" + node_name,
-                           manifest.stream, sequence, manifest.name);
+                           manifest.stream, sequence, manifest.get_file_name());
 }
 
 std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std::string& node_name,

@@ -1,5 +1,7 @@
 #include "pull/reply_table.h"
 
+#include "manifest/restore_path.h"
+
 namespace obt {
 
 ReplyTable::ReplyTable(NodeContext& context, Ledger& ledger, BundleReceiver& receiver)
@@ -36,7 +38,10 @@ std::optional<Reason> ReplyTable::find_missing_object_reason(const CustodyEntry&
   if (reply == nullptr || reply->state != TransferState::kFailed || entry.find_content() != nullptr)
     return std::nullopt;
   return Reason{ReasonCode::kObjectMissing,
-                fmt::format("the object \"{}\" does not exist in the archive", reply->name)};
+                fmt::format("the object \"{}\" does not exist in the archive{}", reply->name,
+                            parse_restore_path(reply->name)
+                                ? "; abandon the pull, and pull a file that `obt ls` lists there"
+                                : "")};
 }
 
 }  // namespace obt

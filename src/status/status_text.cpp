@@ -13,7 +13,8 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .content = manifest.content,
           .priority = manifest.priority,
           .deadline = manifest.deadline,
-          .position = manifest.position};
+          .position = manifest.position,
+          .prefix_bytes = manifest.prefix_bytes};
 }
 
 TransferStatus describe_outcome(const PublicationOutcome& outcome) {
@@ -73,7 +74,7 @@ std::string format_file_key(const TransferStatus& status) {
   if (status.state == TransferState::kRecovered)
     return format_recovered_key(status.node_name, status.stream, status.id, status.name);
   return format_object_key(status.direction == Direction::kPush ? "objects/" + status.node_name : "inbox",
-                           status.stream, status.sequence, status.name);
+                           status.stream, status.sequence, get_file_name(status));
 }
 
 std::string format_visible_path(const ClusterConfig& cluster, const TransferStatus& status) {

@@ -9,7 +9,8 @@ class PushWriter;
 
 struct Submission {
   std::string stream;
-  std::string name;  // The file name of a push, or the object name of a pull.
+  std::string name;                // The file name of a push, or the object name of a pull.
+  std::uint32_t prefix_bytes = 0;  // As in Manifest.
   bool is_directory = false;
   std::optional<std::uint64_t> size_bytes;  // Of a push; nullopt for standard input.
   std::optional<WallTime> deadline;

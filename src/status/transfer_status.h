@@ -41,12 +41,13 @@ struct TransferStatus {
   bool is_deleted = false;  // A user has deleted the published file, or has abandoned the missing one.
   ChainPosition position;
   bool is_order_unproven = false;
+  std::uint32_t prefix_bytes = 0;  // As in Manifest.
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
-             is_order_unproven)
+             is_order_unproven, prefix_bytes)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,
@@ -64,9 +65,8 @@ inline bool holds_idempotency_key(const TransferStatus& status) {
   return !status.idempotency_key.empty() && status.state != TransferState::kRefused && !status.is_missing;
 }
 
-// A pull is published under the last component of its object name.
 inline std::string get_file_name(const TransferStatus& status) {
-  return status.name.substr(status.name.rfind('/') + 1);
+  return remove_object_prefix(status.name, status.prefix_bytes);
 }
 
 }  // namespace obt

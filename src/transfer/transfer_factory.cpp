@@ -25,7 +25,8 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
           .name = submission.name,
           .deadline = submission.deadline,
           .if_infeasible = submission.if_infeasible,
-          .priority = submission.priority};
+          .priority = submission.priority,
+          .prefix_bytes = submission.prefix_bytes};
 }
 
 std::uint64_t TransferFactory::allocate_submission_index() {

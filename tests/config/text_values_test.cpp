@@ -51,7 +51,7 @@ TEST(TextValuesTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("1.5 H"), 90min);
   EXPECT_EQ(parse_duration("1 day 3 Hours"), 27h);
   EXPECT_EQ(parse_duration("1d2h30m"), 26h + 30min);
-  for (const char* text : {"", "-1", "1h30", "nan", "1e30", "5 weeks", "h"}) {
+  for (const char* text : {"", "-1", "1h30", "nan", "1e30", "5 months", "1M", "h"}) {
     EXPECT_THROW(parse_duration(text), Error) << text;
   }
 }

@@ -41,6 +41,19 @@ def test_data_set_is_put_listed_and_pulled_in_order(fleet, tmp_path):
         assert [transfer["sequence"] for transfer in transfers] == [*range(1, 14)] * 2
     for transfer, name in zip(transfers, names * 2, strict=True):
         assert Path(transfer["path"]).read_bytes() == (tmp_path / "corpus" / name).read_bytes()
+        assert transfer["path"].endswith(f"inbox/data/{transfer['sequence']:08}/{name}")
+    assert fleet.run_json("sat-01", "verify")["verified_count"] == 13
+    fleet.run_command("sat-01", "rm", "data/1/extra/index")
+    assert not Path(transfers[0]["path"]).parents[1].exists()
+
+    shard_path = tmp_path / "corpus/shard-3"
+    for sequence, content in ((14, b"corrected"), (15, shard_path.read_bytes())):
+        shard_path.write_bytes(content)
+        put_corpus()
+        for _ in range(2):
+            transfers = fleet.run_json("archive-1", *arguments)["transfers"]
+            assert [transfer["sequence"] for transfer in transfers[:6]] == [1, 2, 3, 4, sequence, 6]
+        assert Path(transfers[4]["path"]).read_bytes() == content
 
     result = fleet.run_command(
         "archive-1", "pull", "none/", "--stream", "data", "--to", "all", expected_status=1
@@ -81,3 +94,21 @@ def test_published_checkpoint_is_pulled_to_another_node(fleet, tmp_path):
     fleet.run_command("archive-1", "rm", "sat-01/checkpoints/2")
     assert restore("latest")["name"] == "objects/sat-01/checkpoints/00000001/step-1"
     assert restore("2", expected_status=5)["reason_code"] == "object_missing"
+
+
+def test_mistyped_restore_blocks_nothing(fleet, tmp_path):
+    source = write_random_file(tmp_path / "step-1")
+    push_path(fleet, source, "--wait")
+    fleet.run_command("archive-1", "put", source, "objects/sat-01/checkpoints/latest", expected_status=1)
+    for path, expected_status in (
+        ("sat-01/checkpoints/lastest", 1),
+        ("sat-01/checkpoints", 1),
+        ("sat-1/checkpoints/latest", 3),
+        ("sat-01/checkpoint/1", 3),
+        ("sat-01/checkpoints/11", 3),
+        ("sat-01/checkpoints/1/step-2", 3),
+        ("sat-01/checkpoints/1/step-1", 0),
+    ):
+        arguments = ("pull", f"objects/{path}", "--stream", "restore", "--timeout", 60)
+        fleet.run_command("sat-02", *arguments, expected_status=expected_status)
+        fleet.run_command("archive-1", *arguments, "--to", "sat-02", expected_status=min(expected_status, 1))

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import stat
 from functools import partial
 from pathlib import Path
 
@@ -28,11 +29,61 @@ def test_file_that_is_deleted_in_the_store_is_not_listed_or_served(cluster):
     deleted = cluster.publish_file("b")
     remove_path(cluster.store / "objects/sat-01/s/00000002")
     assert cluster.list_files() == cluster.list_files("--limit", 1) == {1: "a"}
-    assert cluster.list_files("sat-01/s/latest") == {1: "a"}
+    assert "vanished" in cluster.run_command("archive-1", "ls", "sat-01/s/latest", expected_status=1).stderr
     assert cluster.list_files("--state", "deleted") == {2: "b"}
-    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
-    assert cluster.run_json("archive-1", "verify")["absent_count"] == 1
+    result = cluster.run_json("archive-1", "verify", expected_status=1)
+    assert (result["verified_count"], result["absent_count"]) == (1, 1)
     assert download_content(cluster, deleted)[0] == 404
+    wait_until(lambda: "newest_file_vanished" in cluster.list_problem_kinds())
+
+    assert cluster.run_json("archive-1", "prune", "--vanished")["file_count"] == 1
+    assert cluster.list_files("sat-01/s/latest") == {1: "a"}
+    cluster.run_command("archive-1", "verify")
+    wait_until(lambda: "newest_file_vanished" not in cluster.list_problem_kinds())
+
+
+@on_directory_store
+def test_ambiguous_retention_rule_deletes_nothing(cluster):
+    for name in "ab":
+        cluster.publish_file(name)
+    for arguments in (
+        ["--older-than", "1M"],
+        ["--older-than", "30"],
+        ["--stream", ""],
+        [""],
+        ["/"],
+        ["sat-01/"],
+        ["sat-01/s", "--stream", "t"],
+        ["--vanished"],
+    ):
+        cluster.run_command("archive-1", "prune", *arguments, "--keep", 0, expected_status=2)
+    headers = get_token_header(cluster, "archive-1")
+    for query in ("stream=", "node=", "dry_run", "older_than=30", "older_than="):
+        connection = open_connection(cluster, "archive-1")
+        assert send_request(connection, "POST", f"/v1/prune?keep=0&{query}", headers=headers)[0] == 400
+    assert "published before 20" in cluster.run_command("archive-1", "prune", "--older-than", "2w").stdout
+    assert cluster.list_files() == {1: "a", 2: "b"}
+
+
+@on_directory_store
+def test_group_can_write_only_to_the_inbox(cluster, tmp_path):
+    data_directory = cluster.get_data_directory("sat-01")
+    cluster.kill_nodes("sat-01")
+    for path in (data_directory, *data_directory.rglob("*")):  # As earlier releases left it.
+        path.chmod(path.stat().st_mode | stat.S_IWGRP)
+    cluster.processes["sat-01"] = cluster.start_command("sat-01", "serve", stdout=None, umask=0o007)
+    wait_until(lambda: cluster.is_serving("sat-01"))
+    source = write_random_file(tmp_path / "set/part/shard", 1_000_000)
+    cluster.run_command("archive-1", "put", tmp_path / "set", "set")
+    cluster.run_command("sat-01", "pull", "set", "--stream", "s", "--wait")
+    push_path(cluster, source)
+    cluster.kill_nodes("sat-01")
+    writable_paths = {
+        path for path in data_directory.parent.glob("sat-01/**/*") if path.stat().st_mode & stat.S_IWGRP
+    }
+    assert writable_paths == {*data_directory.glob("inbox/**"), data_directory / "staging"}
+    assert not data_directory.stat().st_mode & stat.S_IWGRP
+    assert not (data_directory / "staging").stat().st_mode & stat.S_IXGRP
 
 
 def test_long_listing_omits_exactly_the_deleted_files(cluster):
@@ -40,7 +91,7 @@ def test_long_listing_omits_exactly_the_deleted_files(cluster):
     for sequence in (1, 40, 80):
         remove_path(cluster.store / f"objects/sat-01/s/{sequence:08}")
     assert set(cluster.list_files()) == set(range(1, 81)) - {1, 40, 80}
-    assert cluster.run_json("archive-1", "verify")["verified_count"] == 77
+    assert cluster.run_json("archive-1", "verify", expected_status=1)["verified_count"] == 77
 
 
 def test_replacement_node_continues_the_streams_of_its_name(cluster):
@@ -219,6 +270,16 @@ def test_downloads_support_ranges(cluster, tmp_path):
             assert download_content(cluster, transfer, Range=f"bytes={header}") == (206, expected)
         assert download_content(cluster, transfer, Range=f"bytes={len(content)}-")[0] == 416
         assert download_content(cluster, transfer, Range="bytes=0-1,5-6")[0] == 200
+        entity_tag = f'"{transfer["sha256"]}"'
+        for name, value, expected_status in (
+            ("If-Range", entity_tag, 206),
+            ("If-Range", '"other"', 200),
+            ("If-Match", f'"other", {entity_tag}', 206),
+            ("If-Match", f"W/{entity_tag}", 412),
+        ):
+            assert (
+                download_content(cluster, transfer, Range="bytes=1-2", **{name: value})[0] == expected_status
+            )
 
 
 def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(cluster, tmp_path):
@@ -232,6 +293,12 @@ def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(clust
     assert "at offset 9000000" in cluster.run_command("archive-1", "get", transfer["id"], destination).stderr
     assert list(destination.parent.iterdir()) == [destination]
     assert destination.read_bytes() == source.read_bytes()
+
+    arguments = ("get", "sat-01/checkpoints/latest", destination, "--force")
+    cluster.run_command("archive-1", *arguments, expected_status=None, preexec_fn=limit_file_size)
+    cluster.publish_file("newer", stream="checkpoints")
+    cluster.run_command("archive-1", *arguments)
+    assert [path.read_text() for path in destination.parent.iterdir()] == ["newer"]
 
     with cluster.start_command("archive-1", "get", transfer["id"], "-", text=False) as process:
         first_bytes = process.stdout.read(1000)

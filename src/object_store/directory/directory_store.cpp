@@ -1,5 +1,5 @@
-// An object is staged as staging/STAGING_NAME/NAME. Exposing it renames staging/STAGING_NAME to the parent of
-// its key, so that parent never appears empty.
+// An object is staged as staging/STAGING_NAME/NAME. Exposing it renames staging/STAGING_NAME to its key
+// without NAME, so that directory never appears empty.
 #include "object_store/directory/directory_store.h"
 
 #include <mutex>
@@ -60,7 +60,7 @@ class DirectoryStore final : public ObjectStore {
 
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
-    const Path directory = path.parent_path();
+    const Path directory = get_object_directory(object.descriptor.key);
     if (is_staging_intact(object, origin) && try_ensure_directory(directory.parent_path())) {
       // rename() replaces a directory only while it is empty.
       const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
@@ -106,14 +106,18 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void remove_object(const std::string& key) override {
-    const Path path = get_path(key);
-    const Path directory = path.parent_path();
+    Path path = get_path(key);
     if (!file_system_.get_status(path)) return;
-    const bool is_only_child = file_system_.list_directory(directory).size() == 1;
-    const Path removed_path = is_only_child ? directory : path;
-    ensure_directory(get_path(kStagingKey));
-    remove_atomically(removed_path);
-    file_system_.sync_directory(removed_path.parent_path());
+    while (path != get_object_directory(key) && file_system_.list_directory(path.parent_path()).size() == 1)
+      path = path.parent_path();
+    try {
+      ensure_directory(get_path(kStagingKey));
+      remove_atomically(path);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+      file_system_.remove_path(path);  // A full file system has no block for the rename's directory entry.
+    }
+    file_system_.sync_directory(path.parent_path());
   }
 
   std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
@@ -139,7 +143,10 @@ class DirectoryStore final : public ObjectStore {
   }
   Path get_staged_tar_path(const std::string& name) const { return get_staging_path(name + ".tar"); }
   Path get_staged_path(const StagedObject& object) const {
-    return get_staging_path(object.staging_name) / Path(object.descriptor.key).filename();
+    return get_staging_path(object.staging_name) / get_object_name(object.descriptor.key);
+  }
+  Path get_object_directory(const std::string& key) const {
+    return get_path(key.substr(0, key.size() - get_object_name(key).size() - 1));
   }
   Path get_retained_tar_path(const ObjectDescriptor& descriptor) const {
     return get_path("tars") / format_hex(descriptor.sha256);
@@ -278,7 +285,7 @@ class DirectoryStore final : public ObjectStore {
 
   void check_key_is_usable(const ObjectDescriptor& descriptor) {
     const Path path = get_path(descriptor.key);
-    const Path directory = path.parent_path();
+    const Path directory = get_object_directory(descriptor.key);
     if (const Path parent = directory.parent_path();
         was_obstructed(parent) && !try_ensure_directory(parent)) {
       throw Error(ErrorCode::kAlreadyExists,
@@ -307,7 +314,9 @@ class DirectoryStore::Writer final : public ObjectWriter {
         file_path_(object_.descriptor.is_directory ? store.get_staged_tar_path(object_.staging_name)
                                                    : staged_path_) {
     store.ensure_directory(store.get_path(kStagingKey));
-    file_system_.create_directory(staged_path_.parent_path());
+    file_system_.create_directory(store.get_staging_path(object_.staging_name));
+    if (Path(get_object_name(object_.descriptor.key)).has_parent_path())
+      create_directories_durably(file_system_, staged_path_.parent_path());
   }
 
   bool link_file(FileSystem& file_system, const Path& path) override {

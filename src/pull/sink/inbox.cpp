@@ -1,5 +1,7 @@
 #include "pull/sink/inbox.h"
 
+#include "manifest/restore_path.h"
+
 namespace obt {
 namespace {
 
@@ -136,6 +138,10 @@ void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
     advance_stream(stream);
   }
   if (entry.is_closed()) return;
+  if (reply.is_unknown_push && entry.find_content() == nullptr) {
+    refuse_pull(entry, {ReasonCode::kObjectMissing, explain_unknown_push(reply.name)});
+    return advance_stream(stream);
+  }
   // Data flows before the pull's turn. Only a refusal needs the sizes of all earlier pulls of the stream.
   const Manifest& request = *entry.manifest;
   const bool may_admit = !awaits_ticket(request) || request.if_infeasible != InfeasiblePolicy::kRefuse;

@@ -1,8 +1,5 @@
 #include "pull/source/published_push.h"
 
-#include <charconv>
-#include <ranges>
-
 #include "manifest/hash_chain.h"
 #include "status/status_text.h"
 
@@ -12,47 +9,11 @@ namespace {
 constexpr std::uint64_t kBlockBytes = 4 * kMebibyte;
 constexpr std::size_t kMaximumCachedBlocks = 3;
 
-// Returns 0, which no file has, for any other text.
-std::uint64_t parse_sequence(std::string_view text) {
-  std::uint64_t sequence = 0;
-  return std::from_chars(text.begin(), text.end(), sequence).ptr == text.end() ? sequence : 0;
-}
-
-std::optional<TransferStatus> find_file(const Catalog& catalog, CatalogQuery query,
-                                        std::string_view sequence) {
-  query.sequence = parse_sequence(sequence);
-  if (query.sequence == 0) return std::nullopt;
-  const CatalogPage page = catalog.list_statuses(query);
-  return page.statuses.empty() ? std::nullopt : std::optional(page.statuses.back());
-}
-
-// The store decides which file is the latest, because the catalog of a new gateway may still lack it.
-std::optional<TransferStatus> find_latest_file(ObjectStore& store, const Catalog& catalog,
-                                               const CatalogQuery& query) {
-  const std::vector<std::string> names =
-      store.list_children(fmt::format("objects/{}/{}", query.node_name, query.stream));
-  for (const std::string& name : names | std::views::reverse) {
-    if (parse_sequence(name) == 0) continue;
-    std::optional<TransferStatus> file = find_file(catalog, query, name);
-    if (!file || !file->is_deleted) return file;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
-std::optional<Content> find_published_push(ObjectStore& store, const Catalog& catalog,
-                                           const std::string& object) {
-  const Path path(object);
-  const std::vector<std::string> parts(path.begin(), path.end());
-  if (parts.size() < 4 || parts.size() > 5 || parts[0] != "objects") return std::nullopt;
-  const CatalogQuery query{.node_name = parts[1],
-                           .direction = Direction::kPush,
-                           .stream = parts[2],
-                           .states = {TransferState::kVisible}};
-  const std::optional<TransferStatus> file =
-      parts[3] == "latest" ? find_latest_file(store, catalog, query) : find_file(catalog, query, parts[3]);
-  if (!file || file->is_deleted || (parts.size() == 5 && parts[4] != file->name)) return std::nullopt;
+std::optional<Content> find_published_push(const PublishedFiles& files, const RestorePath& path) {
+  const std::optional<TransferStatus> file = files.find_push(path);
+  if (!file || file->is_deleted || file->state != TransferState::kVisible) return std::nullopt;
   const Content& pushed = *file->content;
   return Content{.size_bytes = pushed.size_bytes,
                  .sha256 = pushed.sha256,

@@ -3,14 +3,11 @@
 
 #include <mutex>
 
-#include "object_store/object_store.h"
-#include "status/catalog.h"
+#include "archive/published_files.h"
 
 namespace obt {
 
-// Resolves objects/NODE/STREAM/SEQUENCE[/NAME], in which SEQUENCE may be `latest`. Blocks.
-std::optional<Content> find_published_push(ObjectStore& store, const Catalog& catalog,
-                                           const std::string& object);
+std::optional<Content> find_published_push(const PublishedFiles& files, const RestorePath& path);  // Blocks.
 
 // The store has no hash chain for a published file, so this computes it while the file is read.
 class PublishedPushReader {

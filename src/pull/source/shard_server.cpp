@@ -26,7 +26,7 @@ bool is_shard_lost(const Error& error) {
 }  // namespace
 
 ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-                         const Catalog& catalog, int encoder_thread_count)
+                         Catalog& catalog, int encoder_thread_count)
     : context_(context),
       ledger_(ledger),
       replies_(replies),
@@ -52,9 +52,10 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
 
 std::optional<Content> ShardServer::find_content(const Manifest& request) const {
   try {
+    if (const std::optional<RestorePath> path = parse_restore_path(request.name))
+      return find_published_push(get_published_files(), *path);
     std::optional<Content> content = archive_.find_shard(request.name);
-    if (!content) return find_published_push(get_object_store(), catalog_, request.name);
-    if (request.offered_base)
+    if (content && request.offered_base)
       return archive_.select_delta(*content, *request.offered_base, encoder_thread_count_);
     return content;
   } catch (const Error& error) {
@@ -66,14 +67,15 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
 
 void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
                               const std::optional<Content>& content) {
-  sign_reply(entry, ticket, content, /*is_lookup_complete=*/!entry.manifest->offered_base);
-  if (entry.manifest->offered_base && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
+  const bool needs_lookup = entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
+  sign_reply(entry, ticket, content, needs_lookup ? LookupState::kPending : LookupState::kComplete);
+  if (needs_lookup && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
     start_lookup(entry);
 }
 
 // A pull keeps the content that it has, so that every gateway serves the same version of the object.
 void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
-                             bool is_lookup_complete) {
+                             LookupState lookup_state) {
   Manifest reply = *entry.manifest;
   reply.ticket = ticket;
   if (const Content* known_content = entry.find_content()) {
@@ -82,7 +84,9 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
     reply.content = content;
     reply.content->segment_bytes = select_segment_bytes(context_, entry.orbital_node, Direction::kPull);
   }
-  reply.state = reply.content || !is_lookup_complete ? TransferState::kActive : TransferState::kFailed;
+  reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
+                                                                       : TransferState::kFailed;
+  reply.is_unknown_push = !reply.content && lookup_state == LookupState::kUnknownPush;
   reply.revision = compute_reply_revision(reply);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
@@ -141,9 +145,10 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
   if (!is_shard_lost(*error) && !is_persistent_device_error(entry, range, *error)) return;
   read_failures_.edit(entry) = {
       {ReasonCode::kDataLost,
-       fmt::format(
-           "the archive has lost the data of \"{}\" ({}); put the same content again, or abandon the pull",
-           entry.manifest->name, error->what())},
+       fmt::format("the archive has lost the data of \"{}\" ({}); {}, or abandon the pull",
+                   entry.manifest->name, error->what(),
+                   entry.find_content()->origin.empty() ? "put the same content again"
+                                                        : "copy the file back from a backup")},
       range};
   schedule_retry(entry.id);
   availability_observers.notify_observers(entry);
@@ -185,19 +190,22 @@ void ShardServer::retry_pulls() {
 void ShardServer::start_lookup(const CustodyEntry& entry) {
   if (!busy_ids_.insert(entry.id).second) return;
   const auto content = std::make_shared<std::optional<Content>>();
+  const auto state = std::make_shared<LookupState>(LookupState::kComplete);
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, content, request = *entry.manifest] {
+      [this, content, state, request = *entry.manifest] {
         *content = request.content ? request.content : find_content(request);
+        const std::optional<RestorePath> path = parse_restore_path(request.name);
+        if (!*content && path && !get_published_files().find_push(*path)) *state = LookupState::kUnknownPush;
       },
-      [this, content, id = entry.id](const std::optional<Error>& error) {
+      [this, content, state, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
         if (error || found_entry == nullptr) return;
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
         sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, *content,
-                   /*is_lookup_complete=*/true);
+                   *state);
         if (has_earlier_reply && found_entry->find_content() != nullptr) finish_retries(*found_entry);
       });
 }

@@ -13,8 +13,8 @@ class ShardServer {
  public:
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
-  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-              const Catalog& catalog, int encoder_thread_count);
+  ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive, Catalog& catalog,
+              int encoder_thread_count);
 
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
   // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
@@ -33,6 +33,9 @@ class ShardServer {
   ObserverList<CustodyEntry&> availability_observers;
 
  private:
+  enum class LookupState { kPending, kComplete, kUnknownPush };
+
+  PublishedFiles get_published_files() const { return {catalog_, archive_.get_object_store()}; }
   struct ReadFailure {
     Reason reason;
     Range range;
@@ -44,7 +47,7 @@ class ShardServer {
 
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
-                  bool is_lookup_complete);
+                  LookupState lookup_state);
   std::shared_ptr<PublishedPushReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
@@ -57,7 +60,7 @@ class ShardServer {
   Ledger& ledger_;
   ReplyTable& replies_;
   Archive& archive_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   const int encoder_thread_count_;
   EntryTable<std::shared_ptr<PublishedPushReader>> push_readers_{ledger_};
   EntryTable<DeviceError> device_errors_{ledger_};
