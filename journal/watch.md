@@ -24,5 +24,19 @@ file still caused a skip, so a checkpoint with the same file names as an untouch
 **Single files are checked by structure.** A settle time alone would push a crashed writer's file. ZIP has an end record, and
 safetensors states its size. Only other formats use the settle time.
 
-The rules for Orbax, DeepSpeed, Megatron, DCP and Lightning follow public copies of their saving code. Hugging Face's was written
-without its source at hand. The tests imitate the layouts, and do not run the frameworks.
+The rules for Orbax, DeepSpeed, Megatron, DCP and Lightning follow public copies of their saving code. The tests imitate the layouts, and do not run the frameworks.
+
+## Markers that do not vouch for every rank
+
+With the real frameworks and one delayed rank, three rules pushed broken checkpoints. DCP leaves the old `.metadata` in place while
+it overwrites. DeepSpeed and Hugging Face let rank 0 write the marker without a barrier.
+
+| Option | Result |
+|---|---|
+| Wait for a quiet time | Rejected on paper: a timeout would decide, and a killed rank is quiet for ever. |
+| Compare with the previous checkpoint's files | Fails for the first one, and after a job changes its size. |
+| Read the number of ranks from rank 0's pickle | Chosen. DeepSpeed stores `dp_world_size` and `mp_world_size`, and `training_args.bin` has `num_processes`. The encoder's tokenizer finds them without executing anything. |
+
+A count cannot see a late rank's old file when one tag is saved again, so the state file keeps the last write time of each pushed name.
+A tensor file that is newer than its marker shows an overwrite. The cost is that `cp -r`, which sets new times in directory order, can make a
+whole checkpoint look unfinished; `watch` then names the file.

@@ -1,6 +1,6 @@
 # The files of `make install`, and the Debian package of `make deb`.
 install(TARGETS obt DESTINATION bin)
-install(FILES packaging/obt@.service DESTINATION lib/systemd/system)
+install(FILES packaging/obt@.service packaging/obt-watch@.service DESTINATION lib/systemd/system)
 install(FILES packaging/obt.sysusers DESTINATION lib/sysusers.d RENAME obt.conf)
 install(FILES packaging/50-obt.conf DESTINATION lib/sysctl.d)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/obt)

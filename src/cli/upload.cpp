@@ -61,7 +61,7 @@ class FileReader {
 // The packer writes and the HTTP client reads, so the packer runs on a thread behind a socket pair.
 class DirectoryReader {
  public:
-  explicit DirectoryReader(const Path& path) : packer_(file_system_, path), sockets_(create_socket_pair()) {
+  DirectoryReader(const Path& path, const std::vector<std::string>& member_names) : packer_(file_system_, path, CacheMode::kBuffered, member_names), sockets_(create_socket_pair()) {
     packing_ = std::async(std::launch::async, [this] {
       const FileDescriptor output = std::move(sockets_.second);
       packer_.write_archive([&](ByteView bytes) {
@@ -104,19 +104,19 @@ Upload open_file_upload(FileDescriptor file, const Path& path) {
           std::bind_front(&FileReader::read_bytes, reader)};
 }
 
-Upload open_directory_upload(const Path& path) {
-  const auto reader = std::make_shared<DirectoryReader>(path);
+Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names) {
+  const auto reader = std::make_shared<DirectoryReader>(path, member_names);
   const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
   return {name, true, reader->compute_size_bytes(), std::bind_front(&DirectoryReader::read_bytes, reader)};
 }
 
 }  // namespace
 
-Upload open_upload(const Path& path) {
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names) {
   if (path == "-") return open_file_upload(FileDescriptor(dup(STDIN_FILENO), "read standard input"), "stdin");
   const std::string operation = "open " + path.string();
   FileDescriptor file(open(path.c_str(), O_RDONLY), operation);
-  return std::filesystem::is_directory(path) ? open_directory_upload(path)
+  return std::filesystem::is_directory(path) ? open_directory_upload(path, member_names)
                                              : open_file_upload(std::move(file), path);
 }
 

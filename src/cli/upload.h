@@ -13,6 +13,7 @@ struct Upload {
   ByteSource source;
 };
 
-Upload open_upload(const Path& path);  // "-" is standard input.
+// "-" is standard input. member_names is as in TarPacker.
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names = {});
 
 }  // namespace obt

@@ -30,7 +30,8 @@ void read_file_range(FileSystem& file_system, const Path& path, Range range, con
 class TarPacker {
  public:
   // Lists `root`. Throws kInvalidArgument for a special file, a dangling link or a path that is too long.
-  TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode = CacheMode::kBuffered);
+  // If member_names is not empty, the archive has only those children of `root`, which must be sorted.
+  TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode = CacheMode::kBuffered, std::vector<std::string> member_names = {});
 
   const std::vector<TarEntry>& get_entries() const { return entries_; }
   std::uint64_t compute_size_bytes() const;
@@ -52,6 +53,7 @@ class TarPacker {
   FileSystem& file_system_;
   Path root_;
   CacheMode cache_mode_;
+  std::vector<std::string> member_names_;
   std::vector<TarEntry> entries_;
 };
 

@@ -2,19 +2,24 @@
 
 import io
 import json
+import os
+import pickle
 import shutil
 import struct
+import subprocess
 import time
 import zipfile
+from pathlib import Path
 
 import pytest
-from command_support import write_random_file
+from command_support import list_transfers, write_random_file
 from test_watch import write_checkpoint
 
 
-def create_torch_bytes():
+def create_torch_bytes(**state):
     output = io.BytesIO()
     with zipfile.ZipFile(output, "w") as archive:
+        archive.writestr("archive/data.pkl", pickle.dumps(state, 2))
         archive.writestr("archive/data/0", bytes(1000))
     return output.getvalue()
 
@@ -170,3 +175,71 @@ def test_single_files_are_pushed_when_whole_and_closed(training):
         output.write(SAFETENSORS_BYTES)
         assert training.watch_once("--pattern", "*.safetensors") == []
     assert training.watch_once("--pattern", "*.safetensors") == ["model.safetensors"]
+
+
+def test_half_overwritten_checkpoint_waits_for_its_new_marker(training):
+    training.write_files("latest", {"__0_0.distcp": b"1", "__1_0.distcp": b"1", "__2_0.distcp": b"", ".metadata": b"1"})
+    training.write_files("latest", {"__0_0.distcp": b"2"})
+    assert training.watch_once("--framework", "dcp") == []
+    assert "__0_0.distcp was written after .metadata" in training.messages
+    training.write_files("latest", {"__1_0.distcp": b"2", ".metadata": b"2"})
+    training.write_files("latest", {"data_loader.pt": TORCH_BYTES})
+    assert training.watch_once("--framework", "dcp") == ["latest"]
+
+
+def test_deepspeed_checkpoint_waits_for_a_rank_that_writes_after_the_tracker(training):
+    for expected_message in ("only 1 of 2 ranks", "is from the previous save"):
+        model_states = create_torch_bytes(dp_world_size=2, mp_world_size=1)
+        training.write_files("tag", {"mp_rank_00_model_states.pt": model_states, "zero_pp_rank_0_mp_rank_00_optim_states.pt": TORCH_BYTES})
+        training.write_files("", {"latest": b"tag"})
+        assert training.watch_once("--framework", "deepspeed") == []
+        assert expected_message in training.messages
+        training.write_files("tag", {"zero_pp_rank_1_mp_rank_00_optim_states.pt": TORCH_BYTES})
+        assert training.watch_once("--framework", "deepspeed") == ["tag"]
+
+
+def test_hugging_face_waits_for_every_rank_and_pushes_the_final_model(training):
+    model = {"config.json": b"{}", "model.safetensors": SAFETENSORS_BYTES, "training_args.bin": create_torch_bytes(num_processes=3)}
+    training.write_files("checkpoint-30", model | {"rng_state_0.pth": TORCH_BYTES, "trainer_state.json": b"{}"})
+    for rank in (1, 2):
+        assert training.watch_once("--framework", "huggingface") == []
+        training.write_files("checkpoint-30", {f"rng_state_{rank}.pth": TORCH_BYTES})
+    training.write_files("", model | {"train.log": b""})
+    assert training.watch_once("--framework", "huggingface") == ["checkpoint-30", "final-model"]
+    assert training.watch_once("--framework", "huggingface") == []
+    transfer = training.cluster.run_json("sat-01", "wait", list_transfers(training.cluster, "sat-01")[-1]["id"])
+    assert {path.name for path in Path(transfer["path"]).iterdir()} == set(model)
+
+
+def test_every_truncation_of_a_legacy_torch_file_is_noticed(training):
+    storage = b"\x80\x02(X\x07\0\0\0storagectorch\nFloatStorage\nX\x01\0\0\0" b"0X\x03\0\0\0cpuK\x02NtQ."
+    header = b"".join(pickle.dumps(value, 2) for value in (0x1950A86A20F9469CFC6C, 1001, {}))
+    content = header + storage + pickle.dumps(["0"], 2) + struct.pack("<Q2f", 2, 0.5, 1.5)
+    training.write_files("", {f"{size}.pt": content[:size] for size in range(len(content) + 1)})
+    for path in training.path.iterdir():
+        os.utime(path, (1000, 1000))
+    assert training.watch_once("--pattern", "*.pt") == [f"{len(content)}.pt"]
+
+
+def test_unmatched_layout_is_explained(training):
+    for name in (".step-2", "tmpab12cd34"):
+        write_checkpoint(training.path / name, 1000)
+    training.write_files("step-1", {"model.pt": b"", "DONE": b""})
+    assert training.watch_once("--marker", "DONE") == []
+    assert "model.pt is truncated" in training.messages
+    training.watch_once("--framework", "orbax")
+    assert "step-1/model.pt" in training.messages
+    training.write_files("step-1", {".metadata": b"0"})
+    training.watch_once("--framework", "orbax", expected_status=1)
+    assert "--framework dcp finds step-1" in training.messages
+
+
+def test_waits_for_the_output_directory(training):
+    arguments = ("watch", training.path, "--stream", "s", "--marker", "DONE", "--json")
+    with training.cluster.start_command("sat-01", *arguments, stderr=subprocess.PIPE) as watcher:
+        try:
+            assert "waiting for" in watcher.stderr.readline()
+            write_checkpoint(training.path / "step-1", 1000)
+            assert json.loads(watcher.stdout.readline())["name"] == "step-1"
+        finally:
+            watcher.kill()

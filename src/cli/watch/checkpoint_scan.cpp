@@ -1,11 +1,12 @@
 #include "cli/watch/checkpoint_scan.h"
 
 #include <fcntl.h>
-#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <cstring>
 
+#include "cli/watch/content_checks.h"
+#include "cli/watch/file_completeness.h"
 #include "manifest/hash_chain.h"
 
 namespace obt {
@@ -13,17 +14,19 @@ namespace {
 
 // A writer may remove its own lock or scratch file this soon after its last write.
 constexpr Duration kCleanupTime = 2s;
-constexpr std::array kTemporaryPatterns = {"tmp[-_.]*", ".tmp*",       "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
+constexpr std::array kTemporaryPatterns = {"tmp[-_.]*", ".*",       "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
                                            "*.partial", "*.incomplete"};
+constexpr std::size_t kPythonTemporaryNameBytes = 11;  // "tmp" and eight random characters.
 
 bool has_temporary_name(const Path& path) {
-  return std::ranges::any_of(kTemporaryPatterns, [&](const char* pattern) {
-    return fnmatch(pattern, path.filename().c_str(), 0) == 0;
-  });
+  const std::string stem = path.stem();
+  return (stem.starts_with("tmp") && stem.size() == kPythonTemporaryNameBytes) ||
+         std::ranges::any_of(kTemporaryPatterns, std::bind_front(matches_pattern, path));
 }
 
 Checkpoint describe_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name,
-                               FileTime time) {
+                               const Inspection& inspection) {
+  const FileTime time = *inspection.completion_time;
   const auto create_key = [&](const std::string& identity) {
     const std::string text = fmt::format("{}/{}/{}", scan.stream, identity, time.time_since_epoch().count());
     return "watch-" + format_hex(compute_sha256(as_bytes(text)));
@@ -35,24 +38,33 @@ Checkpoint describe_checkpoint(const CheckpointScan& scan, const Path& path, con
       (status.stx_mask & STATX_BTIME) == 0
           ? name
           : fmt::format("{}/{}/{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-  return {name, create_key(name), create_key(inode), path, time, std::filesystem::is_symlink(path)};
+  return {name, create_key(name), create_key(inode), path, time, std::filesystem::is_symlink(path), inspection};
 }
 
-void append_checkpoints(const CheckpointScan& scan, const Path& directory, const std::string& name_prefix,
-                        std::vector<Checkpoint>& checkpoints) {
+// Returns whether `path` may contain further checkpoints.
+bool append_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name, ScanResult& result) {
+  const Inspection inspection = scan.inspect_path(path);
+  if (inspection.completion_time) {
+    result.checkpoints.push_back(describe_checkpoint(scan, path, name, inspection));
+  } else if (inspection.is_checkpoint) {
+    result.wait_reasons[name] = inspection.find_wait_reason();
+  } else if (has_tensor_extension(path)) {
+    result.unmatched_tensor_file = path;
+  }
+  return !inspection.is_checkpoint || !inspection.member_names.empty();
+}
+
+void append_children(const CheckpointScan& scan, const Path& directory, const std::string& name_prefix, ScanResult& result) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::string name = name_prefix + entry.path().filename().string();
     try {
       if (has_temporary_name(entry.is_symlink() ? std::filesystem::canonical(entry) : entry.path())) continue;
-      const Inspection inspection = scan.inspect_path(entry);
-      if (inspection.completion_time) {
-        checkpoints.push_back(describe_checkpoint(scan, entry, name, *inspection.completion_time));
-      } else if (scan.is_recursive && !inspection.is_checkpoint && entry.is_directory() &&
-                 !entry.is_symlink()) {
-        append_checkpoints(scan, entry, name + "--", checkpoints);
-      }
-    } catch (const std::runtime_error&) {
-      continue;  // The job removed or renamed it during the scan, or it is private, like lost+found.
+      if (append_checkpoint(scan, entry, name, result) && scan.is_recursive && entry.is_directory() && !entry.is_symlink())
+        append_children(scan, entry, name + "--", result);
+    } catch (const std::runtime_error& error) {
+      // Otherwise the job removed or renamed it during the scan.
+      if (std::error_code ignored_error; std::filesystem::exists(entry.path(), ignored_error) && !name.ends_with("lost+found"))
+        result.wait_reasons[name] = error.what();
     }
   }
 }
@@ -74,7 +86,7 @@ bool has_files_of_intact_checkpoint(const CheckpointTree& tree, const std::vecto
 
 // Rotation follows a later save, or comes long after the checkpoint's own.
 bool is_partly_deleted(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) {
-  if (!std::filesystem::is_directory(checkpoint.path)) return false;
+  if (!std::filesystem::is_directory(checkpoint.path) || !checkpoint.inspection.member_names.empty()) return false;
   const CheckpointTree tree = read_checkpoint_tree(checkpoint.path);
   if (!tree.removal_time || has_files_of_intact_checkpoint(tree, checkpoints)) return false;
   return *tree.removal_time - kCleanupTime > tree.change_time ||
@@ -86,11 +98,13 @@ bool is_partly_deleted(const Checkpoint& checkpoint, const std::vector<Checkpoin
 
 }  // namespace
 
-std::vector<Checkpoint> CheckpointScan::list_checkpoints() const {
-  std::vector<Checkpoint> checkpoints;
-  append_checkpoints(*this, directory, "", checkpoints);
-  std::ranges::sort(checkpoints, is_completed_earlier);
-  return checkpoints;
+ScanResult CheckpointScan::scan_directory() const {
+  ScanResult result;
+  if (const Inspection inspection = inspect_path(directory / ""); !inspection.member_names.empty())
+    result.checkpoints.push_back(describe_checkpoint(*this, directory / "", "final-model", inspection));
+  append_children(*this, directory, "", result);
+  std::ranges::sort(result.checkpoints, is_completed_earlier);
+  return result;
 }
 
 std::string CheckpointScan::find_defect(const Checkpoint& checkpoint,
@@ -99,7 +113,10 @@ std::string CheckpointScan::find_defect(const Checkpoint& checkpoint,
   const Inspection inspection = inspect_path(checkpoint.path);
   if (inspection.completion_time != checkpoint.completion_time)
     throw Error(ErrorCode::kNotFound, "it was removed or rewritten after the scan");
-  return has_lost_files ? "files were deleted from it after it was finished" : inspection.defect;
+  if (has_lost_files) return "files were deleted from it after it was finished";
+  if (const std::string reason = inspection.find_wait_reason(); !reason.empty())
+    throw Error(ErrorCode::kNotFound, "it changed after the scan: {}", reason);
+  return inspection.find_defect();
 }
 
 }  // namespace obt

@@ -1,6 +1,8 @@
 // Finds the finished checkpoints below a directory.
 #pragma once
 
+#include <map>
+
 #include "cli/watch/completion_rules.h"
 
 namespace obt {
@@ -12,6 +14,13 @@ struct Checkpoint {
   Path path;
   FileTime completion_time;
   bool is_symbolic_link = false;  // Such as `latest`. Its target sorts first, and so gives the name.
+  Inspection inspection;
+};
+
+struct ScanResult {
+  std::vector<Checkpoint> checkpoints;  // Those that their writers have declared finished, in that order.
+  std::map<std::string, std::string> wait_reasons;  // Of the others, by name.
+  Path unmatched_tensor_file;                       // An example of a file that belongs to no checkpoint.
 };
 
 struct CheckpointScan {
@@ -20,7 +29,7 @@ struct CheckpointScan {
   CompletionRule inspect_path;
   bool is_recursive = false;
 
-  std::vector<Checkpoint> list_checkpoints() const;  // In the order of completion.
+  ScanResult scan_directory() const;
   // Why `checkpoint`, one of `checkpoints`, is not whole now; or empty. Throws kNotFound if it is gone.
   std::string find_defect(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) const;
 };

@@ -3,15 +3,12 @@
 #include <sys/stat.h>
 
 namespace obt {
-namespace {
 
 FileTime read_change_time(const Path& path) {
   struct stat status {};
   lstat(path.c_str(), &status);  // The push reports a file that cannot be read.
   return FileTime::clock::from_sys(WallTime(status.st_ctim.tv_sec * 1s + Duration(status.st_ctim.tv_nsec)));
 }
-
-}  // namespace
 
 // A directory is modified when an entry is added or removed. An addition also changes the entry itself.
 CheckpointTree read_checkpoint_tree(const Path& directory) {

@@ -1,13 +1,10 @@
 #include "cli/watch/completion_rules.h"
 
-#include <fcntl.h>
-#include <fnmatch.h>
-
-#include <csignal>
 #include <cstring>
+#include <thread>
 
+#include "cli/watch/content_checks.h"
 #include "cli/watch/file_completeness.h"
-#include "platform/file_descriptor.h"
 
 namespace obt {
 namespace {
@@ -16,45 +13,33 @@ using std::filesystem::exists;
 using std::filesystem::is_directory;
 using std::filesystem::last_write_time;
 
-constexpr Duration kFileSettleTime = 5s;  // For a file whose format does not show its end.
+constexpr Duration kFileSettleTime = 5s;   // For a file whose format does not show its end.
+constexpr Duration kModelSettleTime = 2s;  // A job often saves its tokenizer right after its final model.
 constexpr std::string_view kDigits = "0123456789";
-const Inspection kUnfinished{.is_checkpoint = true};
 
-bool matches_pattern(const Path& path, const std::string& pattern) {
-  return fnmatch(pattern.c_str(), path.filename().c_str(), 0) == 0;
-}
-
-bool has_file(const CheckpointTree& tree, const std::string& pattern) {
-  return std::ranges::any_of(tree.files, [&](const Path& file) { return matches_pattern(file, pattern); });
-}
-
-std::optional<Path> find_truncated_file(const Path& directory, const CheckpointTree& tree) {
-  for (const Path& file : tree.files) {
-    if (check_file_completeness(directory / file) == Completeness::kTruncated) return file;
-  }
-  return std::nullopt;
-}
-
-// The kernel refuses a read lease on a file that any local process has open for writing.
-bool is_open_for_writing(const Path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK), "open " + path.string());
-  fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that breaks the lease must not end this process.
-  return fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+Inspection describe_unfinished(const std::string& reason) {
+  return {.is_checkpoint = true, .find_wait_reason = [reason] { return reason; }};
 }
 
 Inspection inspect_marked_directory(const Path& marker, const Path& path) {
   if (!exists(path / marker)) return {};
-  return {true, last_write_time(path / marker)};
+  return {true, last_write_time(path / marker), [=] {
+            const CheckpointTree tree = read_checkpoint_tree(path);
+            const std::string reason = find_file_after_marker(path, tree, marker);
+            return reason.empty() ? find_incomplete_content(path, tree) : reason;
+          }};
 }
 
 Inspection inspect_file(const std::string& pattern, const Path& path) {
   if (!matches_pattern(path, pattern) || !std::filesystem::is_regular_file(path)) return {};
   const FileTime time = last_write_time(path);
-  const Completeness completeness = check_file_completeness(path);
-  const bool is_settled = !std::filesystem::is_empty(path) && FileTime::clock::now() - time > kFileSettleTime;
-  const bool is_finished =
-      completeness == Completeness::kUnknown ? is_settled : completeness == Completeness::kComplete;
-  return is_finished && !is_open_for_writing(path) ? Inspection{true, time} : kUnfinished;
+  return {true, time, [=]() -> std::string {
+            const Completeness completeness = check_file_completeness(path);
+            if (completeness == Completeness::kTruncated || std::filesystem::is_empty(path)) return "it is truncated";
+            if (completeness == Completeness::kUnknown && FileTime::clock::now() - time <= kFileSettleTime)
+              return "it has just changed";
+            return is_open_for_writing(path) ? "it is open for writing" : "";
+          }};
 }
 
 // DeepSpeed's tracker holds a name, and Megatron's the number in iter_0001000.
@@ -73,10 +58,9 @@ std::string remove_digits(std::string name) {
 
 // The tracker vouches only for the checkpoint that it names. A crash may have cut an earlier one short.
 std::string find_defect_of_earlier(const Path& path, const CheckpointTree& tree, const Path& tracked_path) {
-  if (const auto file = find_truncated_file(path, tree)) return file->string() + " is truncated";
   const std::set<Path> expected_files = read_checkpoint_tree(tracked_path).files;
   if (tree.files.size() >= expected_files.size() || !std::ranges::includes(expected_files, tree.files))
-    return "";
+    return find_incomplete_content(path, tree);
   return fmt::format("it has only {} of the {} files that {} has", tree.files.size(), expected_files.size(),
                      tracked_path.filename().string());
 }
@@ -87,37 +71,57 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
   const FileTime tracker_time = last_write_time(tracker);
   const Path tracked_path = read_tracked_path(tracker);
   if (remove_digits(path.filename()) != remove_digits(tracked_path.filename())) return {};
-  if (strverscmp(path.c_str(), tracked_path.c_str()) > 0) return kUnfinished;
+  if (strverscmp(path.c_str(), tracked_path.c_str()) > 0) return describe_unfinished(tracker_name.string() + " does not name it");
   const CheckpointTree tree = read_checkpoint_tree(path);
-  if (tree.files.empty() || tree.write_time > tracker_time) return kUnfinished;
-  if (path != tracked_path) return {true, tree.write_time, find_defect_of_earlier(path, tree, tracked_path)};
-  return find_truncated_file(path, tree) ? kUnfinished : Inspection{true, tree.write_time};
+  if (tree.files.empty()) return describe_unfinished("it has no files");
+  // DeepSpeed's rank 0 writes the tracker without waiting for the other ranks.
+  const bool is_rewritten = std::ranges::any_of(tree.files, [&](const Path& file) {
+    const bool may_be_late = matches_pattern(file, "*_states.pt") && file != "mp_rank_00_model_states.pt" &&
+                             !matches_pattern(file, "*zero_pp_rank_0_mp_rank_00_*");
+    return !may_be_late && last_write_time(path / file) > tracker_time;
+  });
+  if (is_rewritten) return describe_unfinished("it was written after " + tracker_name.string());
+  if (path != tracked_path)
+    return {.is_checkpoint = true, .completion_time = tree.write_time, .find_defect = [=] { return find_defect_of_earlier(path, tree, tracked_path); }};
+  return {true, tree.write_time, [=] { return find_incomplete_content(path, tree); }};
 }
 
-bool has_all_indexed_shards(const Path& directory, const CheckpointTree& tree) {
-  return std::ranges::all_of(tree.files, [&](const Path& file) {
-    if (!matches_pattern(file, "*.index.json")) return true;
-    const Json index = read_json_file(directory / file);
-    return index.is_object() &&
-           std::ranges::all_of(index.value("weight_map", Json::object()), [&](const Json& shard) {
-             return shard.is_string() && tree.files.contains(file.parent_path() / shard.get<std::string>());
-           });
-  });
+// Trainer.save_model() writes into the run's directory, beside its checkpoints and logs, or into a new one.
+Inspection inspect_final_model(const Path& path) {
+  const Path marker = "training_args.bin";
+  if (!exists(path / marker)) return {};
+  const FileTime time = last_write_time(path / marker);
+  if (const Duration age = FileTime::clock::now() - time; age >= 0s) std::this_thread::sleep_for(kModelSettleTime - age);
+  CheckpointTree tree;
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    constexpr std::array kForeignPatterns = {".*", "*.log", "*.out", "*.err", "*.jsonl", "*.csv", "*tfevents*", "*log*.txt"};
+    if (entry.is_regular_file() && std::ranges::none_of(kForeignPatterns, std::bind_front(matches_pattern, entry.path())))
+      tree.files.insert(entry.path().filename());
+  }
+  if (count_files(tree, "*model*.safetensors") + count_files(tree, "*model*.bin") == 0) return {};
+  const auto find_wait_reason = [=] {
+    const std::string reason = find_file_after_marker(path, tree, marker);
+    return reason.empty() ? find_incomplete_content(path, tree) : reason;
+  };
+  return {.is_checkpoint = true, .completion_time = time, .find_wait_reason = find_wait_reason, .member_names = {tree.files.begin(), tree.files.end()}};
 }
 
 // trainer_state.json is last, except that some versions write the random states after it. Python writes NaN
 // into it, which is not JSON, so only its end is checked.
 Inspection inspect_hugging_face_directory(const Path& path) {
-  if (!matches_pattern(path, "checkpoint-[0-9]*") || !is_directory(path)) return {};
-  const Path marker = path / "trainer_state.json";
-  if (!exists(marker)) return kUnfinished;
-  const std::string state = read_file_range(marker, {0, std::filesystem::file_size(marker)});
-  const CheckpointTree tree = read_checkpoint_tree(path);
-  const bool is_finished = !state.empty() &&
-                           std::ranges::count(state, '{') <= std::ranges::count(state, '}') &&
-                           (!has_file(tree, "scheduler.pt") || has_file(tree, "rng_state*")) &&
-                           has_all_indexed_shards(path, tree) && !find_truncated_file(path, tree);
-  return is_finished ? Inspection{true, last_write_time(marker)} : kUnfinished;
+  if (!is_directory(path)) return {};
+  if (!matches_pattern(path, "checkpoint-[0-9]*")) return std::filesystem::is_symlink(path) ? Inspection() : inspect_final_model(path);
+  const Path marker = "trainer_state.json";
+  Inspection inspection = inspect_marked_directory(marker, path);
+  if (!inspection.is_checkpoint) return describe_unfinished("it lacks trainer_state.json");
+  inspection.find_wait_reason = [=, check_content = inspection.find_wait_reason]() -> std::string {
+    const std::string state = read_file_range(path / marker, {0, std::filesystem::file_size(path / marker)});
+    if (state.empty() || std::ranges::count(state, '{') > std::ranges::count(state, '}')) return "trainer_state.json is truncated";
+    const CheckpointTree tree = read_checkpoint_tree(path);
+    if (tree.files.contains("scheduler.pt") && count_files(tree, "rng_state*") == 0) return "it lacks the random state";
+    return check_content();
+  };
+  return inspection;
 }
 
 // The metadata file exists from the start of a save, and gains its commit time at the end.
@@ -128,7 +132,7 @@ Inspection inspect_orbax_directory(const Path& path) {
   const Json metadata = read_json_file(marker);
   const bool is_committed =
       metadata.is_object() && metadata.value("commit_timestamp_nsecs", Json()).is_number();
-  return is_committed ? Inspection{true, last_write_time(marker)} : kUnfinished;
+  return is_committed ? Inspection{true, last_write_time(marker)} : describe_unfinished("it has no commit time");
 }
 
 // The FSDP strategy ends a directory with meta.pt, and the DeepSpeed strategy with a tracker.
@@ -136,10 +140,10 @@ Inspection inspect_lightning_path(const Path& path) {
   if (!is_directory(path)) return inspect_file("*.ckpt", path);
   if (!matches_pattern(path, "*.ckpt")) return {};
   for (const char* marker : {"meta.pt", "latest"}) {
-    if (exists(path / marker) && !find_truncated_file(path, read_checkpoint_tree(path)))
+    if (exists(path / marker))
       return inspect_marked_directory(marker, path);
   }
-  return kUnfinished;
+  return describe_unfinished("it lacks meta.pt or latest");
 }
 
 std::map<std::string, CompletionRule> create_framework_rules() {

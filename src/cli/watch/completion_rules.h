@@ -8,9 +8,14 @@
 namespace obt {
 
 struct Inspection {
-  bool is_checkpoint = false;               // Finished or not. The scan does not look for others inside it.
-  std::optional<FileTime> completion_time;  // Set once the writer is done with it.
-  std::string defect;                       // Why it must not be pushed although it is not being written.
+  bool is_checkpoint = false;               // Finished or not.
+  std::optional<FileTime> completion_time;  // Set once the writer has declared it finished.
+  // Returns what shows that a writer is not done, or "". It reads the files, so pushed checkpoints skip it.
+  std::function<std::string()> find_wait_reason = [] { return std::string(); };
+  // Returns why it must not be pushed although it is not being written, or "".
+  std::function<std::string()> find_defect = [] { return std::string(); };
+  // If not empty, only these children belong to it, and the directory may also contain other checkpoints.
+  std::vector<std::string> member_names;
 };
 
 using CompletionRule = std::function<Inspection(const Path&)>;

@@ -1,7 +1,14 @@
 #include "cli/watch/file_completeness.h"
 
+#include <fcntl.h>
+
 #include <boost/endian/conversion.hpp>
+#include <csignal>
 #include <fstream>
+#include <set>
+
+#include "content/containers/pickle_scanner.h"
+#include "platform/file_descriptor.h"
 
 namespace obt {
 namespace {
@@ -10,6 +17,47 @@ constexpr std::string_view kZipStartSignature = "PK\3\4";
 constexpr std::string_view kZipEndSignature = "PK\5\6";
 constexpr std::uint64_t kZipEndRecordBytes = 22;  // Its last field is the length of the comment that follows.
 constexpr std::uint64_t kSafetensorsLengthBytes = 8;
+// A torch.save file that is no ZIP archive has five pickles: this number, a version, system information, the
+// object and its storages' keys. Each storage follows as its element count in 8 bytes, and its elements.
+constexpr std::string_view kLegacyTorchMagic = "\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
+constexpr int kLegacyTorchPickleCount = 5;
+constexpr std::size_t kSignatureBytes = 32;  // No tensor file is shorter.
+
+InputStream open_input(const Path& path) {
+  return InputStream([file = std::make_shared<std::ifstream>(path)](MutableByteView bytes) {
+    return file->read(reinterpret_cast<char*>(bytes.data()), bytes.size()).gcount();
+  });
+}
+
+// Merges the five pickles, or those up to the first that is not complete.
+PickleScan scan_legacy_torch_file(const Path& path) {
+  InputStream input = open_input(path);
+  PickleScan result{.is_complete = true};
+  for (int index = 0; index < kLegacyTorchPickleCount && result.is_complete; ++index) {
+    PickleScan previous = std::exchange(result, scan_pickle(input, result.end_distance));
+    result.storages.merge(previous.storages);
+    result.world_sizes.merge(previous.world_sizes);
+  }
+  return result;
+}
+
+// The pickle is the first member of the archive.
+PickleScan scan_torch_zip_file(const Path& path) {
+  constexpr std::size_t kLocalHeaderBytes = 30;  // It ends with the lengths of the name and the extra field.
+  InputStream input = open_input(path);
+  const ByteView header = input.peek_bytes(kLocalHeaderBytes);
+  if (header.size() < kLocalHeaderBytes) return {};
+  return scan_pickle(input, kLocalHeaderBytes + boost::endian::load_little_u16(header.last(4).data()) +
+                                boost::endian::load_little_u16(header.last(2).data()));
+}
+
+Completeness check_legacy_torch_file(const Path& path, std::uint64_t size_bytes) {
+  const PickleScan scan = scan_legacy_torch_file(path);
+  std::uint64_t minimum_bytes = scan.end_distance;  // The scan omits storages of unknown types.
+  for (const auto& [key, storage] : scan.storages) minimum_bytes += sizeof(std::uint64_t) + storage.size_bytes;
+  if (scan.is_truncated || size_bytes < minimum_bytes) return Completeness::kTruncated;
+  return size_bytes == minimum_bytes ? Completeness::kComplete : Completeness::kUnknown;
+}
 
 bool has_zip_end_record(const Path& path, std::uint64_t size_bytes) {
   const std::string tail =
@@ -37,14 +85,41 @@ bool has_all_tensors(const Path& path, std::uint64_t size_bytes) {
 
 }  // namespace
 
+bool has_tensor_extension(const Path& path) {
+  static const std::set<Path> extensions = {".bin", ".ckpt", ".distcp", ".gguf", ".h5",  ".keras",      ".msgpack",
+                                            ".npy", ".npz",  ".pkl",    ".pt",   ".pth", ".safetensors"};
+  return extensions.contains(path.extension());
+}
+
 Completeness check_file_completeness(const Path& path) {
+  using enum Completeness;
   const std::uint64_t size_bytes = std::filesystem::file_size(path);
-  const bool is_safetensors = path.extension() == ".safetensors";
-  if (!is_safetensors && read_file_range(path, {0, kZipStartSignature.size()}) != kZipStartSignature)
-    return Completeness::kUnknown;
-  const bool is_complete =
-      is_safetensors ? has_all_tensors(path, size_bytes) : has_zip_end_record(path, size_bytes);
-  return is_complete ? Completeness::kComplete : Completeness::kTruncated;
+  if (path.extension() == ".safetensors") return has_all_tensors(path, size_bytes) ? kComplete : kTruncated;
+  // DCP writes an empty file for a rank that has nothing to save.
+  if (size_bytes == 0) return has_tensor_extension(path) && path.extension() != ".distcp" ? kTruncated : kUnknown;
+  const std::string start = read_file_range(path, {0, kSignatureBytes});
+  if (start.starts_with(kZipStartSignature)) return has_zip_end_record(path, size_bytes) ? kComplete : kTruncated;
+  const bool is_pickle = start.starts_with('\x80');
+  if (is_pickle && start.find(kLegacyTorchMagic) != start.npos) return check_legacy_torch_file(path, size_bytes);
+  if (!has_tensor_extension(path)) return kUnknown;
+  if (kZipStartSignature.starts_with(start)) return kTruncated;
+  const bool is_whole_pickle = is_pickle && (path.extension() == ".pkl" || size_bytes < kSignatureBytes);
+  return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated : kUnknown;
+}
+
+// The kernel refuses a read lease on a file that is open for writing.
+bool is_open_for_writing(const Path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK), "open " + path.string());
+  fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that breaks the lease must not end this process.
+  return fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+}
+
+std::uint64_t read_world_size(const Path& path, const std::vector<std::string>& keys) {
+  const bool is_zip = read_file_range(path, {0, kZipStartSignature.size()}) == kZipStartSignature;
+  PickleScan scan = is_zip ? scan_torch_zip_file(path) : scan_legacy_torch_file(path);
+  std::uint64_t world_size = 1;
+  for (const std::string& key : keys) world_size *= scan.world_sizes[key];
+  return world_size;
 }
 
 std::string read_file_range(const Path& path, Range range) {

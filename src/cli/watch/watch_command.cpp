@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/submission_options.h"
 #include "cli/text_format.h"
+#include "cli/watch/content_checks.h"
+#include "cli/watch/idle_report.h"
 #include "cli/watch/watch_state.h"
 
 namespace obt {
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kScanInterval = 250ms;
 constexpr int kPauseToScanTimeRatio = 20;  // Limits the CPU share of scans in a large tree.
 constexpr Duration kMaximumRetryInterval = 30s;
+constexpr Duration kIdleReportDelay = 5s;
 
 struct WatchOptions {
   SubmissionOptions common;
@@ -40,6 +43,10 @@ CompletionRule select_completion_rule(const WatchOptions& options) {
   return create_marker_rule(marker);
 }
 
+bool is_whole_directory(const Checkpoint& checkpoint) {
+  return checkpoint.inspection.member_names.empty() && std::filesystem::is_directory(checkpoint.path);
+}
+
 class Watcher {
  public:
   Watcher(ClientSession& session, const WatchOptions& options)
@@ -49,18 +56,20 @@ class Watcher {
               options.is_recursive || !options.framework.empty()},
         state_(std::filesystem::absolute(options.state_path.empty()
                                              ? options.directory / (".obt-watch-" + options.common.stream)
-                                             : options.state_path)) {}
+                                             : options.state_path)),
+ idle_report_(scan_, options.should_exit_when_idle ? 0s : kIdleReportDelay) {}
 
   std::optional<Checkpoint> find_next() {
     // One scan can miss a checkpoint that finishes or is renamed during it, and yet see a later one.
     std::vector<Checkpoint> pending = scan_pending();
-    if (!pending.empty() || !state_.list_vanished(checkpoints_).empty()) pending = scan_pending();
-    for (const Checkpoint& checkpoint : state_.list_vanished(checkpoints_)) {
+    if (!pending.empty() || !state_.list_vanished(result_.checkpoints).empty()) pending = scan_pending();
+    for (const Checkpoint& checkpoint : state_.list_vanished(result_.checkpoints)) {
       constexpr std::string_view kCause = "it was removed or rewritten before the node confirmed it";
       report_skip(checkpoint, kCause);
       state_.mark_vanished(checkpoint, kCause);
     }
     state_.set_pending(pending);
+    idle_report_.print_new_conditions(result_);
     return pending.empty() ? std::nullopt : std::optional(pending.front());
   }
 
@@ -79,6 +88,7 @@ class Watcher {
   }
 
   bool has_skipped() const { return has_skipped_; }
+  bool has_found_other_framework() const { return idle_report_.has_found_other_framework(); }
 
  private:
   void report_skip(const Checkpoint& checkpoint, std::string_view cause) {
@@ -87,17 +97,39 @@ class Watcher {
   }
 
   std::vector<Checkpoint> scan_pending() {
-    checkpoints_ = scan_.list_checkpoints();
-    std::vector<Checkpoint> pending = checkpoints_;
-    std::erase_if(pending, std::bind_front(&WatchState::is_done, &state_));
+    result_ = scan_.scan_directory();
+    std::vector<Checkpoint> pending;
+    std::erase_if(result_.checkpoints, [&](const Checkpoint& checkpoint) {
+      if (state_.is_done(checkpoint)) return false;
+      const std::string reason = find_wait_reason(checkpoint);
+      if (reason.empty()) {
+        pending.push_back(checkpoint);
+      } else {
+        result_.wait_reasons[checkpoint.name] = reason;
+      }
+      return !reason.empty();
+    });
     return pending;
+  }
+
+  std::string find_wait_reason(const Checkpoint& checkpoint) const {
+    try {
+      const std::string reason = checkpoint.inspection.find_wait_reason();
+      const FileTime previous_time = state_.get_pushed_write_time(checkpoint.name);
+      const bool is_rewritten = previous_time != FileTime::min() && is_whole_directory(checkpoint);
+      return reason.empty() && is_rewritten ? find_stale_rank_file(checkpoint.path, previous_time) : reason;
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
   }
 
   // Returns false if the node refuses it.
   bool push_checkpoint(const Checkpoint& checkpoint) {
     // The upload fails on any change after this listing, so the check for earlier changes must follow it.
-    Upload upload = open_upload(checkpoint.path);
-    if (const std::string defect = scan_.find_defect(checkpoint, checkpoints_); !defect.empty()) {
+    Upload upload = open_upload(checkpoint.path, checkpoint.inspection.member_names);
+    std::optional<FileTime> write_time;
+    if (is_whole_directory(checkpoint)) write_time = read_checkpoint_tree(checkpoint.path).write_time;
+    if (const std::string defect = scan_.find_defect(checkpoint, result_.checkpoints); !defect.empty()) {
       report_skip(checkpoint, defect);
       state_.mark_skipped(checkpoint, defect);
       return true;
@@ -109,7 +141,7 @@ class Watcher {
     session_.print_result(
         transfer, format_table({{transfer["id"], transfer["name"], transfer["state"], transfer["reason"]}}));
     if (transfer["state"] == "refused") return false;
-    state_.mark_pushed(checkpoint);
+    state_.mark_pushed(checkpoint, write_time);
     return true;
   }
 
@@ -117,21 +149,18 @@ class Watcher {
   const SubmissionOptions& options_;
   CheckpointScan scan_;
   WatchState state_;
-  std::vector<Checkpoint> checkpoints_;  // Of the last scan.
+  IdleReport idle_report_;
+  ScanResult result_;  // Of the last scan.
   bool has_skipped_ = false;
 };
 
-ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
-  validate_stream_name(options.common.stream);
-  if (session.node.role != Role::kOrbital)
-    throw UsageError(fmt::format("--node: {} is not an orbital node", session.node.name));
-  if (!std::filesystem::is_directory(options.directory))
-    throw Error(ErrorCode::kNotFound, "{} is not a directory", options.directory.string());
+ExitStatus watch_directory(ClientSession& session, const WatchOptions& options) {
   Watcher watcher(session, options);
   for (Duration delay = 0s;; std::this_thread::sleep_for(delay)) {
     const MonotonicTime scan_start = std::chrono::steady_clock::now();
     const std::optional<Checkpoint> checkpoint = watcher.find_next();
     if (!checkpoint) {
+      if (options.should_exit_when_idle && !options.framework.empty() && watcher.has_found_other_framework()) return ExitStatus::kError;
       if (options.should_exit_when_idle)
         return watcher.has_skipped() ? ExitStatus::kAbandonedOrFailed : ExitStatus::kSuccess;
       delay =
@@ -143,6 +172,25 @@ ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
           error == ErrorCode::kUnavailable ? 1s : std::clamp<Duration>(2 * delay, 1s, kMaximumRetryInterval);
     } else {
       delay = 0s;
+    }
+  }
+}
+
+ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
+  validate_stream_name(options.common.stream);
+  select_completion_rule(options);  // A usage error must not wait for the directory.
+  if (session.node.role != Role::kOrbital)
+    throw UsageError(fmt::format("--node: {} is not an orbital node", session.node.name));
+  const auto should_wait = [&] { return !options.should_exit_when_idle && !std::filesystem::exists(options.directory); };
+  while (true) {
+    if (should_wait()) fmt::print(stderr, "obt: waiting for {} to be created\n", options.directory.string());
+    while (should_wait()) std::this_thread::sleep_for(kScanInterval);
+    if (!std::filesystem::is_directory(options.directory))
+      throw Error(ErrorCode::kNotFound, "{} is not a directory", options.directory.string());
+    try {
+      return watch_directory(session, options);
+    } catch (const std::runtime_error&) {
+      if (!should_wait()) throw;
     }
   }
 }

@@ -47,7 +47,13 @@ void WatchState::set_pending(const std::vector<Checkpoint>& checkpoints) {
   save_file();
 }
 
-void WatchState::mark_pushed(const Checkpoint& checkpoint) {
+FileTime WatchState::get_pushed_write_time(const std::string& name) const {
+  const auto entry = pushed_write_times_.find(escape_text(name));
+  return entry == pushed_write_times_.end() ? FileTime::min() : entry->second;
+}
+
+void WatchState::mark_pushed(const Checkpoint& checkpoint, std::optional<FileTime> write_time) {
+  if (write_time) pushed_write_times_[escape_text(checkpoint.name)] = *write_time;
   done_keys_.insert({checkpoint.idempotency_key, checkpoint.inode_key});
   std::erase_if(pending_, std::bind_front(is_same_checkpoint, checkpoint));
   save_file();
@@ -78,6 +84,10 @@ void WatchState::load_line(std::string_view line, std::size_t line_number) {
   } else if (first_field == "pending") {
     Checkpoint& checkpoint = pending_.emplace_back();
     std::getline(fields >> checkpoint.idempotency_key >> checkpoint.inode_key >> std::ws, checkpoint.name);
+  } else if (first_field == "written") {
+    FileTime::rep time = 0;
+    std::string name;
+    if (std::getline(fields >> time >> std::ws, name)) pushed_write_times_[name] = FileTime(FileTime::duration(time));
   } else if (!first_field.empty()) {
     done_keys_.insert(first_field);
   }
@@ -87,6 +97,7 @@ void WatchState::save_file() const {
   std::string text = std::string(kHeader) + '\n';
   for (const std::string& key : done_keys_) text += key + '\n';
   for (const std::string& record : skip_records_) text += record + '\n';
+  for (const auto& [name, time] : pushed_write_times_) text += fmt::format("written {} {}\n", time.time_since_epoch().count(), name);
   for (const Checkpoint& checkpoint : pending_) {
     text += fmt::format("pending {} {} {}\n", checkpoint.idempotency_key, checkpoint.inode_key,
                         escape_text(checkpoint.name));

@@ -16,8 +16,10 @@ class WatchState {
   bool is_done(const Checkpoint& checkpoint) const;  // Pushed or skipped.
   // The pending checkpoints that are not among `checkpoints`, under their own or another name.
   std::vector<Checkpoint> list_vanished(const std::vector<Checkpoint>& checkpoints) const;
+  // The last write to the checkpoint that was pushed under `name`, or FileTime::min().
+  FileTime get_pushed_write_time(const std::string& name) const;
   void set_pending(const std::vector<Checkpoint>& checkpoints);
-  void mark_pushed(const Checkpoint& checkpoint);
+  void mark_pushed(const Checkpoint& checkpoint, std::optional<FileTime> write_time = std::nullopt);
   void mark_skipped(const Checkpoint& checkpoint, std::string_view cause);
   // Like mark_skipped(), but the checkpoint is pushed if it returns.
   void mark_vanished(const Checkpoint& checkpoint, std::string_view cause);
@@ -29,6 +31,7 @@ class WatchState {
   Path path_;
   std::set<std::string> done_keys_;
   std::vector<Checkpoint> pending_;  // Only their names and keys are stored.
+  std::map<std::string, FileTime> pushed_write_times_;  // Of directories, by escaped name.
   std::vector<std::string> skip_records_;
 };
 

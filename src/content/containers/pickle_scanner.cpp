@@ -2,6 +2,7 @@
 // tuple with its shape, and further arguments. For an untyped storage, these include the dtype.
 #include "content/containers/pickle_scanner.h"
 
+#include <algorithm>
 #include <cstring>
 #include <deque>
 #include <utility>
@@ -43,6 +44,7 @@ enum Opcode : std::uint8_t {
   kTuple1 = 0x85,
   kTuple2 = 0x86,
   kTuple3 = 0x87,
+  kStop = '.',
   kProto = 0x80,
   kFrame = 0x95,
 };
@@ -155,6 +157,9 @@ class PickleScanner {
       case kBinFloat:
         read_bytes(8);
         break;
+      case kStop:
+        scan_.is_complete = true;
+        return false;
       default:
         return kOtherOpcodesWithoutArgument.find(static_cast<char>(opcode)) != std::string_view::npos;
     }
@@ -165,7 +170,8 @@ class PickleScanner {
     if (size > kMaximumContainerHeaderBytes - scan_.end_distance) throw EndOfInput();
     const std::size_t end = scan_.end_distance + size;
     if (end > window_.size()) window_ = input_.peek_bytes(end + kReadAheadBytes);
-    if (end > window_.size()) throw EndOfInput();
+    scan_.is_truncated = end > window_.size();
+    if (scan_.is_truncated) throw EndOfInput();
     return window_.subspan(std::exchange(scan_.end_distance, end), size);
   }
 
@@ -191,6 +197,7 @@ class PickleScanner {
   }
 
   void push_number(std::uint64_t number) {
+    if (const std::string& key = literals_.back().text; std::ranges::count(kWorldSizeKeys, key) > 0) scan_.world_sizes[key] = number;
     push_literal({.number = number});
     if (is_reading_shape_ && storage_->shape.size() < kMaximumDimensionCount)
       storage_->shape.push_back(number);

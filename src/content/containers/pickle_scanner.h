@@ -2,6 +2,7 @@
 // object and executes nothing.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "content/containers/input_stream.h"
@@ -9,9 +10,15 @@
 
 namespace obt {
 
+// Under these keys, DeepSpeed and Accelerate record how many ranks a job has.
+inline constexpr std::array kWorldSizeKeys = {"dp_world_size", "mp_world_size", "num_processes"};
+
 struct PickleScan {
   std::map<std::string, Tensor> storages;  // By key. Those before the first invalid opcode, if there is one.
   std::size_t end_distance = 0;
+  std::map<std::string, std::uint64_t> world_sizes;  // The integers that follow the keys of kWorldSizeKeys.
+  bool is_complete = false;   // The scan reached the STOP opcode.
+  bool is_truncated = false;  // The stream ended first.
 };
 
 // The pickle starts `distance` bytes after the stream's position, which does not change.
