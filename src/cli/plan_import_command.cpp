@@ -15,10 +15,16 @@ struct ImportArguments {
   std::optional<std::string> epoch;
   std::vector<std::string> mappings;
   std::vector<std::string> stations;
+  bool selects_offers = false;
+  bool selects_rejections = false;
 };
 
 ImportOptions create_import_options(const ImportArguments& arguments, const GlobalOptions& global) {
   ImportOptions options;
+  if (arguments.selects_offers + arguments.selects_rejections > (arguments.format == "aws" ? 1 : 0))
+    throw UsageError("--offers and --rejections need --format aws, and exclude each other");
+  if (arguments.selects_offers) options.selection = ContactSelection::kOffered;
+  if (arguments.selects_rejections) options.selection = ContactSelection::kRejected;
   if (arguments.downlink_mbps)
     options.downlink = parse_option("--downlink-mbps", *arguments.downlink_mbps, parse_mbps);
   if (arguments.uplink_mbps)
@@ -70,6 +76,10 @@ void register_plan_import_command(Command plan) {
       .set_value_name("OLD=NEW");
   command.add_option("--station", &arguments->stations, "Declare that this name is a station; repeatable")
       .set_value_name("NAME");
+  command.add_flag("--offers", &arguments->selects_offers,
+                   "Import the available and the booked contacts, for `plan schedule`");
+  command.add_flag("--rejections", &arguments->selects_rejections,
+                   "Import the bookings that were rejected or cancelled, for `plan schedule --rejected`");
   command.set_footer(
       "Names are kept unless mapped. With --cluster, node numbers become the names with those ids.\n"
       "--node and --station name the pair of an STK file that does not name it.\n"

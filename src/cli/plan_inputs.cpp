@@ -48,12 +48,14 @@ void PlanningTables::add_options(Command command) {
       .set_value_name("FILE");
 }
 
-std::vector<Station> PlanningTables::read_stations(const Station& defaults) const {
+std::vector<Station> PlanningTables::read_stations(const Station& defaults,
+                                                   std::vector<std::string>* warnings) const {
   if (stations_path.empty()) {
     if (!unavailable_path.empty()) throw UsageError("--unavailable requires --stations");
     return {};
   }
-  std::vector<Station> stations = read_station_table(stations_path, StationColumns::kAntennas, defaults);
+  std::vector<Station> stations =
+      read_station_table(stations_path, StationColumns::kAntennas, defaults, warnings);
   if (!unavailable_path.empty()) read_unavailable_periods(unavailable_path, stations);
   return stations;
 }

@@ -15,7 +15,9 @@ struct PlanningTables {
   Path demand_path;
 
   void add_options(Command command);
-  std::vector<Station> read_stations(const Station& defaults = {}) const;  // Empty without --stations.
+  std::vector<Station> read_stations(
+      const Station& defaults = {},
+      std::vector<std::string>* warnings = nullptr) const;  // Empty without --stations.
 };
 
 // The plan that a command examines.

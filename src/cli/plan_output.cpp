@@ -46,9 +46,7 @@ NameMapping parse_name_mapping(const std::string& text) {
 
 WallTime parse_time_or_now(std::string_view text) {
   if (text == "now") return std::chrono::floor<std::chrono::seconds>(WallTime::clock::now());
-  const bool is_date =
-      text.size() == std::string_view("2027-01-08").size() && std::ranges::count(text, '-') == 2;
-  return parse_time(fmt::format("{}{}", text, is_date ? " 00:00" : ""));
+  return parse_date_or_time(text);
 }
 
 }  // namespace obt

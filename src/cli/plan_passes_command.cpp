@@ -43,7 +43,9 @@ ExitStatus run_passes(const PassesArguments& arguments, const GlobalOptions& glo
       .minimum_duration = parse_option("--minimum-duration", arguments.minimum_duration, parse_duration)};
   std::vector<Satellite> satellites = read_orbit_file(arguments.orbits_path);
   rename_satellites(satellites, arguments.mappings);
-  const std::vector<Station> stations = read_station_table(arguments.stations_path, StationColumns::kSite);
+  std::vector<std::string> warnings;
+  const std::vector<Station> stations =
+      read_station_table(arguments.stations_path, StationColumns::kSite, {}, &warnings);
   PassNames names{.stations = index_station_names(stations)};
   for (const Satellite& satellite : satellites) {
     if (names.nodes.find_index(satellite.name))
@@ -54,7 +56,9 @@ ExitStatus run_passes(const PassesArguments& arguments, const GlobalOptions& glo
       compute_visibility(satellites, stations, options, create_progress_display("Computing passes"));
   if (visibility.passes.empty())
     visibility.warnings.emplace_back("no object is visible from a station in this period");
-  print_plan(names.to_plan_rows(visibility.passes), visibility.warnings, global.use_json);
+  apply_station_rates(visibility.passes, stations);
+  std::ranges::move(visibility.warnings, std::back_inserter(warnings));
+  print_plan(names.to_plan_rows(visibility.passes), warnings, global.use_json);
   return ExitStatus::kSuccess;
 }
 

@@ -18,12 +18,14 @@ namespace {
 constexpr Duration kRetainedHistory = 6h;
 constexpr double kPricedUplinkWeight = 0.1;  // Still gives a node that only pulls some contacts.
 constexpr double kNotableUnfinishedFraction = 0.01;
+constexpr Duration kNotableGap = 18h;  // Longer than one station at a middle latitude leaves by itself.
 
 struct ScheduleArguments {
   Path visibility_path;
   PlanningTables tables;
   Path advice_path;
   Path changes_path;
+  Path rejected_path;
   std::string advice_window = "1h";
   std::string minimum_contact = "60s";
   std::string slew = fmt::format("{}s", kDefaultSlew / 1s);
@@ -53,10 +55,10 @@ class ScheduleCommand {
     if (!is_live() && !arguments_.changes_path.empty()) throw UsageError("--changes requires --node");
     read_visibility();
     if (is_live()) fetch_fleet_state();
+    if (!arguments_.rejected_path.empty()) provider_.read_rejections(arguments_.rejected_path, names_);
+    provider_.remove_rejected_passes(problem_.passes);
     add_traffic();
-    if (is_live())
-      frozen_contacts_ =
-          add_commitments(problem_, current_plan_, fleet_.time + parse_duration(arguments_.lead_time));
+    if (is_live()) add_bookings();
     validate_problem();
     print_schedule(
         schedule_contacts(problem_, create_search_options(), create_progress_display("Scheduling")));
@@ -71,10 +73,14 @@ class ScheduleCommand {
     problem_.loss_fraction = arguments_.loss_percent / 100;
     problem_.stations =
         arguments_.tables.read_stations({.minimum_contact = parse_duration(arguments_.minimum_contact),
+                                         .lead_time = parse_duration(arguments_.lead_time),
                                          .price = arguments_.price,
-                                         .failure_probability = arguments_.failure_percent / 100});
+                                         .failure_probability = arguments_.failure_percent / 100},
+                                        &warnings_);
     names_.stations = index_station_names(problem_.stations);
-    std::vector<Pass> passes = names_.read_passes(arguments_.visibility_path);
+    std::vector<Pass> passes = names_.read_passes(arguments_.visibility_path,
+                                                  std::bind_front(&ProviderContacts::add_offer, &provider_));
+    apply_station_rates(passes, problem_.stations);
     if (passes.empty())
       throw Error(ErrorCode::kInvalidArgument, "{} has no passes", arguments_.visibility_path.string());
     problem_.period = compute_span(passes);
@@ -88,6 +94,11 @@ class ScheduleCommand {
       throw UsageError(fmt::format("replanning requires an archive node, but --node or OBT_NODE is {}",
                                    session.node.name));
     for (const std::string& name : names_.nodes.get_names()) session.cluster.get_node(name);
+    for (const NodeConfig& node : session.cluster.nodes) {
+      if (node.role == Role::kOrbital && !names_.nodes.find_index(node.name))
+        warnings_.push_back(fmt::format("{} has no pass in {}, so it gets no new contact", node.name,
+                                        arguments_.visibility_path.string()));
+    }
     fleet_ = fetch_fleet_measurements(session.client);
     problem_.period.start = std::max(problem_.period.start, fleet_.time);
     if (problem_.period.end <= problem_.period.start)
@@ -99,6 +110,50 @@ class ScheduleCommand {
     std::vector<PlanRow> rows = to_plan_rows(session.client.get_plan().get_contacts(), session.cluster);
     std::erase_if(rows, [this](const PlanRow& row) { return row.end < fleet_.time - kRetainedHistory; });
     current_plan_ = names_.index_passes(rows);
+  }
+
+  // An unavailable contact that lies ahead stays in current_plan_, so that it is listed for cancellation.
+  void add_bookings() {
+    const auto is_unavailable = [this](const Pass& contact) {
+      return !problem_.stations[contact.station].is_available({contact.start, contact.end});
+    };
+    provider_.remove_rejected_passes(current_plan_);
+    for (Pass& contact : current_plan_) {
+      for (const TimeInterval& period : problem_.stations[contact.station].unavailable_periods) {
+        if (contact.start <= fleet_.time && period.overlaps({contact.start, contact.end}))
+          contact = clip_pass(contact, contact.start, period.start);
+      }
+    }
+    std::erase_if(current_plan_, [](const Pass& contact) { return contact.rows.empty(); });
+    Bookings bookings{current_plan_, provider_.add_booked_offers(current_plan_), fleet_.time,
+                      fleet_.time + parse_duration(arguments_.lead_time)};
+    current_plan_ = bookings.all_contacts;
+    std::erase_if(bookings.planned_contacts, is_unavailable);
+    std::erase_if(bookings.all_contacts, is_unavailable);
+    provider_.add_unlisted_bookings(problem_.passes, bookings.all_contacts);
+    frozen_contacts_ = add_commitments(problem_, bookings);
+    std::vector<bool> can_learn_plan(problem_.traffic.size());
+    for (const Pass& contact : bookings.planned_contacts) {
+      if (contact.end > bookings.load_time && compute_pass_bytes(contact, &Contact::uplink) > 0)
+        can_learn_plan[contact.node] = true;
+    }
+    for (std::size_t node = 0; node < can_learn_plan.size(); ++node) {
+      if (!can_learn_plan[node])
+        warnings_.push_back(fmt::format(
+            "{} has no usable contact left in the current plan, in which it could learn the new one",
+            names_.nodes.get_names()[node]));
+    }
+  }
+
+  // These go first, because only the first warnings are printed.
+  void warn_of_gaps(std::span<const Pass> plan) {
+    const std::vector<TimeInterval> gaps = find_longest_gaps(problem_.traffic.size(), plan, problem_.period);
+    for (std::size_t node = gaps.size(); node-- > 0;) {
+      if (gaps[node].get_duration() >= std::min(kNotableGap, problem_.period.get_duration()))
+        warnings_.insert(warnings_.begin(),
+                         fmt::format("{} has no contact from {} to {}", names_.nodes.get_names()[node],
+                                     format_time(gaps[node].start), format_time(gaps[node].end)));
+    }
   }
 
   std::vector<NodeDemand> read_demands() {
@@ -172,6 +227,7 @@ class ScheduleCommand {
 
   void print_schedule(const ContactSchedule& schedule) {
     const std::vector<Pass> plan = merge_plan(problem_, schedule.reservations, frozen_contacts_);
+    warn_of_gaps(plan);
     const ScheduleComparison comparison = compare_schedule(problem_, schedule);
     if (const double fraction = comparison.schedule.unfinished_fraction;
         fraction >= kNotableUnfinishedFraction)
@@ -191,8 +247,10 @@ class ScheduleCommand {
 
   // Returns the text for the summary, which has the list unless that goes to a file.
   std::string report_changes(const PlanChanges& changes, Json& details) const {
-    details["changes"] = describe_changes(changes, names_);
-    std::string list = format_csv_records("action,node,station,start,end", details["changes"]);
+    details["changes"] = describe_changes(changes, names_, provider_);
+    std::string list = format_csv_records(
+        provider_.has_offers() ? "action,node,station,start,end,contact_id" : "action,node,station,start,end",
+        details["changes"]);
     if (!arguments_.changes_path.empty()) write_text_file(arguments_.changes_path, std::exchange(list, ""));
     return list + fmt::format("Keep {} contacts, cancel {} and book {}.\n", changes.kept_count,
                               changes.cancelled.size(), changes.booked.size());
@@ -202,6 +260,7 @@ class ScheduleCommand {
   const GlobalOptions& global_;
   SchedulingProblem problem_;
   PassNames names_;
+  ProviderContacts provider_;
   WallTime visibility_start_;
   FleetMeasurements fleet_;
   std::vector<Pass> current_plan_;
@@ -262,6 +321,10 @@ void register_plan_schedule_command(Command plan) {
   command
       .add_option("--changes", &arguments->changes_path,
                   "With --node: write the contacts to book and cancel here")
+      .set_value_name("FILE");
+  command
+      .add_option("--rejected", &arguments->rejected_path,
+                  "Bookings that their provider rejected: a CSV table with node,station,start,end")
       .set_value_name("FILE");
   add_model_options(command, *arguments);
   command.set_footer(

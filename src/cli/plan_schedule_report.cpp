@@ -70,7 +70,7 @@ Json describe_advice(const ContactSchedule& schedule, const PassNames& names) {
   return records;
 }
 
-Json describe_changes(const PlanChanges& changes, const PassNames& names) {
+Json describe_changes(const PlanChanges& changes, const PassNames& names, const ProviderContacts& provider) {
   Json records = Json::array();
   for (const auto& [action, passes] :
        {std::pair("cancel", &changes.cancelled), std::pair("book", &changes.booked)}) {
@@ -80,6 +80,7 @@ Json describe_changes(const PlanChanges& changes, const PassNames& names) {
                          {"station", names.stations.get_names()[pass.station]},
                          {"start", format_time(pass.start)},
                          {"end", format_time(pass.end)}});
+      if (provider.has_offers()) records.back()["contact_id"] = provider.find_contact_id(pass);
     }
   }
   return records;

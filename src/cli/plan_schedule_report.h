@@ -3,6 +3,7 @@
 
 #include "api/json.h"
 #include "planning/plan_prediction.h"
+#include "planning/provider_contacts.h"
 #include "planning/replanning.h"
 #include "planning/search/contact_scheduler.h"
 
@@ -20,7 +21,7 @@ std::string format_comparison(const ScheduleComparison& comparison);
 
 // Arrays of objects whose values are strings.
 Json describe_advice(const ContactSchedule& schedule, const PassNames& names);
-Json describe_changes(const PlanChanges& changes, const PassNames& names);
+Json describe_changes(const PlanChanges& changes, const PassNames& names, const ProviderContacts& provider);
 std::string format_csv_records(std::string_view header, const Json& records);
 
 }  // namespace obt

@@ -61,7 +61,8 @@ class FileReader {
 // The packer writes and the HTTP client reads, so the packer runs on a thread behind a socket pair.
 class DirectoryReader {
  public:
-  DirectoryReader(const Path& path, const std::vector<std::string>& member_names) : packer_(file_system_, path, CacheMode::kBuffered, member_names), sockets_(create_socket_pair()) {
+  DirectoryReader(const Path& path, const std::vector<std::string>& member_names)
+      : packer_(file_system_, path, CacheMode::kBuffered, member_names), sockets_(create_socket_pair()) {
     packing_ = std::async(std::launch::async, [this] {
       const FileDescriptor output = std::move(sockets_.second);
       packer_.write_archive([&](ByteView bytes) {

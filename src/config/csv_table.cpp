@@ -124,8 +124,11 @@ void reject_formula_error(std::string_view first_field) {
 class TableReader {
  public:
   TableReader(const std::vector<std::string_view>& required_columns,
-              const std::function<void(const CsvRow&)>& handle_row)
-      : required_columns_(required_columns), missing_columns_(required_columns), handle_row_(handle_row) {}
+              const std::function<void(const CsvRow&)>& handle_row, ColumnRenamer rename_columns)
+      : required_columns_(required_columns),
+        missing_columns_(required_columns),
+        handle_row_(handle_row),
+        rename_columns_(rename_columns) {}
 
   void handle_line(std::string_view line, std::size_t line_number) {
     if (!parser_) return detect_header(line);
@@ -159,7 +162,9 @@ class TableReader {
   void detect_header(std::string_view line) {
     for (const char separator : {',', ';', '\t', '|'}) {
       header_ = {separator, split_csv_line(line, separator)};
+      header_.written_names = header_.columns;
       for (std::string& column : header_.columns) column = normalize_column(column);
+      if (rename_columns_ != nullptr) rename_columns_(header_.columns);
       const auto count_column = [&](std::string_view column) {
         return std::ranges::count(header_.columns, normalize_column(column));
       };
@@ -178,6 +183,7 @@ class TableReader {
   const std::vector<std::string_view>& required_columns_;
   std::vector<std::string_view> missing_columns_;  // Of the line that was closest to a header.
   const std::function<void(const CsvRow&)>& handle_row_;
+  ColumnRenamer rename_columns_;
   CsvHeader header_;
   std::optional<RecordParser> parser_;  // Set once the header is found.
   std::size_t record_line_number_ = 0;
@@ -197,6 +203,17 @@ std::size_t CsvRow::find_column(std::string_view column) const {
 
 bool CsvRow::has_column(std::string_view column) const {
   return find_column(column) < header_.columns.size();
+}
+
+std::vector<std::string> CsvRow::list_other_columns(
+    const std::vector<std::string_view>& known_columns) const {
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < fields_.size(); ++index) {
+    if (!fields_[index].empty() &&
+        std::ranges::count(known_columns, header_.columns[index], normalize_column) == 0)
+      names.push_back(header_.written_names[index]);
+  }
+  return names;
 }
 
 std::string_view CsvRow::get_text(std::string_view column) const {
@@ -260,8 +277,8 @@ std::uint64_t CsvRow::get_count(std::string_view column) const {
 }
 
 void read_csv_table(const TextSource& source, const std::vector<std::string_view>& required_columns,
-                    const std::function<void(const CsvRow&)>& handle_row) {
-  TableReader reader(required_columns, handle_row);
+                    const std::function<void(const CsvRow&)>& handle_row, ColumnRenamer rename_columns) {
+  TableReader reader(required_columns, handle_row, rename_columns);
   read_text_lines(source, std::bind_front(&TableReader::handle_line, &reader));
   reader.check_end_of_file(source.path);
 }

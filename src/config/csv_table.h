@@ -17,6 +17,7 @@ namespace obt {
 struct CsvHeader {
   char separator = ',';
   std::vector<std::string> columns;  // Normalized names.
+  std::vector<std::string> written_names;
   mutable std::map<std::string, std::size_t, std::less<>>
       cached_indexes;  // By the name that the reader uses.
 };
@@ -30,6 +31,8 @@ class CsvRow {
   std::size_t get_line_number() const { return line_number_; }
   std::string_view get_text(std::string_view column) const;  // Empty if the column or the field is absent.
   bool has_column(std::string_view column) const;
+  // The header's names, as written, of the columns that have a value here and are not among known_columns.
+  std::vector<std::string> list_other_columns(const std::vector<std::string_view>& known_columns) const;
   bool has_value(std::string_view column) const { return !get_text(column).empty(); }
   std::string_view get_required_text(std::string_view column) const;
   double get_number(std::string_view column) const;  // Accepts a decimal comma and digit grouping.
@@ -64,9 +67,13 @@ class CsvRow {
   std::size_t line_number_;
 };
 
+using ColumnRenamer = void (*)(std::vector<std::string>& columns);
+
 // Streams the rows to `handle_row`. An Error that it throws is rethrown with the prefix "PATH:LINE: ".
+// rename_columns may replace synonyms among the normalized names of a possible header.
 void read_csv_table(const TextSource& source, const std::vector<std::string_view>& required_columns,
-                    const std::function<void(const CsvRow&)>& handle_row);
+                    const std::function<void(const CsvRow&)>& handle_row,
+                    ColumnRenamer rename_columns = nullptr);
 
 std::string normalize_column(std::string_view name);  // Its letters, in lower case, and its digits.
 std::vector<std::string> split_csv_line(std::string_view line, char separator);

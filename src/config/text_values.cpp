@@ -232,6 +232,12 @@ WallTime parse_time(std::string_view text) {
   return *days.begin() + *time_of_day;
 }
 
+bool is_date(std::string_view text) { return !match_date(std::string(text) + ' ').empty(); }
+
+WallTime parse_date_or_time(std::string_view text) {
+  return parse_time(std::string(text) + (is_date(text) ? " 00:00" : ""));
+}
+
 std::string format_time(WallTime time) {
   // date::format() builds a stream for each call, which is slow in listings of transfers.
   const auto day = date::floor<date::days>(time);

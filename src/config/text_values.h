@@ -35,6 +35,8 @@ BitRate parse_mbps(std::string_view text);
 BitRate convert_mbps(double mbps);  // Rejects a rate outside 0 to 1 Tbit/s.
 // ISO 8601, and the other unambiguous spellings of a date and a time. UTC unless it has an offset.
 WallTime parse_time(std::string_view text);
+bool is_date(std::string_view text);                 // Without a time of day.
+WallTime parse_date_or_time(std::string_view text);  // A date alone is its midnight in UTC.
 // "2027-01-08T12:01:00.250Z": 3, 6 or 9 decimal digits, as many as represent `time` exactly.
 std::string format_time(WallTime time);
 // Plain seconds, or terms with the units ms, s, m, h, d and w: "90", "1.5h", "2h30m", "3 hours". Not

@@ -56,8 +56,13 @@ void read_file_range(FileSystem& file_system, const Path& path, Range range, con
   }
 }
 
-TarPacker::TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode, std::vector<std::string> member_names)
-    : file_system_(file_system), root_(std::move(root)), cache_mode_(cache_mode), member_names_(std::move(member_names)), entries_(list_entries()) {}
+TarPacker::TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode,
+                     std::vector<std::string> member_names)
+    : file_system_(file_system),
+      root_(std::move(root)),
+      cache_mode_(cache_mode),
+      member_names_(std::move(member_names)),
+      entries_(list_entries()) {}
 
 std::uint64_t TarPacker::compute_size_bytes() const {
   std::uint64_t size_bytes = kTarTrailer.size();
@@ -118,7 +123,8 @@ std::vector<TarEntry> TarPacker::list_entries() const {
 
 void TarPacker::append_entries(const Path& relative_directory, std::vector<TarEntry>& entries) const {
   const bool is_selected = relative_directory.empty() && !member_names_.empty();
-  for (const std::string& name : is_selected ? member_names_ : file_system_.list_directory(root_ / relative_directory)) {
+  for (const std::string& name :
+       is_selected ? member_names_ : file_system_.list_directory(root_ / relative_directory)) {
     const std::string relative_path = relative_directory / name;
     const std::string path = root_ / relative_path;
     if (relative_path.size() > kMaximumTarPathBytes) {

@@ -31,7 +31,8 @@ class TarPacker {
  public:
   // Lists `root`. Throws kInvalidArgument for a special file, a dangling link or a path that is too long.
   // If member_names is not empty, the archive has only those children of `root`, which must be sorted.
-  TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode = CacheMode::kBuffered, std::vector<std::string> member_names = {});
+  TarPacker(FileSystem& file_system, Path root, CacheMode cache_mode = CacheMode::kBuffered,
+            std::vector<std::string> member_names = {});
 
   const std::vector<TarEntry>& get_entries() const { return entries_; }
   std::uint64_t compute_size_bytes() const;

@@ -22,6 +22,9 @@ PlanRow parse_plan_row(const CsvRow& fields) {
               .uplink = fields.get_mbps("uplink_mbps"),
               .line_number = fields.get_line_number()};
   if (row.end <= row.start) throw make_interval_error(fields.get_text("start"), fields.get_text("end"));
+  if (fields.has_column("contact_id"))
+    row.offer = {std::string(fields.get_text("contact_id")),
+                 fields.has_value("booked") && fields.get_boolean("booked")};
   return row;
 }
 
@@ -60,6 +63,9 @@ ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluste
     if (is_orbital && node != local_node) return;
     const NodeId station = resolve_node(fields, "station", Role::kStation);
     const PlanRow row = parse_plan_row(fields);
+    if (row.offer && fields.has_value("booked") && !row.offer->is_booked)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the contact is offered but not booked; `obt plan schedule` chooses among offers");
     contacts.push_back({node, station, row.start, row.end, row.downlink, row.uplink});
   });
   return {0, std::move(contacts)};
@@ -83,11 +89,15 @@ std::vector<PlanRow> to_plan_rows(std::span<const Contact> contacts, const Clust
 }
 
 std::string format_plan_rows(std::span<const PlanRow> rows) {
-  std::string text = fmt::format("{}\n", fmt::join(kColumns, ","));
+  std::string text = fmt::format("{}{}\n", fmt::join(kColumns, ","),
+                                 !rows.empty() && rows.front().offer ? ",contact_id,booked" : "");
   for (const PlanRow& row : rows) {
-    text += fmt::format("{},{},{},{},{},{}\n", format_csv_field(row.node), format_csv_field(row.station),
+    text += fmt::format("{},{},{},{},{},{}", format_csv_field(row.node), format_csv_field(row.station),
                         format_time(row.start), format_time(row.end), row.downlink.to_mbps(),
                         row.uplink.to_mbps());
+    if (row.offer)
+      text += fmt::format(",{},{}", format_csv_field(row.offer->contact_id), row.offer->is_booked);
+    text += '\n';
   }
   return text;
 }

@@ -6,6 +6,12 @@
 
 namespace obt {
 
+// What a provider of rented antennas says about a contact.
+struct Offer {
+  std::string contact_id;  // Some providers assign one only to a booked contact.
+  bool is_booked = false;
+};
+
 // A contact whose participants are not resolved against a cluster file.
 struct PlanRow {
   std::string node;
@@ -15,6 +21,7 @@ struct PlanRow {
   BitRate downlink;
   BitRate uplink;
   std::size_t line_number = 0;  // 0 if it was not read from plan.csv.
+  std::optional<Offer> offer;
 };
 
 Error make_interval_error(std::string_view start_text, std::string_view end_text);

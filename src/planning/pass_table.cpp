@@ -1,5 +1,7 @@
 #include "planning/pass_table.h"
 
+#include <set>
+
 namespace obt {
 namespace {
 
@@ -25,9 +27,13 @@ std::vector<Pass> PassNames::index_passes(std::span<const PlanRow> rows) {
   return group_unsorted_rows(std::move(contacts));
 }
 
-std::vector<Pass> PassNames::read_passes(const TextSource& source) {
+std::vector<Pass> PassNames::read_passes(
+    const TextSource& source, const std::function<void(const Contact&, const Offer&)>& handle_offer) {
   std::vector<Contact> contacts;
-  visit_plan_rows(source, [&](const PlanRow& row) { contacts.push_back(index_row(row)); });
+  visit_plan_rows(source, [&](const PlanRow& row) {
+    contacts.push_back(index_row(row));
+    if (row.offer) handle_offer(contacts.back(), *row.offer);
+  });
   return group_unsorted_rows(std::move(contacts));
 }
 
@@ -47,6 +53,19 @@ std::vector<Pass> list_reserved_passes(std::span<const Pass> passes,
     reserved.push_back(clip_pass(passes[index], interval.start, interval.end));
   std::ranges::stable_sort(reserved, {}, &Pass::start);
   return reserved;
+}
+
+void apply_station_rates(std::span<Pass> passes, std::span<const Station> stations) {
+  std::vector<std::set<BitRate>> downlinks(stations.size());
+  for (const Contact& row : list_pass_rows(passes)) downlinks[row.station].insert(row.downlink);
+  for (Pass& pass : passes) {
+    const Station& station = stations[pass.station];
+    for (Contact& row : pass.rows) {
+      const BitRate downlink = station.downlink.value_or(row.downlink);
+      row.downlink = downlinks[pass.station].size() > 1 ? std::min(row.downlink, downlink) : downlink;
+      row.uplink = station.uplink.value_or(row.uplink);
+    }
+  }
 }
 
 TimeInterval compute_span(std::span<const Pass> passes) {

@@ -15,7 +15,10 @@ struct PassNames {
   Contact index_row(
       const PlanRow& row);  // Adds an unknown node. Throws kInvalidArgument for an unknown station.
   std::vector<Pass> index_passes(std::span<const PlanRow> rows);  // Sorted by start.
-  std::vector<Pass> read_passes(const TextSource& source);        // Sorted by start.
+  // Sorted by start.
+  std::vector<Pass> read_passes(
+      const TextSource& source, const std::function<void(const Contact&, const Offer&)>& handle_offer =
+                                    [](const Contact&, const Offer&) {});
   std::vector<PlanRow> to_plan_rows(std::span<const Pass> passes) const;
 };
 
@@ -29,6 +32,8 @@ struct Reservation {
 
 std::vector<Pass> list_reserved_passes(std::span<const Pass> passes,
                                        std::span<const Reservation> reservations);
+// A station's own rates replace those of its passes. If their downlink varies with the range, it is a limit.
+void apply_station_rates(std::span<Pass> passes, std::span<const Station> stations);
 TimeInterval compute_span(std::span<const Pass> passes);  // Requires a pass.
 
 }  // namespace obt

@@ -50,32 +50,34 @@ void replace_passes(SchedulingProblem& problem, std::vector<Candidate> candidate
 
 }  // namespace
 
-std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pass> current_plan,
-                                  WallTime booking_deadline) {
+std::vector<Pass> add_commitments(SchedulingProblem& problem, const Bookings& bookings) {
   const std::vector<WallTime> freeze_times =
-      compute_freeze_times(problem.traffic.size(), current_plan, booking_deadline);
+      compute_freeze_times(problem.traffic.size(), bookings.planned_contacts, bookings.load_time);
+  const auto get_freeze_time = [&](const Pass& pass) {
+    return std::max(freeze_times[pass.node], bookings.time + problem.stations[pass.station].lead_time);
+  };
   std::set<NodeId> visible_nodes;
   for (const Pass& pass : problem.passes) visible_nodes.insert(pass.node);
   std::vector<Pass> frozen_contacts;
   std::vector<Candidate> candidates;
   std::map<std::pair<NodeId, NodeId>, std::set<TimeInterval>> changeable_contacts;
-  for (const Pass& contact : current_plan) {
+  for (const Pass& contact : bookings.all_contacts) {
     const TimeInterval interval{contact.start, contact.end};
     // A contact that the visibility does not cover can only be kept.
     const bool is_covered = visible_nodes.contains(contact.node) && contact.start >= problem.period.start &&
                             contact.end <= problem.period.end;
-    if (contact.start < freeze_times[contact.node] || !is_covered) {
+    if (contact.start < get_freeze_time(contact) || !is_covered) {
       frozen_contacts.push_back(contact);
       const Duration gap = std::max(problem.stations[contact.station].setup, problem.slew);
       const Pass part = clip_pass(contact, problem.period.start - gap, problem.period.end + gap);
       if (!part.rows.empty()) candidates.push_back({part, TimeInterval{part.start, part.end}, true});
-    } else if (problem.stations[contact.station].is_available(interval)) {
+    } else {
       changeable_contacts[{contact.node, contact.station}].insert(interval);
     }
   }
   for (const Pass& visible : problem.passes) {
     const Station& station = problem.stations[visible.station];
-    Candidate candidate{clip_pass(visible, freeze_times[visible.node], visible.end)};
+    Candidate candidate{clip_pass(visible, get_freeze_time(visible), visible.end)};
     if (candidate.pass.rows.empty()) continue;
     const bool is_bookable =
         candidate.pass.end - candidate.pass.start >= station.get_minimum_contact(visible.end - visible.start);
@@ -84,6 +86,22 @@ std::vector<Pass> add_commitments(SchedulingProblem& problem, std::span<const Pa
   }
   replace_passes(problem, std::move(candidates));
   return frozen_contacts;
+}
+
+std::vector<TimeInterval> find_longest_gaps(std::size_t node_count, std::span<const Pass> plan,
+                                            TimeInterval period) {
+  std::vector<TimeInterval> gaps(node_count);
+  std::vector<WallTime> idle_times(node_count, period.start);
+  const auto end_gap = [&](std::size_t node, WallTime time) {
+    gaps[node] = std::ranges::max(gaps[node], {idle_times[node], std::min(time, period.end)}, {},
+                                  &TimeInterval::get_duration);
+  };
+  for (const Pass& pass : plan) {
+    end_gap(pass.node, pass.start);
+    idle_times[pass.node] = std::max(idle_times[pass.node], pass.end);
+  }
+  for (std::size_t node = 0; node < node_count; ++node) end_gap(node, period.end);
+  return gaps;
 }
 
 std::vector<Pass> merge_plan(const SchedulingProblem& problem, std::vector<Reservation> reservations,

@@ -24,6 +24,9 @@ struct Station {
   std::uint32_t antenna_count = 1;
   Duration setup{};  // Between two contacts of one antenna.
   Duration minimum_contact = 60s;
+  Duration lead_time{};  // A contact cannot be booked or cancelled this soon before its start.
+  std::optional<BitRate> downlink;
+  std::optional<BitRate> uplink;
   bool books_whole_passes = false;
   double price = 0;                               // Of one antenna-minute, in minutes of one push's wait.
   double failure_probability = 0.1;               // Of each pass.
@@ -41,7 +44,8 @@ enum class StationColumns { kSite, kAntennas };  // Those that are required.
 
 // An absent or empty field keeps the value of `defaults`. These throw kInvalidArgument.
 std::vector<Station> read_station_table(const TextSource& source, StationColumns columns,
-                                        const Station& defaults = {});
+                                        const Station& defaults = {},
+                                        std::vector<std::string>* warnings = nullptr);
 void read_unavailable_periods(const TextSource& source, std::vector<Station>& stations);
 NameIndex index_station_names(std::span<const Station> stations);
 std::uint32_t get_station_index(const NameIndex& names, std::string_view name);

@@ -30,7 +30,8 @@ std::vector<Pass> compute_plan(const SchedulingProblem& problem, const SearchOpt
 
 std::vector<Pass> revise_plan(SchedulingProblem problem, const std::vector<Pass>& plan, Duration lead_time,
                               const SearchOptions& options = {}) {
-  const std::vector<Pass> frozen = add_commitments(problem, plan, problem.period.start + lead_time);
+  const std::vector<Pass> frozen =
+      add_commitments(problem, {plan, plan, problem.period.start, problem.period.start + lead_time});
   return merge_plan(problem, schedule_contacts(problem, options).reservations, frozen);
 }
 
@@ -100,7 +101,8 @@ TEST(ContactSchedulerTest, RepairsAnOverbookedPlanBeyondItsFrozenContacts) {
     SCOPED_TRACE(seed);
     const SchedulingProblem problem = create_random_problem(seed);
     SchedulingProblem scratch = problem;
-    const std::vector<Pass> frozen = add_commitments(scratch, problem.passes, kStart + 20min);
+    const std::vector<Pass> frozen =
+        add_commitments(scratch, {problem.passes, problem.passes, kStart, kStart + 20min});
     const PlanChanges changes =
         compare_plans(frozen, revise_plan(problem, problem.passes, 20min, {.effort = 0.03}));
     EXPECT_THAT(changes.cancelled, IsEmpty());
@@ -160,7 +162,7 @@ TEST(ReplanningTest, KeepsTheContactsOfOtherPeriodsAndNodes) {
                             {{}},
                             {create_pass(0, 0, 80min, 88min)},
                             {{{{.time = kStart + 1h, .payload_bytes = 1e9}}}, {}}};
-  const std::vector<Pass> frozen = add_commitments(problem, plan, kStart);
+  const std::vector<Pass> frozen = add_commitments(problem, {plan, plan, kStart, kStart});
   EXPECT_EQ(merge_plan(problem, schedule_contacts(problem, {}).reservations, frozen), plan);
 }
 

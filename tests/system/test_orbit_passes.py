@@ -156,3 +156,39 @@ def test_stale_and_deep_space_elements_get_warnings(run_passes):
 )
 def test_unusable_orbits_are_errors(run_passes, text, message):
     assert message in run_passes(text, expected_status=1).stderr
+
+
+def test_provider_station_tables_read_like_a_clean_one(run_passes, tmp_path):
+    def compute_passes(table, **settings):
+        (tmp_path / "stations.csv").write_text(table)
+        return run_passes(format_tle(), **settings)
+
+    expected = compute_passes(
+        "station,latitude,longitude,altitude_m,minimum_elevation\ngs,-50.5,-0.25,1524,20"
+    ).stdout
+    for table in (
+        "name,lat_deg,lon_deg,alt_km,min_elevation\ngs,-50.5,-0.25,1.524,20",
+        "ID;Site Name;Latitude (°N);Longitude (°E);Elevation (m);Elevation mask\n7;gs;-50,5;-0,25;1524;20°",
+        "Ground Station,Lat,Long,Height (ft),Min El (deg)\ngs,50°30'00\"S,W 0 15,5000,20",
+        "code,lat,lng,altitude,mask\ngs,-50:30:00,-0:15:00,1524,20",
+    ):
+        assert compute_passes(table).stdout == expected
+    assert (
+        "'Elevation' is ambiguous"
+        in compute_passes("name,lat,lon,Elevation\ngs,1,2,10", expected_status=1).stderr
+    )
+    assert "not an angle" in compute_passes("name,lat,lon\ngs,-1 S,2", expected_status=1).stderr
+    assert "unused columns: Country" in compute_passes("name,lat,lon,Country\ngs,1,2,NO").stderr
+
+
+def test_objects_that_share_a_number_stay_apart(run_passes):
+    first, second = format_tle("99999"), format_tle("99999", day=8.5003, anomaly=90)
+    assert {row["node"] for row in parse_rows(run_passes(f"a\n{first}b\n{second}"))} == {"a", "b"}
+    assert "share the number" in run_passes(first + second, expected_status=1).stderr
+
+
+def test_bulletins_and_lines_without_checksums_are_read_and_sgp4_xp_is_not(run_passes):
+    expected = run_passes("a\n" + format_tle()).stdout
+    assert run_passes("The eccentricity has no point.\n\na\n" + format_tle()).stdout == expected
+    assert run_passes("a\n" + "\n".join(line[:-1] for line in format_tle().splitlines())).stdout == expected
+    assert "SGP4-XP" in run_passes(json.dumps(OMM | {"EPHEMERIS_TYPE": 4}), expected_status=1).stderr

@@ -178,7 +178,9 @@ def test_single_files_are_pushed_when_whole_and_closed(training):
 
 
 def test_half_overwritten_checkpoint_waits_for_its_new_marker(training):
-    training.write_files("latest", {"__0_0.distcp": b"1", "__1_0.distcp": b"1", "__2_0.distcp": b"", ".metadata": b"1"})
+    training.write_files(
+        "latest", {"__0_0.distcp": b"1", "__1_0.distcp": b"1", "__2_0.distcp": b"", ".metadata": b"1"}
+    )
     training.write_files("latest", {"__0_0.distcp": b"2"})
     assert training.watch_once("--framework", "dcp") == []
     assert "__0_0.distcp was written after .metadata" in training.messages
@@ -190,7 +192,13 @@ def test_half_overwritten_checkpoint_waits_for_its_new_marker(training):
 def test_deepspeed_checkpoint_waits_for_a_rank_that_writes_after_the_tracker(training):
     for expected_message in ("only 1 of 2 ranks", "is from the previous save"):
         model_states = create_torch_bytes(dp_world_size=2, mp_world_size=1)
-        training.write_files("tag", {"mp_rank_00_model_states.pt": model_states, "zero_pp_rank_0_mp_rank_00_optim_states.pt": TORCH_BYTES})
+        training.write_files(
+            "tag",
+            {
+                "mp_rank_00_model_states.pt": model_states,
+                "zero_pp_rank_0_mp_rank_00_optim_states.pt": TORCH_BYTES,
+            },
+        )
         training.write_files("", {"latest": b"tag"})
         assert training.watch_once("--framework", "deepspeed") == []
         assert expected_message in training.messages
@@ -199,20 +207,28 @@ def test_deepspeed_checkpoint_waits_for_a_rank_that_writes_after_the_tracker(tra
 
 
 def test_hugging_face_waits_for_every_rank_and_pushes_the_final_model(training):
-    model = {"config.json": b"{}", "model.safetensors": SAFETENSORS_BYTES, "training_args.bin": create_torch_bytes(num_processes=3)}
-    training.write_files("checkpoint-30", model | {"rng_state_0.pth": TORCH_BYTES, "trainer_state.json": b"{}"})
+    model = {
+        "config.json": b"{}",
+        "model.safetensors": SAFETENSORS_BYTES,
+        "training_args.bin": create_torch_bytes(num_processes=3),
+    }
+    training.write_files(
+        "checkpoint-30", model | {"rng_state_0.pth": TORCH_BYTES, "trainer_state.json": b"{}"}
+    )
     for rank in (1, 2):
         assert training.watch_once("--framework", "huggingface") == []
         training.write_files("checkpoint-30", {f"rng_state_{rank}.pth": TORCH_BYTES})
     training.write_files("", model | {"train.log": b""})
     assert training.watch_once("--framework", "huggingface") == ["checkpoint-30", "final-model"]
     assert training.watch_once("--framework", "huggingface") == []
-    transfer = training.cluster.run_json("sat-01", "wait", list_transfers(training.cluster, "sat-01")[-1]["id"])
+    transfer = training.cluster.run_json(
+        "sat-01", "wait", list_transfers(training.cluster, "sat-01")[-1]["id"]
+    )
     assert {path.name for path in Path(transfer["path"]).iterdir()} == set(model)
 
 
 def test_every_truncation_of_a_legacy_torch_file_is_noticed(training):
-    storage = b"\x80\x02(X\x07\0\0\0storagectorch\nFloatStorage\nX\x01\0\0\0" b"0X\x03\0\0\0cpuK\x02NtQ."
+    storage = b"\x80\x02(X\x07\0\0\0storagectorch\nFloatStorage\nX\x01\0\0\00X\x03\0\0\0cpuK\x02NtQ."
     header = b"".join(pickle.dumps(value, 2) for value in (0x1950A86A20F9469CFC6C, 1001, {}))
     content = header + storage + pickle.dumps(["0"], 2) + struct.pack("<Q2f", 2, 0.5, 1.5)
     training.write_files("", {f"{size}.pt": content[:size] for size in range(len(content) + 1)})

@@ -14,7 +14,7 @@ namespace {
 
 // A writer may remove its own lock or scratch file this soon after its last write.
 constexpr Duration kCleanupTime = 2s;
-constexpr std::array kTemporaryPatterns = {"tmp[-_.]*", ".*",       "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
+constexpr std::array kTemporaryPatterns = {"tmp[-_.]*", ".*",          "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
                                            "*.partial", "*.incomplete"};
 constexpr std::size_t kPythonTemporaryNameBytes = 11;  // "tmp" and eight random characters.
 
@@ -38,11 +38,13 @@ Checkpoint describe_checkpoint(const CheckpointScan& scan, const Path& path, con
       (status.stx_mask & STATX_BTIME) == 0
           ? name
           : fmt::format("{}/{}/{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-  return {name, create_key(name), create_key(inode), path, time, std::filesystem::is_symlink(path), inspection};
+  return {name,      create_key(name), create_key(inode), path, time, std::filesystem::is_symlink(path),
+          inspection};
 }
 
 // Returns whether `path` may contain further checkpoints.
-bool append_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name, ScanResult& result) {
+bool append_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name,
+                       ScanResult& result) {
   const Inspection inspection = scan.inspect_path(path);
   if (inspection.completion_time) {
     result.checkpoints.push_back(describe_checkpoint(scan, path, name, inspection));
@@ -54,16 +56,19 @@ bool append_checkpoint(const CheckpointScan& scan, const Path& path, const std::
   return !inspection.is_checkpoint || !inspection.member_names.empty();
 }
 
-void append_children(const CheckpointScan& scan, const Path& directory, const std::string& name_prefix, ScanResult& result) {
+void append_children(const CheckpointScan& scan, const Path& directory, const std::string& name_prefix,
+                     ScanResult& result) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::string name = name_prefix + entry.path().filename().string();
     try {
       if (has_temporary_name(entry.is_symlink() ? std::filesystem::canonical(entry) : entry.path())) continue;
-      if (append_checkpoint(scan, entry, name, result) && scan.is_recursive && entry.is_directory() && !entry.is_symlink())
+      if (append_checkpoint(scan, entry, name, result) && scan.is_recursive && entry.is_directory() &&
+          !entry.is_symlink())
         append_children(scan, entry, name + "--", result);
     } catch (const std::runtime_error& error) {
       // Otherwise the job removed or renamed it during the scan.
-      if (std::error_code ignored_error; std::filesystem::exists(entry.path(), ignored_error) && !name.ends_with("lost+found"))
+      if (std::error_code ignored_error;
+          std::filesystem::exists(entry.path(), ignored_error) && !name.ends_with("lost+found"))
         result.wait_reasons[name] = error.what();
     }
   }
@@ -86,7 +91,8 @@ bool has_files_of_intact_checkpoint(const CheckpointTree& tree, const std::vecto
 
 // Rotation follows a later save, or comes long after the checkpoint's own.
 bool is_partly_deleted(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) {
-  if (!std::filesystem::is_directory(checkpoint.path) || !checkpoint.inspection.member_names.empty()) return false;
+  if (!std::filesystem::is_directory(checkpoint.path) || !checkpoint.inspection.member_names.empty())
+    return false;
   const CheckpointTree tree = read_checkpoint_tree(checkpoint.path);
   if (!tree.removal_time || has_files_of_intact_checkpoint(tree, checkpoints)) return false;
   return *tree.removal_time - kCleanupTime > tree.change_time ||

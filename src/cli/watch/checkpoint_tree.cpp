@@ -1,8 +1,16 @@
 #include "cli/watch/checkpoint_tree.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 namespace obt {
+
+FileTime read_birth_time(const Path& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status);
+  return FileTime::clock::from_sys(
+      WallTime(status.stx_btime.tv_sec * 1s + Duration(status.stx_btime.tv_nsec)));
+}
 
 FileTime read_change_time(const Path& path) {
   struct stat status {};

@@ -17,6 +17,7 @@ struct CheckpointTree {
   std::optional<FileTime> removal_time;    // Set if an entry was removed after change_time.
 };
 
+FileTime read_birth_time(const Path& path);  // 1970 if the file system records none.
 FileTime read_change_time(const Path& path);
 CheckpointTree read_checkpoint_tree(const Path& directory);  // Throws std::filesystem::filesystem_error.
 

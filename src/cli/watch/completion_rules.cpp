@@ -35,7 +35,8 @@ Inspection inspect_file(const std::string& pattern, const Path& path) {
   const FileTime time = last_write_time(path);
   return {true, time, [=]() -> std::string {
             const Completeness completeness = check_file_completeness(path);
-            if (completeness == Completeness::kTruncated || std::filesystem::is_empty(path)) return "it is truncated";
+            if (completeness == Completeness::kTruncated || std::filesystem::is_empty(path))
+              return "it is truncated";
             if (completeness == Completeness::kUnknown && FileTime::clock::now() - time <= kFileSettleTime)
               return "it has just changed";
             return is_open_for_writing(path) ? "it is open for writing" : "";
@@ -71,7 +72,8 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
   const FileTime tracker_time = last_write_time(tracker);
   const Path tracked_path = read_tracked_path(tracker);
   if (remove_digits(path.filename()) != remove_digits(tracked_path.filename())) return {};
-  if (strverscmp(path.c_str(), tracked_path.c_str()) > 0) return describe_unfinished(tracker_name.string() + " does not name it");
+  if (strverscmp(path.c_str(), tracked_path.c_str()) > 0)
+    return describe_unfinished(tracker_name.string() + " does not name it");
   const CheckpointTree tree = read_checkpoint_tree(path);
   if (tree.files.empty()) return describe_unfinished("it has no files");
   // DeepSpeed's rank 0 writes the tracker without waiting for the other ranks.
@@ -82,7 +84,9 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
   });
   if (is_rewritten) return describe_unfinished("it was written after " + tracker_name.string());
   if (path != tracked_path)
-    return {.is_checkpoint = true, .completion_time = tree.write_time, .find_defect = [=] { return find_defect_of_earlier(path, tree, tracked_path); }};
+    return {.is_checkpoint = true, .completion_time = tree.write_time, .find_defect = [=] {
+              return find_defect_of_earlier(path, tree, tracked_path);
+            }};
   return {true, tree.write_time, [=] { return find_incomplete_content(path, tree); }};
 }
 
@@ -91,11 +95,14 @@ Inspection inspect_final_model(const Path& path) {
   const Path marker = "training_args.bin";
   if (!exists(path / marker)) return {};
   const FileTime time = last_write_time(path / marker);
-  if (const Duration age = FileTime::clock::now() - time; age >= 0s) std::this_thread::sleep_for(kModelSettleTime - age);
+  if (const Duration age = FileTime::clock::now() - time; age >= 0s)
+    std::this_thread::sleep_for(kModelSettleTime - age);
   CheckpointTree tree;
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
-    constexpr std::array kForeignPatterns = {".*", "*.log", "*.out", "*.err", "*.jsonl", "*.csv", "*tfevents*", "*log*.txt"};
-    if (entry.is_regular_file() && std::ranges::none_of(kForeignPatterns, std::bind_front(matches_pattern, entry.path())))
+    constexpr std::array kForeignPatterns = {".*",      "*.log", "*.out",      "*.err",
+                                             "*.jsonl", "*.csv", "*tfevents*", "*log*.txt"};
+    if (entry.is_regular_file() &&
+        std::ranges::none_of(kForeignPatterns, std::bind_front(matches_pattern, entry.path())))
       tree.files.insert(entry.path().filename());
   }
   if (count_files(tree, "*model*.safetensors") + count_files(tree, "*model*.bin") == 0) return {};
@@ -103,22 +110,28 @@ Inspection inspect_final_model(const Path& path) {
     const std::string reason = find_file_after_marker(path, tree, marker);
     return reason.empty() ? find_incomplete_content(path, tree) : reason;
   };
-  return {.is_checkpoint = true, .completion_time = time, .find_wait_reason = find_wait_reason, .member_names = {tree.files.begin(), tree.files.end()}};
+  return {.is_checkpoint = true,
+          .completion_time = time,
+          .find_wait_reason = find_wait_reason,
+          .member_names = {tree.files.begin(), tree.files.end()}};
 }
 
 // trainer_state.json is last, except that some versions write the random states after it. Python writes NaN
 // into it, which is not JSON, so only its end is checked.
 Inspection inspect_hugging_face_directory(const Path& path) {
   if (!is_directory(path)) return {};
-  if (!matches_pattern(path, "checkpoint-[0-9]*")) return std::filesystem::is_symlink(path) ? Inspection() : inspect_final_model(path);
+  if (!matches_pattern(path, "checkpoint-[0-9]*"))
+    return std::filesystem::is_symlink(path) ? Inspection() : inspect_final_model(path);
   const Path marker = "trainer_state.json";
   Inspection inspection = inspect_marked_directory(marker, path);
   if (!inspection.is_checkpoint) return describe_unfinished("it lacks trainer_state.json");
   inspection.find_wait_reason = [=, check_content = inspection.find_wait_reason]() -> std::string {
     const std::string state = read_file_range(path / marker, {0, std::filesystem::file_size(path / marker)});
-    if (state.empty() || std::ranges::count(state, '{') > std::ranges::count(state, '}')) return "trainer_state.json is truncated";
+    if (state.empty() || std::ranges::count(state, '{') > std::ranges::count(state, '}'))
+      return "trainer_state.json is truncated";
     const CheckpointTree tree = read_checkpoint_tree(path);
-    if (tree.files.contains("scheduler.pt") && count_files(tree, "rng_state*") == 0) return "it lacks the random state";
+    if (tree.files.contains("scheduler.pt") && count_files(tree, "rng_state*") == 0)
+      return "it lacks the random state";
     return check_content();
   };
   return inspection;
@@ -132,7 +145,8 @@ Inspection inspect_orbax_directory(const Path& path) {
   const Json metadata = read_json_file(marker);
   const bool is_committed =
       metadata.is_object() && metadata.value("commit_timestamp_nsecs", Json()).is_number();
-  return is_committed ? Inspection{true, last_write_time(marker)} : describe_unfinished("it has no commit time");
+  return is_committed ? Inspection{true, last_write_time(marker)}
+                      : describe_unfinished("it has no commit time");
 }
 
 // The FSDP strategy ends a directory with meta.pt, and the DeepSpeed strategy with a tracker.
@@ -140,8 +154,7 @@ Inspection inspect_lightning_path(const Path& path) {
   if (!is_directory(path)) return inspect_file("*.ckpt", path);
   if (!matches_pattern(path, "*.ckpt")) return {};
   for (const char* marker : {"meta.pt", "latest"}) {
-    if (exists(path / marker))
-      return inspect_marked_directory(marker, path);
+    if (exists(path / marker)) return inspect_marked_directory(marker, path);
   }
   return describe_unfinished("it lacks meta.pt or latest");
 }

@@ -24,17 +24,19 @@ const RankFiles kRankFiles[] = {
 };
 
 bool is_rank_file(const Path& file) {
-  return std::ranges::any_of(kRankFiles, [&](const RankFiles& kind) { return matches_pattern(file, kind.pattern); });
+  return std::ranges::any_of(kRankFiles,
+                             [&](const RankFiles& kind) { return matches_pattern(file, kind.pattern); });
 }
 
 std::string find_missing_rank(const Path& directory, const CheckpointTree& tree) {
   for (const RankFiles& kind : kRankFiles) {
     const std::size_t file_count = count_files(tree, kind.pattern);
     if (file_count == 0) continue;
-    const auto source =
-        std::ranges::find_if(tree.files, [&](const Path& file) { return matches_pattern(file, kind.source_pattern); });
-    const std::uint64_t expected_count = std::max(
-        kind.minimum_count, source == tree.files.end() ? 0 : read_world_size(directory / *source, kind.world_size_keys));
+    const auto source = std::ranges::find_if(
+        tree.files, [&](const Path& file) { return matches_pattern(file, kind.source_pattern); });
+    const std::uint64_t expected_count =
+        std::max(kind.minimum_count,
+                 source == tree.files.end() ? 0 : read_world_size(directory / *source, kind.world_size_keys));
     if (file_count < expected_count)
       return fmt::format("only {} of {} ranks have written {}", file_count, expected_count, kind.pattern);
   }
@@ -43,8 +45,10 @@ std::string find_missing_rank(const Path& directory, const CheckpointTree& tree)
 
 bool has_all_indexed_shards(const Path& directory, const CheckpointTree& tree, const Path& index_file) {
   const Json index = read_json_file(directory / index_file);
-  return index.is_object() && std::ranges::all_of(index.value("weight_map", Json::object()), [&](const Json& shard) {
-           return shard.is_string() && tree.files.contains(index_file.parent_path() / shard.get<std::string>());
+  return index.is_object() &&
+         std::ranges::all_of(index.value("weight_map", Json::object()), [&](const Json& shard) {
+           return shard.is_string() &&
+                  tree.files.contains(index_file.parent_path() / shard.get<std::string>());
          });
 }
 
@@ -61,8 +65,10 @@ std::size_t count_files(const CheckpointTree& tree, const std::string& pattern) 
 std::string find_incomplete_content(const Path& directory, const CheckpointTree& tree) {
   for (const Path& file : tree.files) {
     if (access((directory / file).c_str(), R_OK) != 0) continue;  // The push reports that, and is retried.
-    if (check_file_completeness(directory / file) == Completeness::kTruncated) return file.string() + " is truncated";
-    if (has_tensor_extension(file) && is_open_for_writing(directory / file)) return file.string() + " is open for writing";
+    if (check_file_completeness(directory / file) == Completeness::kTruncated)
+      return file.string() + " is truncated";
+    if (has_tensor_extension(file) && is_open_for_writing(directory / file))
+      return file.string() + " is open for writing";
     if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(directory, tree, file))
       return "it lacks shards of " + file.string();
   }
@@ -71,11 +77,18 @@ std::string find_incomplete_content(const Path& directory, const CheckpointTree&
 
 // The marker's change time also covers its rename, and a copy of the directory that keeps the times.
 std::string find_file_after_marker(const Path& directory, const CheckpointTree& tree, const Path& marker) {
-  const FileTime marker_time = std::max(std::filesystem::last_write_time(directory / marker), read_change_time(directory / marker));
-  const bool is_dcp = marker == ".metadata";  // A job may add its own files after DCP has finished.
+  const FileTime marker_time =
+      std::max(std::filesystem::last_write_time(directory / marker), read_change_time(directory / marker));
+  // A job may add its own files after the marker, and other ranks may be late.
+  const auto precedes_marker = [&](const Path& file) {
+    if (marker == ".metadata") return file.extension() == ".distcp";
+    if (!has_tensor_extension(file) || is_rank_file(file) || file == "rng_state.pth") return false;
+    // Hugging Face replaces its weights by a rename.
+    return (tree.files.contains("training_args.bin") && matches_pattern(file, "*model*.safetensors")) ||
+           read_birth_time(directory / file) <= marker_time;
+  };
   for (const Path& file : tree.files) {
-    const bool precedes_marker = is_dcp ? file.extension() == ".distcp" : has_tensor_extension(file) && !is_rank_file(file) && file != "rng_state.pth";
-    if (precedes_marker && std::filesystem::last_write_time(directory / file) > marker_time)
+    if (std::filesystem::last_write_time(directory / file) > marker_time && precedes_marker(file))
       return fmt::format("{} was written after {}", file.string(), marker.string());
   }
   return "";

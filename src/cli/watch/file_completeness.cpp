@@ -54,7 +54,8 @@ PickleScan scan_torch_zip_file(const Path& path) {
 Completeness check_legacy_torch_file(const Path& path, std::uint64_t size_bytes) {
   const PickleScan scan = scan_legacy_torch_file(path);
   std::uint64_t minimum_bytes = scan.end_distance;  // The scan omits storages of unknown types.
-  for (const auto& [key, storage] : scan.storages) minimum_bytes += sizeof(std::uint64_t) + storage.size_bytes;
+  for (const auto& [key, storage] : scan.storages)
+    minimum_bytes += sizeof(std::uint64_t) + storage.size_bytes;
   if (scan.is_truncated || size_bytes < minimum_bytes) return Completeness::kTruncated;
   return size_bytes == minimum_bytes ? Completeness::kComplete : Completeness::kUnknown;
 }
@@ -86,8 +87,9 @@ bool has_all_tensors(const Path& path, std::uint64_t size_bytes) {
 }  // namespace
 
 bool has_tensor_extension(const Path& path) {
-  static const std::set<Path> extensions = {".bin", ".ckpt", ".distcp", ".gguf", ".h5",  ".keras",      ".msgpack",
-                                            ".npy", ".npz",  ".pkl",    ".pt",   ".pth", ".safetensors"};
+  static const std::set<Path> extensions = {".bin",   ".ckpt",    ".distcp",     ".gguf", ".h5",
+                                            ".keras", ".msgpack", ".npy",        ".npz",  ".pkl",
+                                            ".pt",    ".pth",     ".safetensors"};
   return extensions.contains(path.extension());
 }
 
@@ -96,15 +98,19 @@ Completeness check_file_completeness(const Path& path) {
   const std::uint64_t size_bytes = std::filesystem::file_size(path);
   if (path.extension() == ".safetensors") return has_all_tensors(path, size_bytes) ? kComplete : kTruncated;
   // DCP writes an empty file for a rank that has nothing to save.
-  if (size_bytes == 0) return has_tensor_extension(path) && path.extension() != ".distcp" ? kTruncated : kUnknown;
+  if (size_bytes == 0)
+    return has_tensor_extension(path) && path.extension() != ".distcp" ? kTruncated : kUnknown;
   const std::string start = read_file_range(path, {0, kSignatureBytes});
-  if (start.starts_with(kZipStartSignature)) return has_zip_end_record(path, size_bytes) ? kComplete : kTruncated;
+  if (start.starts_with(kZipStartSignature))
+    return has_zip_end_record(path, size_bytes) ? kComplete : kTruncated;
   const bool is_pickle = start.starts_with('\x80');
-  if (is_pickle && start.find(kLegacyTorchMagic) != start.npos) return check_legacy_torch_file(path, size_bytes);
+  if (is_pickle && start.find(kLegacyTorchMagic) != start.npos)
+    return check_legacy_torch_file(path, size_bytes);
   if (!has_tensor_extension(path)) return kUnknown;
   if (kZipStartSignature.starts_with(start)) return kTruncated;
   const bool is_whole_pickle = is_pickle && (path.extension() == ".pkl" || size_bytes < kSignatureBytes);
-  return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated : kUnknown;
+  return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated
+                                                                                       : kUnknown;
 }
 
 // The kernel refuses a read lease on a file that is open for writing.

@@ -7,9 +7,11 @@ namespace obt {
 void IdleReport::print_new_conditions(const ScanResult& result) {
   std::vector<std::string> messages;
   messages.reserve(result.wait_reasons.size());
-  for (const auto& [name, reason] : result.wait_reasons) messages.push_back(fmt::format("{} is not finished: {}", name, reason));
+  for (const auto& [name, reason] : result.wait_reasons)
+    messages.push_back(fmt::format("{} is not finished: {}", name, reason));
   if (messages.empty() && result.checkpoints.empty()) messages.push_back(explain_empty_scan(result));
-  std::erase_if(print_times_, [&](const auto& entry) { return std::ranges::count(messages, entry.first) == 0; });
+  std::erase_if(print_times_,
+                [&](const auto& entry) { return std::ranges::count(messages, entry.first) == 0; });
   const MonotonicTime now = std::chrono::steady_clock::now();
   for (const std::string& message : messages) {
     MonotonicTime& print_time = print_times_.try_emplace(message, now + delay_).first->second;
@@ -23,14 +25,19 @@ std::string IdleReport::explain_empty_scan(const ScanResult& result) {
   const std::string message = fmt::format("no checkpoint in {} matches", scan_.directory.string());
   Path tensor_file = result.unmatched_tensor_file;
   for (const std::string& framework : list_framework_names()) {
-    const ScanResult other = CheckpointScan{scan_.directory, scan_.stream, create_framework_rule(framework), true}.scan_directory();
+    const ScanResult other =
+        CheckpointScan{scan_.directory, scan_.stream, create_framework_rule(framework), true}
+            .scan_directory();
     if (tensor_file.empty()) tensor_file = other.unmatched_tensor_file;
     has_found_other_framework_ = !other.checkpoints.empty();
     if (has_found_other_framework_)
-      return fmt::format("{}, but --framework {} finds {}", message, framework, other.checkpoints.front().name);
+      return fmt::format("{}, but --framework {} finds {}", message, framework,
+                         other.checkpoints.front().name);
   }
   if (tensor_file.empty()) return message + " yet";
-  return fmt::format("{}, although it has {}; describe the layout with --marker or --pattern, and --recursive", message, tensor_file.string());
+  return fmt::format(
+      "{}, although it has {}; describe the layout with --marker or --pattern, and --recursive", message,
+      tensor_file.string());
 }
 
 }  // namespace obt

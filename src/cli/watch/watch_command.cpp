@@ -57,7 +57,7 @@ class Watcher {
         state_(std::filesystem::absolute(options.state_path.empty()
                                              ? options.directory / (".obt-watch-" + options.common.stream)
                                              : options.state_path)),
- idle_report_(scan_, options.should_exit_when_idle ? 0s : kIdleReportDelay) {}
+        idle_report_(scan_, options.should_exit_when_idle ? 0s : kIdleReportDelay) {}
 
   std::optional<Checkpoint> find_next() {
     // One scan can miss a checkpoint that finishes or is renamed during it, and yet see a later one.
@@ -160,7 +160,8 @@ ExitStatus watch_directory(ClientSession& session, const WatchOptions& options) 
     const MonotonicTime scan_start = std::chrono::steady_clock::now();
     const std::optional<Checkpoint> checkpoint = watcher.find_next();
     if (!checkpoint) {
-      if (options.should_exit_when_idle && !options.framework.empty() && watcher.has_found_other_framework()) return ExitStatus::kError;
+      if (options.should_exit_when_idle && !options.framework.empty() && watcher.has_found_other_framework())
+        return ExitStatus::kError;
       if (options.should_exit_when_idle)
         return watcher.has_skipped() ? ExitStatus::kAbandonedOrFailed : ExitStatus::kSuccess;
       delay =
@@ -181,7 +182,9 @@ ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
   select_completion_rule(options);  // A usage error must not wait for the directory.
   if (session.node.role != Role::kOrbital)
     throw UsageError(fmt::format("--node: {} is not an orbital node", session.node.name));
-  const auto should_wait = [&] { return !options.should_exit_when_idle && !std::filesystem::exists(options.directory); };
+  const auto should_wait = [&] {
+    return !options.should_exit_when_idle && !std::filesystem::exists(options.directory);
+  };
   while (true) {
     if (should_wait()) fmt::print(stderr, "obt: waiting for {} to be created\n", options.directory.string());
     while (should_wait()) std::this_thread::sleep_for(kScanInterval);

@@ -87,7 +87,8 @@ void WatchState::load_line(std::string_view line, std::size_t line_number) {
   } else if (first_field == "written") {
     FileTime::rep time = 0;
     std::string name;
-    if (std::getline(fields >> time >> std::ws, name)) pushed_write_times_[name] = FileTime(FileTime::duration(time));
+    if (std::getline(fields >> time >> std::ws, name))
+      pushed_write_times_[name] = FileTime(FileTime::duration(time));
   } else if (!first_field.empty()) {
     done_keys_.insert(first_field);
   }
@@ -97,7 +98,8 @@ void WatchState::save_file() const {
   std::string text = std::string(kHeader) + '\n';
   for (const std::string& key : done_keys_) text += key + '\n';
   for (const std::string& record : skip_records_) text += record + '\n';
-  for (const auto& [name, time] : pushed_write_times_) text += fmt::format("written {} {}\n", time.time_since_epoch().count(), name);
+  for (const auto& [name, time] : pushed_write_times_)
+    text += fmt::format("written {} {}\n", time.time_since_epoch().count(), name);
   for (const Checkpoint& checkpoint : pending_) {
     text += fmt::format("pending {} {} {}\n", checkpoint.idempotency_key, checkpoint.inode_key,
                         escape_text(checkpoint.name));

@@ -30,7 +30,7 @@ class WatchState {
 
   Path path_;
   std::set<std::string> done_keys_;
-  std::vector<Checkpoint> pending_;  // Only their names and keys are stored.
+  std::vector<Checkpoint> pending_;                     // Only their names and keys are stored.
   std::map<std::string, FileTime> pushed_write_times_;  // Of directories, by escaped name.
   std::vector<std::string> skip_records_;
 };

@@ -197,7 +197,8 @@ class PickleScanner {
   }
 
   void push_number(std::uint64_t number) {
-    if (const std::string& key = literals_.back().text; std::ranges::count(kWorldSizeKeys, key) > 0) scan_.world_sizes[key] = number;
+    if (const std::string& key = literals_.back().text; std::ranges::count(kWorldSizeKeys, key) > 0)
+      scan_.world_sizes[key] = number;
     push_literal({.number = number});
     if (is_reading_shape_ && storage_->shape.size() < kMaximumDimensionCount)
       storage_->shape.push_back(number);

@@ -17,8 +17,8 @@ struct PickleScan {
   std::map<std::string, Tensor> storages;  // By key. Those before the first invalid opcode, if there is one.
   std::size_t end_distance = 0;
   std::map<std::string, std::uint64_t> world_sizes;  // The integers that follow the keys of kWorldSizeKeys.
-  bool is_complete = false;   // The scan reached the STOP opcode.
-  bool is_truncated = false;  // The stream ended first.
+  bool is_complete = false;                          // The scan reached the STOP opcode.
+  bool is_truncated = false;                         // The stream ended first.
 };
 
 // The pickle starts `distance` bytes after the stream's position, which does not change.

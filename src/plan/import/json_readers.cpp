@@ -97,16 +97,24 @@ void read_hdtn_plan(const Path& path, PlanBuilder& builder) {
 }
 
 void read_aws_plan(const Path& path, PlanBuilder& builder) {
-  const std::set<std::string> booked_statuses = {"scheduled", "prepass", "pass"};
+  const std::map<ContactSelection, std::set<std::string>> selected_statuses = {
+      {ContactSelection::kBooked, {"scheduled", "prepass", "pass"}},
+      {ContactSelection::kOffered, {"available", "scheduling", "scheduled", "prepass", "pass"}},
+      {ContactSelection::kRejected,
+       {"failed_to_schedule", "aws_cancelled", "aws_failed", "cancelling", "cancelled"}}};
   std::map<std::string, PlanRow>
       bookings;  // By contactId: a later record replaces or withdraws an earlier one.
   std::map<std::string, std::size_t> skipped_counts;
   const json last_page = read_json_records(path, "contactList", [&](const json& record, const std::string&) {
     const std::string id = has_value(record, "contactId") ? get_text(record, "contactId") : record.dump();
     const std::string status = get_text(record, "contactStatus");
-    if (booked_statuses.contains(to_lower_case(status))) {
+    if (selected_statuses.at(builder.get_selection()).contains(to_lower_case(status))) {
       bookings[id] = {get_aws_satellite(record, builder), get_text(record, "groundStation"),
                       get_aws_time(record, "startTime"), get_aws_time(record, "endTime")};
+      if (builder.get_selection() != ContactSelection::kBooked)
+        bookings[id].offer = {
+            has_value(record, "contactId") ? id : "",
+            builder.get_selection() == ContactSelection::kOffered && to_lower_case(status) != "available"};
       if (bookings[id].end <= bookings[id].start)
         throw make_interval_error(get_text(record, "startTime"), get_text(record, "endTime"));
     } else {
@@ -114,9 +122,11 @@ void read_aws_plan(const Path& path, PlanBuilder& builder) {
       ++skipped_counts[status];
     }
   });
-  for (const auto& [id, row] : bookings) builder.add_pass(row.node, row.station, row.start, row.end);
+  for (const auto& [id, row] : bookings)
+    builder.add_pass(row.node, row.station, row.start, row.end, row.offer);
   for (const auto& [status, count] : skipped_counts) {
-    builder.add_warning(fmt::format("skipped {} contacts with the status {}", count, status));
+    builder.add_warning(fmt::format("skipped {} contacts with the status {}{}", count, status,
+                                    to_lower_case(status) == "available" ? "; --offers imports them" : ""));
   }
   if (has_value(last_page, "nextToken") || has_value(last_page, "NextToken")) {
     builder.add_warning(

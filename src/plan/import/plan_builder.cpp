@@ -65,11 +65,11 @@ void PlanBuilder::add_row(PlanRow row) {
   result_.rows.push_back(std::move(row));
 }
 
-void PlanBuilder::add_pass(const std::string& node, const std::string& station, WallTime start,
-                           WallTime end) {
+void PlanBuilder::add_pass(const std::string& node, const std::string& station, WallTime start, WallTime end,
+                           std::optional<Offer> offer) {
   if (start == end) return;  // A pass that the edge of a report's interval clipped away.
   if (end < start) throw make_interval_error(format_time(start), format_time(end));
-  add_row({node, station, start, end, get_default_downlink(), get_default_uplink()});
+  add_row({node, station, start, end, get_default_downlink(), get_default_uplink(), 0, std::move(offer)});
 }
 
 void PlanBuilder::warn_of_assumed_roles(const std::string& node, const std::string& station) {

@@ -15,6 +15,7 @@ class PlanBuilder {
   BitRate get_default_downlink() const;
   BitRate get_default_uplink() const;
 
+  ContactSelection get_selection() const { return options_.selection; }
   std::string map_name(const std::string& name) const;
   std::optional<std::string> find_default_name(Role role) const;
   // False if the known roles exclude a link between an orbital node and a station.
@@ -22,8 +23,8 @@ class PlanBuilder {
   std::optional<bool> is_first_orbital(const std::string& first, const std::string& second) const;
 
   void add_row(PlanRow row);
-  void add_pass(const std::string& node, const std::string& station, WallTime start,
-                WallTime end);  // At the default rates.
+  void add_pass(const std::string& node, const std::string& station, WallTime start, WallTime end,
+                std::optional<Offer> offer = std::nullopt);  // At the default rates.
   void add_warning(std::string warning) { result_.warnings.push_back(std::move(warning)); }
   void warn_of_assumed_roles(const std::string& node, const std::string& station);
   ImportResult take_result();

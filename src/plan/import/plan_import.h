@@ -5,6 +5,8 @@
 
 namespace obt {
 
+enum class ContactSelection { kBooked, kOffered, kRejected };  // kOffered includes the booked contacts.
+
 struct ImportOptions {
   // These apply only where the file lacks the value.
   std::optional<BitRate> downlink;
@@ -14,6 +16,7 @@ struct ImportOptions {
   std::optional<std::string> default_station;
   std::map<std::string, std::string> names;  // From the name in the file to the name in the plan.
   std::map<std::string, Role> roles;         // By either name. Other roles are inferred.
+  ContactSelection selection = ContactSelection::kBooked;  // Of a provider's listing.
 };
 
 struct ImportResult {

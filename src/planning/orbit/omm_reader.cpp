@@ -29,7 +29,7 @@ constexpr auto kNumericKeys = std::to_array<NumericKey>({
 });
 constexpr auto kTextKeys =
     std::to_array<std::string_view>({"OBJECT_NAME", "NORAD_CAT_ID", "EPOCH", "MEAN_ELEMENT_THEORY",
-                                     "REF_FRAME", "TIME_SYSTEM", "CENTER_NAME"});
+                                     "REF_FRAME", "TIME_SYSTEM", "CENTER_NAME", "EPHEMERIS_TYPE"});
 
 void add_value(OmmRecord& record, std::string_view key, std::string_view value) {
   if (value = trim_whitespace(value); !value.empty()) record[normalize_column(key)] = value;
@@ -51,6 +51,7 @@ void validate_metadata(const OmmRecord& record) {
     if (has_key(record, key))
       parse_value(record, key, [&](std::string_view text) { return parse_choice(text, choices); });
   };
+  if (has_key(record, "EPHEMERIS_TYPE")) parse_value(record, "EPHEMERIS_TYPE", validate_ephemeris_type);
   check_choice("MEAN_ELEMENT_THEORY", {"sgp4", "sgp/sgp4"});
   check_choice("REF_FRAME", {"teme"});
   check_choice("TIME_SYSTEM", {"utc"});
@@ -157,7 +158,13 @@ std::optional<std::string_view> find_text_after_key(std::string_view text) {
 
 }  // namespace
 
-bool is_omm_text(std::string_view text) { return find_text_after_key(text).has_value(); }
+bool is_omm_text(std::string_view text) {
+  // A bulletin may explain the fields of its TLEs in prose, which lacks these two keys.
+  const std::string letters = normalize_column(text);
+  const bool has_omm_key =
+      letters.find("raofascnode") != letters.npos || letters.find("argofpericenter") != letters.npos;
+  return find_text_after_key(text) && (has_omm_key || text.find("\n2 ") == text.npos);
+}
 
 std::vector<ElementSet> read_omm_text(const TextSource& source) {
   const std::string_view text = trim_whitespace(*source.text);

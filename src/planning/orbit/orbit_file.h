@@ -21,6 +21,7 @@ inline constexpr ElementRange kAngleRange = {-360, 360, "degrees"};
 inline constexpr ElementRange kInclinationRange = {0, 180, "degrees"};
 inline constexpr ElementRange kMeanMotionRange = {0.001, 20, "rev/day"};
 
+void validate_ephemeris_type(std::string_view text);
 std::vector<ElementSet> read_tle_text(const TextSource& source);
 bool is_omm_text(std::string_view text);
 std::vector<ElementSet> read_omm_text(const TextSource& source);

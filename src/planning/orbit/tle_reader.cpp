@@ -48,6 +48,12 @@ WallTime parse_epoch(std::string_view line) {
 }
 
 void validate_line(std::string_view line) {
+  // Some generators omit the checksum. The decimal points show that no other column is missing.
+  const auto has_point = [&](std::size_t column) { return line[column - 1] == '.'; };
+  if (line.size() == kChecksumColumn - 1 &&
+      (line.starts_with('1') ? has_point(24) && has_point(35) && line[61] == ' ' && line[63] == ' '
+                             : has_point(47) && has_point(55)))
+    return;
   if (line.size() < kChecksumColumn)
     throw Error(ErrorCode::kInvalidArgument, "a TLE line has {} columns, but this one has {}",
                 kChecksumColumn, line.size());
@@ -76,6 +82,9 @@ class TleReader {
  private:
   void handle_line(std::string_view line) {
     if (line.empty() || line.starts_with('#')) return;
+    if (line.starts_with("1 AAAAA") || line.starts_with("2 AAAAA") || line.starts_with("1 NNNNN") ||
+        line.starts_with("2 NNNNN"))
+      return;  // The legend of a bulletin.
     if (line.starts_with("2 ")) return parse_second_line(line);
     if (current_.catalog_number)
       throw Error(ErrorCode::kInvalidArgument, "expected line 2 of object {}", *current_.catalog_number);
@@ -88,9 +97,7 @@ class TleReader {
     current_.catalog_number = parse_columns(line, 3, 7, "catalog number", parse_catalog_number);
     current_.epoch = parse_epoch(line);
     current_.drag_term = parse_columns(line, 54, 61, "drag term", parse_implied_decimal);
-    parse_columns(line, 63, 63, "ephemeris type", [](std::string_view type) {
-      if (type == "4") throw Error(ErrorCode::kInvalidArgument, "4 is SGP4-XP, and only SGP4 is supported");
-    });
+    parse_columns(line, 63, 63, "ephemeris type", validate_ephemeris_type);
   }
 
   void parse_second_line(std::string_view line) {

@@ -1,6 +1,8 @@
 #include "planning/search/contact_scheduler.h"
 
 #include <cmath>
+#include <map>
+#include <utility>
 
 #include "core/split_mix.h"
 #include "planning/search/objective.h"
@@ -35,6 +37,8 @@ constexpr double kRestoreProbability = 0.2;
 constexpr double kCostlyExtensionProbability = 0.05;
 constexpr int kEdgeStepScaleCount = 5;  // An edge moves by up to 1, 1/2, ... 1/16 of the pass.
 
+constexpr Seconds kMaximumGap = 12h / 1s;
+
 double compute_step_budget(std::size_t pass_count) {
   const double size = std::max(pass_count, kMinimumEffortPassCount) / kFullEffortPassCount;
   return kStepsPerPass * kFullEffortPassCount * std::min(size, std::pow(size, kLargeProblemExponent));
@@ -65,6 +69,7 @@ class Annealer {
       report_progress(progress);
     }
     temperature_ = 0;
+    close_long_gaps();
     fill_free_time();
     return {list_reservations(), list_advised_traffic()};
   }
@@ -85,6 +90,44 @@ class Annealer {
       if (allocation_.get_assignment(index).is_empty()) book_free_window(index, pass.window.start);
       finish_move(objective_.evaluate_changes(allocation_.get_changes()));
     }
+  }
+
+  // The mean wait of an overloaded fleet is lowest if some nodes get no contacts at all. Such a node could
+  // not even learn a plan, so this shortens long gaps at any cost in wait.
+  void close_long_gaps() {
+    std::vector<Seconds> excesses(model_.passes_by_node.size());
+    for (std::uint32_t node = 0; node < excesses.size(); ++node) excesses[node] = sum_gap_excess(node);
+    for (PassIndex index = 0; index < model_.passes.size(); ++index) {
+      const SearchPass& pass = model_.passes[index];
+      for (std::uint32_t antenna = 0; antenna < pass.antenna_count; ++antenna) {
+        if (excesses[pass.node] == 0 || pass.is_frozen || !allocation_.get_assignment(index).is_empty())
+          break;
+        const bool is_booked = allocation_.book_pass(index, {pass.window, pass.first_antenna + antenna});
+        std::map<std::uint32_t, Seconds> new_excesses;
+        for (const AssignmentChange& change : allocation_.get_changes())
+          new_excesses[model_.passes[change.pass_index].node];
+        Seconds increase = 0;
+        for (auto& [node, excess] : new_excesses) {
+          excess = sum_gap_excess(node);
+          increase += excess - excesses[node];
+        }
+        if (!is_booked || increase >= 0) {
+          allocation_.roll_back_changes();
+          continue;
+        }
+        for (const auto& [node, excess] : new_excesses) excesses[node] = excess;
+        objective_.evaluate_changes(allocation_.get_changes());
+        finish_move(increase);
+      }
+    }
+  }
+
+  Seconds sum_gap_excess(std::uint32_t node) const {
+    Seconds excess = 0;
+    Seconds idle_time = 0;
+    for (const Slot& slot : allocation_.get_node_timeline(node).get_slots())
+      excess += std::max(slot.start - std::exchange(idle_time, slot.end) - kMaximumGap, 0);
+    return excess + std::max(model_.end_time - idle_time - kMaximumGap, 0);
   }
 
   void try_contact_move() {
