@@ -110,8 +110,9 @@ class PublicationBenchmark final : public PublisherClient {
   std::unique_ptr<CustodyStore> store_ =
       open_custody_store({.directory = directory_ / "data"}, file_system_, loop_);
   std::unique_ptr<Archive> archive_ = open_archive(cluster_.archive, "gateway", file_system_, random_);
-  std::unique_ptr<Publisher> publisher_ =
-      create_archive_publisher({cluster_, kGateway, loop_, random_, file_system_, *store_}, *archive_, *this);
+  std::unique_ptr<Publisher> publisher_ = std::make_unique<Publisher>(
+      PublisherEnvironment{cluster_, kGateway, loop_, random_, file_system_, *store_},
+      static_cast<PublisherClient&>(*this), archive_->get_object_store());
   std::vector<Manifest> manifests_;
   std::optional<Manifest> large_manifest_;
   std::size_t pending_count_ = 0;

@@ -167,9 +167,10 @@ def main() -> None:
     options.cluster.write_text(layout.format_cluster())
     options.cluster.with_name("plan.csv").write_text(layout.format_plan())
     options.cluster.with_name("links.json").write_text(json.dumps(list(layout.get_emulated_links().values())))
-    subprocess.run(
-        [options.obt, "keygen", "--cluster", options.cluster], check=True, stdout=subprocess.DEVNULL
-    )
+    for command in (["keygen"], ["archive", "format"]):
+        subprocess.run(
+            [options.obt, *command, "--cluster", options.cluster], check=True, stdout=subprocess.DEVNULL
+        )
 
 
 if __name__ == "__main__":

@@ -1,104 +1,102 @@
 #include "archive/archive_identity.h"
 
-#include "object_store/record_format.h"
+#include <charconv>
+
+#include "object_store/store_check.h"
+#include "publication/archive.h"
+#include "publication/publication_log.h"
 
 namespace obt {
 namespace {
 
 constexpr const char* kIdentityKey = "identity/archive";
-constexpr const char* kPositionsKey = "identity/positions";
+// The name of its child is a second copy of the id, in case the identity record is lost or unreadable.
+constexpr const char* kIdCopiesKey = "identity/ids";
+constexpr const char* kEpochsKey = "identity/epochs";
 
-struct PositionRecord {
-  std::uint64_t position = 0;
-  ArchiveIds ids;  // A second copy, in case the identity record expires or is damaged.
+struct IdentityRecord {
+  ArchiveIds ids;
+  std::uint64_t generation = 0;  // Gateways of earlier releases require it to be nonzero.
 
-  OBT_FIELDS(position, ids)
+  OBT_FIELDS(ids, generation)
 };
 
-bool has_publications(ObjectStore& store) {
-  return !store.list_children("records").empty() || !store.list_children("objects").empty();
-}
-
-ArchiveIdentity create_identity(ObjectStore& store, const StoreProbe& probe) {
-  ArchiveMemory copies;
-  for (const std::string& name : store.list_children(kPositionsKey))
-    copies.merge_memory({load_intact_record<PositionRecord>(store, fmt::format("{}/{}", kPositionsKey, name))
-                             .value_or(PositionRecord())
-                             .ids});
-  if (!copies.ids.empty()) {
-    store.replace_record(kIdentityKey, encode_record(ArchiveIdentity{copies.ids, probe.random_value}));
-  } else if (probe.creation == IdentityCreation::kAlways ||
-             (probe.creation == IdentityCreation::kUnlessStoreIsEmpty &&
-              (has_publications(store) || !store.list_children("shards").empty()))) {
-    store.create_record(kIdentityKey,
-                        encode_record(ArchiveIdentity{{probe.random_value}, probe.random_value}));
-  } else {
-    return {};
+std::vector<std::uint64_t> list_numbers(ObjectStore& store, const char* key, int base) {
+  std::vector<std::uint64_t> numbers;
+  for (const std::string_view name : store.list_children(key)) {
+    std::uint64_t number = 0;
+    if (std::from_chars(name.begin(), name.end(), number, base).ptr == name.end()) numbers.push_back(number);
   }
-  return read_archive_identity(store);
+  return numbers;
 }
 
-std::string format_position_key(NodeId gateway) { return fmt::format("{}/{}", kPositionsKey, gateway); }
+std::string format_epoch_key(std::uint64_t number) { return fmt::format("{}/{}", kEpochsKey, number); }
 
 }  // namespace
 
-bool have_common_id(const ArchiveIds& first, const ArchiveIds& second) {
-  return std::ranges::find_first_of(first, second) != first.end();
+ArchiveIds read_archive_ids(ObjectStore& store) {
+  try {
+    if (auto record = load_record<IdentityRecord>(store, kIdentityKey)) return std::move(record->ids);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kIo) throw;
+    if (error.get_code() == ErrorCode::kIo && store.list_children(kIdCopiesKey).empty()) throw;
+  }
+  return list_numbers(store, kIdCopiesKey, 16);
 }
 
-bool ArchiveMemory::contradicts_ids(const ArchiveIds& other_ids) const {
-  return !ids.empty() && !have_common_id(ids, other_ids);
+std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random) {
+  const std::shared_ptr<ObjectStore> store =
+      open_archive(config, "format", file_system, random)->get_object_store();
+  ArchiveIds ids = read_archive_ids(*store);
+  if (config.id && std::ranges::count(ids, *config.id) == 0) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        "the cluster file names archive {:016x}, but store {} {}. Mount or configure the right store. To "
+        "replace the archive, delete `id` from [archive], format, and run `obt archive accept`",
+        *config.id, config.store,
+        ids.empty() ? "has no identity" : fmt::format("holds archive {:016x}", ids.front()));
+  }
+  check_store(*store, "format");
+  if (ids.empty()) {
+    const Bytes record =
+        encode_record(IdentityRecord{{random.draw_value<std::uint64_t>()}, /*generation=*/1});
+    if (!store->create_record(kIdentityKey, record) && read_archive_ids(*store).empty())
+      store->replace_record(kIdentityKey, record);  // It is damaged.
+    ids = read_archive_ids(*store);
+  }
+  const std::uint64_t id = config.id.value_or(ids.at(0));
+  store->create_record(fmt::format("{}/{:016x}", kIdCopiesKey, id), encode_record(id));
+  return id;
 }
 
-void ArchiveMemory::merge_memory(const ArchiveMemory& other) {
-  for (const std::uint64_t id : other.ids) {
-    if (!have_common_id(ids, {id})) ids.push_back(id);
-  }
-  for (const auto& [gateway, position] : other.positions) {
-    if (position > 0) positions[gateway] = std::max(positions[gateway], position);
-  }
+std::uint64_t read_epoch_number(ObjectStore& store) {
+  const std::vector<std::uint64_t> numbers = list_numbers(store, kEpochsKey, 10);
+  return numbers.empty() ? 0 : std::ranges::max(numbers);
 }
 
-ArchiveIdentity read_archive_identity(ObjectStore& store) {
-  // A probe writes a missing or damaged record again.
-  return load_intact_record<ArchiveIdentity>(store, kIdentityKey).value_or(ArchiveIdentity());
+std::optional<Epoch> read_epoch(ObjectStore& store, std::uint64_t number) {
+  if (number == 0) return Epoch();
+  store.sync_records(kEpochsKey);
+  return load_intact_record<Epoch>(store, format_epoch_key(number));
 }
 
-StoreProbeResult probe_store(ObjectStore& store, const StoreProbe& probe) {
-  StoreProbeResult result{.identity = read_archive_identity(store)};
-  if (result.identity.ids.empty()) result.identity = create_identity(store, probe);
-  ArchiveMemory stored{result.identity.ids};
-  if (probe.is_accepting) stored.merge_memory({probe.expected.ids});
-  result.is_verified = have_common_id(stored.ids, probe.expected.ids);
-  if (!result.is_verified) {
-    if (!stored.ids.empty()) store.sync_records(Path(kIdentityKey).parent_path());  // It will be remembered.
-    result.is_empty = !has_publications(store);
-    return result;
+void begin_epoch(ObjectStore& store, std::set<std::string> closed_logs, std::span<const Receipt> receipts) {
+  const std::uint64_t last_number = read_epoch_number(store);
+  Epoch epoch{last_number + 1};
+  std::set<std::string> damaged_logs;
+  for (const Receipt& receipt : receipts) {
+    epoch.number = std::max(epoch.number, receipt.position.epoch + 1);
+    damaged_logs.insert(receipt.log);
   }
-
-  result.positions = probe.expected.positions;
-  result.positions.try_emplace(probe.gateway);
-  bool has_current_ids = false;
-  result.was_behind = probe.is_rollback_known;
-  for (auto& [gateway, position] : result.positions) {
-    const auto record =
-        load_intact_record<PositionRecord>(store, format_position_key(gateway)).value_or(PositionRecord());
-    if (gateway == probe.gateway) has_current_ids = record.ids == stored.ids;
-    stored.positions[gateway] = record.position;
-    if (stored.positions[gateway] < position) result.was_behind = true;
-    position = std::max(position, stored.positions[gateway]);
+  const Epoch last_epoch = read_epoch(store, last_number).value_or(Epoch());
+  for (const auto& [key, log] : last_epoch.logs) {
+    if (!log.lost_indices.empty()) damaged_logs.insert(key);
   }
-  // The generation changes first, because raising the positions removes the evidence.
-  if (result.was_behind || stored.ids != result.identity.ids) {
-    result.identity = {stored.ids, probe.random_value};
-    store.replace_record(kIdentityKey, encode_record(result.identity));
-  }
-  if (probe.should_advance) ++result.positions[probe.gateway];
-  for (const auto& [gateway, position] : result.positions) {
-    if (position > stored.positions[gateway] || (gateway == probe.gateway && !has_current_ids))
-      store.replace_record(format_position_key(gateway), encode_record(PositionRecord{position, stored.ids}));
-  }
-  return result;
+  std::ranges::move(list_log_keys(store), std::inserter(closed_logs, closed_logs.end()));
+  for (const std::string& key : closed_logs)
+    epoch.logs[key] = open_log(store, key).survey_records(damaged_logs.contains(key));
+  // If the key exists, another gateway has just accepted the store.
+  store.create_record(format_epoch_key(epoch.number), encode_record(epoch));
 }
 
 }  // namespace obt

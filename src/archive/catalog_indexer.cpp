@@ -10,41 +10,45 @@ constexpr ProblemKind kFileMissing{"file_missing", Severity::kCritical};
 constexpr ProblemKind kCatalogIncomplete{"catalog_incomplete", Severity::kWarning};
 constexpr const char* kCompletionSource = "is_complete";
 constexpr Duration kIndexInterval = 1h;
-constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kLogWaitInterval = 20ms;
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kFileCheckInterval = 5s;
-constexpr std::size_t kMaximumCheckedFileCount = 1000;
+constexpr std::size_t kPageSize = 256;
 
-std::string format_log_source(const std::string& node_name) { return "log/" + node_name; }
+std::string format_log_source(const std::string& node_name, std::uint64_t epoch) {
+  return epoch == 0 ? "log/" + node_name : fmt::format("log/{}/{}", node_name, epoch);
+}
 
-// ArchiveMonitor reports a store that is unavailable.
-void report_error(ProblemRegistry& problems, const std::string& subject, const std::optional<Error>& error) {
-  if (!error || error->get_code() == ErrorCode::kUnavailable)
-    return problems.clear_problem(kCatalogIncomplete, subject);
-  problems.report_problem(
-      kCatalogIncomplete,
-      {.subject = subject, .message = error->what(), .remedy = "Check the store and the data directory."});
+std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name) {
+  return catalog.read_position(format_log_source(node_name, store.find_log_registry()->get_epoch()->number));
+}
+
+RetryOptions create_retry_options(std::string subject, std::string action) {
+  return {.problem_kind = kCatalogIncomplete,
+          .subject = std::move(subject),
+          .action = std::move(action),
+          .remedy = "Check the store and the data directory."};
 }
 
 }  // namespace
 
-void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, std::uint64_t index,
-               const std::function<void(const TransferId&)>& visitor) {
-  const PublicationLog log(store, node_name, kNoNode);
-  const IntervalSet stored_batches = index == 0 ? log.list_batches() : IntervalSet();
-  for (std::vector<CommitRecord> commits;;) {
-    index = skip_lost_batches(stored_batches, index);
-    commits = log.read_commits(index);
-    if (commits.empty()) return;
-    index += commits.size();
-    CatalogChange change{.positions = {{format_log_source(node_name), index}}};
-    for (const CommitRecord& commit : commits) {
+void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
+               const Catalog::Visitor& visitor) {
+  const RecordLog log = open_log(store, format_log_key(Direction::kPush, node_name));
+  LogPosition position{.next_index = indices.begin, .epoch = store.find_log_registry()->get_epoch()->number};
+  for (bool is_at_end = false; !is_at_end && position.next_index < indices.end;) {
+    LogSegment<CommitRecord> segment = log.read_records<CommitRecord>(position);
+    is_at_end = segment.is_at_end;
+    position = {segment.snapshot_index.value_or(segment.end.next_index), std::nullopt, segment.end.epoch};
+    for (; position.next_index > indices.end && !segment.records.empty(); --position.next_index)
+      segment.records.pop_back();
+    CatalogChange change{.positions = {{format_log_source(node_name, position.epoch), position.next_index}}};
+    for (const CommitRecord& commit : segment.records) {
       for (const Decision& decision : commit.decisions) {
         const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
         if (!outcome) continue;
         const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
-        change.rows.push_back({describe_outcome(*outcome), is_amendment});
-        visitor(decision.manifest.id);
+        visitor(change.rows.emplace_back(CatalogRow{describe_outcome(*outcome), is_amendment}).status);
       }
     }
     catalog.apply_change(change);
@@ -52,93 +56,107 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
 }
 
 void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name) {
-  index_log(catalog, store, node_name, catalog.read_position(format_log_source(node_name)),
-            [](const TransferId&) {});
+  index_log(catalog, store, node_name, {read_indexed_end(catalog, store, node_name), UINT64_MAX}, [](const TransferStatus&) {});
+}
+
+std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query) {
+  query.limit = kPageSize;
+  CatalogPage page = catalog.list_statuses(query);
+  query.before = page.is_truncated ? std::optional(page.statuses.front().id) : std::nullopt;
+  // An amendment that has not reached the database takes precedence.
+  for (TransferStatus& status : page.statuses) status = catalog.read_status(status.id).value_or(status);
+  std::erase_if(page.statuses, [&](const TransferStatus& status) {
+    return !is_final(status.state) || !query.states.contains(get_reported_state(status));
+  });
+  return std::move(page.statuses);
 }
 
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                               std::shared_ptr<ObjectStore> store)
-    : loop_(loop), problems_(problems), catalog_(catalog), store_(std::move(store)) {
-  try {
-    if (catalog_.read_position(kCompletionSource) != 0) indexed_rebuild_count_ = catalog_.get_rebuild_count();
-  } catch (const Error& error) {
-    report_error(problems_, kRecordsKey, error);
-  }
-  index_timer_.arm_after(0s);
-  tick_timer_.arm_after(0s);
+                               std::shared_ptr<ObjectStore> store, Publisher& publisher)
+    : loop_(loop),
+      problems_(problems),
+      catalog_(catalog),
+      store_(std::move(store)),
+      publisher_(publisher),
+      index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
+                 [this] { return prepare_indexing(); }),
+      check_job_(loop, problems, create_retry_options(kDeletionLogKey, "check deleted and missing files"),
+                 [this] { return prepare_file_check(); }) {
+  index_job_.schedule_attempt();
+  tick_timer_.arm_after(kTickInterval);
 }
 
 void CatalogIndexer::index_logs(std::function<void()> callback) {
   callbacks_.push_back(std::move(callback));
-  index_timer_.arm_after(0s);
+  index_job_.schedule_attempt();
 }
 
-void CatalogIndexer::handle_store_change() {
-  indexed_rebuild_count_.reset();
-  index_logs([] {});
-}
-
-void CatalogIndexer::start_indexing() {
-  if (std::exchange(is_indexing_, true)) return;
-  const auto index_all_logs = [this, rebuild_count = catalog_.get_rebuild_count(),
-                               was_complete = is_complete()] {
-    for (const std::string& name : store_->list_children(kRecordsKey))
-      index_new_records(catalog_, *store_, name);
-    if (was_complete || rebuild_count != catalog_.get_rebuild_count()) return;
+// It stays behind the publisher, which must be the first to report the outcome of a pending transfer.
+JobAttempt CatalogIndexer::prepare_indexing() {
+  if (!publisher_.has_read_logs()) {
+    index_job_.schedule_attempt(kLogWaitInterval);
+    return {};
+  }
+  const std::uint64_t rebuild_count = catalog_.get_rebuild_count();
+  const auto pending_ids = std::make_shared<std::vector<TransferId>>();
+  const auto index_all_logs = [this, rebuild_count, pending_ids, log_ends = publisher_.list_log_ends()] {
+    for (const std::string& name : store_->list_children(kPublicationLogsKey)) {
+      const Range indices{read_indexed_end(catalog_, *store_, name),
+                          log_ends.contains(name) ? log_ends.at(name) : UINT64_MAX};
+      index_log(catalog_, *store_, name, indices, [&](const TransferStatus& status) {
+        if (!catalog_.has_final_status(status.id) && catalog_.find_status(status.id))
+          pending_ids->push_back(status.id);
+      });
+    }
+    if (catalog_.read_position(kCompletionSource) != 0) return;
     files_.finish_deletions();
+    if (rebuild_count != catalog_.get_rebuild_count())
+      throw Error(ErrorCode::kUnavailable, "the catalog was rebuilt");
     catalog_.apply_change({.positions = {{kCompletionSource, 1}}});
   };
-  loop_.submit_work(WorkLane::kRequest, index_all_logs,
-                    [this, rebuild_count = catalog_.get_rebuild_count(),
-                     callbacks = std::exchange(callbacks_, {})](const std::optional<Error>& error) {
-                      is_indexing_ = false;
-                      report_error(problems_, kRecordsKey, error);
-                      if (error || rebuild_count != catalog_.get_rebuild_count()) {
-                        callbacks_.insert(callbacks_.end(), callbacks.begin(), callbacks.end());
-                        return index_timer_.arm_after(kRetryDelay);
-                      }
-                      indexed_rebuild_count_ = rebuild_count;
-                      index_timer_.arm_after(callbacks_.empty() ? kIndexInterval : 0s);
-                      for (const auto& callback : callbacks) callback();
-                    });
+  return {index_all_logs, [this, rebuild_count, pending_ids, callback_count = std::ssize(callbacks_)] {
+            indexed_rebuild_count_ = rebuild_count;
+            index_job_.schedule_attempt(kIndexInterval);
+            check_job_.schedule_attempt(kFileCheckInterval);
+            catalog_.load_statuses(*pending_ids, [] {});  // The publisher has skipped their batches.
+            const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
+            callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
+            for (const auto& callback : callbacks) callback();
+          }};
 }
 
 void CatalogIndexer::handle_tick() {
   tick_timer_.arm_after(kTickInterval);
-  if (!is_complete()) return index_timer_.arm_after(0s);
-  if (catalog_.get_missing_count() != checked_missing_count_ || loop_.get_time() >= next_check_time_)
-    start_file_check();
+  if (!is_complete()) return index_job_.schedule_attempt();
+  if (catalog_.get_missing_count() != checked_missing_count_) check_job_.schedule_attempt();
 }
 
-void CatalogIndexer::start_file_check() {
-  if (std::exchange(is_checking_, true)) return;
+JobAttempt CatalogIndexer::prepare_file_check() {
   checked_missing_count_ = catalog_.get_missing_count();
   const auto files = std::make_shared<std::vector<TransferStatus>>();
-  loop_.submit_work(
-      WorkLane::kRequest,
-      [this, files] {
-        files_.finish_deletions();
-        if (catalog_.get_missing_count() == 0) return;
-        *files = catalog_.list_missing_files(kMaximumCheckedFileCount);
-        files_.mark_absent_files(*files);
-      },
-      [this, files](const std::optional<Error>& error) {
-        is_checking_ = false;
-        next_check_time_ = loop_.get_time() + kFileCheckInterval;
-        report_error(problems_, "deletions", error);
-        if (!error) report_missing_files(*files);
-      });
+  const auto query = std::make_shared<CatalogQuery>(missing_query_);
+  return {[this, files, query] {
+            files_.finish_deletions();
+            if (catalog_.get_missing_count() == 0) return query->before.reset();
+            *files = list_next_page(catalog_, *query);
+            files_.mark_absent_files(*files);
+          },
+          [this, files, query] {
+            missing_query_ = *query;
+            check_job_.schedule_attempt(query->before ? kTickInterval : kFileCheckInterval);
+            report_missing_files(*files, !query->before);
+          }};
 }
 
 // is_deleted marks those of `files` that are still absent.
-void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files) {
-  std::set<std::string> resolved_paths = std::exchange(missing_paths_, {});
+void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page) {
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {
-      catalog_.amend_status(copy_with_missing_flag(file, false));
+      if (catalog_.find_status(file.id).value_or(file).is_missing)
+        catalog_.amend_status(copy_with_missing_flag(file, false));
       continue;
     }
-    resolved_paths.erase(file.path);
+    unchecked_paths_.erase(file.path);
     missing_paths_.insert(file.path);
     problems_.report_problem(
         kFileMissing,
@@ -146,7 +164,12 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
          .message = fmt::format("{} was published, but the store has lost it", file.path),
          .remedy = fmt::format("Copy the file to that path, or run `obt abandon {}`.", to_string(file.id))});
   }
-  for (const std::string& path : resolved_paths) problems_.clear_problem(kFileMissing, path);
+  if (!is_last_page) return;
+  for (const std::string& path : unchecked_paths_) {
+    problems_.clear_problem(kFileMissing, path);
+    missing_paths_.erase(path);
+  }
+  unchecked_paths_ = missing_paths_;
 }
 
 }  // namespace obt

@@ -3,45 +3,52 @@
 #pragma once
 
 #include "archive/published_files.h"
+#include "core/retried_job.h"
+#include "publication/publisher.h"
 
 namespace obt {
 
-// Adds the outcomes of the node's log, from batch `index` on, to the catalog. Blocks and throws Error.
-void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, std::uint64_t index,
-               const std::function<void(const TransferId&)>& visitor);
+// Adds the outcomes of the node's batches in `indices` to the catalog. Blocks and throws Error.
+void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
+               const Catalog::Visitor& visitor);
 void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name);  // Blocks.
 
 class CatalogIndexer {
  public:
   CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store);
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher);
 
   // False until a new or rebuilt catalog has every file.
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
-  void index_logs(
-      std::function<void()> callback);  // Calls back once the catalog has every outcome logged so far.
-  void handle_store_change();           // What was read before may have been an empty mount point.
+  // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
+  void index_logs(std::function<void()> callback);
 
  private:
-  void start_indexing();
+  JobAttempt prepare_indexing();
+  JobAttempt prepare_file_check();
   void handle_tick();
-  void start_file_check();
-  void report_missing_files(const std::vector<TransferStatus>& files);
+  void report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page);
 
   EventLoop& loop_;
   ProblemRegistry& problems_;
   Catalog& catalog_;
   const std::shared_ptr<ObjectStore> store_;
+  Publisher& publisher_;
   const PublishedFiles files_{catalog_, store_};
   std::optional<std::uint64_t> indexed_rebuild_count_;
   std::vector<std::function<void()>> callbacks_;
+  // Missing files are checked a page at a time.
+  CatalogQuery missing_query_{.states = {TransferState::kFailed}};
   std::set<std::string> missing_paths_;
+  std::set<std::string> unchecked_paths_;  // Those of missing_paths_ that no page of this round has had.
   std::uint64_t checked_missing_count_ = 0;
-  MonotonicTime next_check_time_;
-  bool is_indexing_ = false;
-  bool is_checking_ = false;
-  Timer index_timer_{loop_, [this] { start_indexing(); }};
+  RetriedJob index_job_;
+  RetriedJob check_job_;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};
 };
+
+// Returns the page of final statuses that `query` selects, and moves the query to the next page, or after the
+// last to the first. Blocks and throws Error.
+std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query);
 
 }  // namespace obt

@@ -1,18 +1,13 @@
 #include "archive/log_recovery.h"
 
-#include <spdlog/spdlog.h>
-
-#include <unordered_set>
-
-#include "archive/catalog_indexer.h"
+#include "publication/node_publisher.h"
 #include "status/status_text.h"
 #include "store/node_records.h"
 
 namespace obt {
 namespace {
 
-constexpr std::string_view kGenerationRecord = "archive_generation";
-constexpr Duration kRetryDelay = 500ms;
+constexpr std::string_view kEpochRecord = "recovered_epoch";
 
 PublicationOutcome to_restatement(const TransferStatus& status) {
   Manifest manifest{.id = status.id,
@@ -51,84 +46,91 @@ std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
   return outcomes;
 }
 
-LogRecovery::LogRecovery(NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
+LogRecovery::LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
                          std::shared_ptr<ObjectStore> store, Publisher& publisher)
     : context_(context),
       monitor_(monitor),
       catalog_(catalog),
       store_(std::move(store)),
       publisher_(publisher),
-      recovered_generation_(read_node_record<std::uint64_t>(context.store, kGenerationRecord)) {
-  monitor_.generation_observers.add_observer([this] { handle_generation(); });
-  if (monitor_.is_store_open()) handle_generation();
+      recovered_epoch_(read_node_record<std::uint64_t>(context.store, kEpochRecord)) {
+  monitor_.epoch_observers.add_observer([this] { start_recovery(); });
+  start_recovery();
 }
 
-void LogRecovery::handle_generation() {
-  if (recovered_generation_ == 0 && !monitor_.is_rollback_reported())
-    finish_recovery(monitor_.get_generation());
-  if (is_finished() && !is_comparing_) return;
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) publisher_.restart_log(node);
-  comparison_timer_.arm_after(0s);
+void LogRecovery::start_recovery() {
+  if (is_finished()) return;
+  publisher_.set_recovering(true);
+  comparison_job_.schedule_attempt();
 }
 
-void LogRecovery::start_comparison() {
-  if (std::exchange(is_comparing_, true)) return;
-  const auto outcomes = std::make_shared<OutcomesByNode>();
+JobAttempt LogRecovery::prepare_comparison() {
+  const auto differences = std::make_shared<Differences>();
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
-    outcomes->try_emplace(context_.get_name(node));
-  context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, outcomes] {
-        files_.forget_deletions();
-        files_.finish_deletions();
-        for (const CatalogStream& stream : catalog_.list_streams({.direction = Direction::kPush}))
-          outcomes->try_emplace(stream.node_name);
-        for (auto& [node_name, node_outcomes] : *outcomes)
-          node_outcomes = create_restatements(files_, find_lost_outcomes(node_name));
-      },
-      [this, outcomes, generation = monitor_.get_generation()](const std::optional<Error>& error) {
-        is_comparing_ = false;
-        if (error) spdlog::warn("comparing the catalog with the store will be retried: {}", error->what());
-        if (error || generation != monitor_.get_generation()) return comparison_timer_.arm_after(kRetryDelay);
-        restate_outcomes(std::move(*outcomes));
-      });
+    differences->lost_outcomes.try_emplace(context_.get_name(node));
+  return {[this, differences] {
+            files_.finish_deletions();
+            for (const CatalogStream& stream : catalog_.list_streams({.direction = Direction::kPush}))
+              differences->lost_outcomes.try_emplace(stream.node_name);
+            for (const auto& entry : differences->lost_outcomes) compare_log(entry.first, *differences);
+          },
+          [this, differences, epoch = monitor_.get_epoch()] {
+            if (epoch == monitor_.get_epoch()) resolve_differences(std::move(*differences), epoch);
+          }};
 }
 
-std::vector<TransferStatus> LogRecovery::find_lost_outcomes(const std::string& node_name) const {
-  std::unordered_set<TransferId> intact_ids;
-  index_log(catalog_, *store_, node_name, 0, [&](const TransferId& id) { intact_ids.insert(id); });
+void LogRecovery::compare_log(const std::string& node_name, Differences& differences) const {
+  std::unordered_map<TransferId, std::pair<TransferState, std::uint64_t>> logged_outcomes;
+  index_log(catalog_, *store_, node_name, {0, UINT64_MAX}, [&](const TransferStatus& status) {
+    logged_outcomes[status.id] = {status.state, status.sequence};
+  });
   const CatalogQuery query{.node_name = node_name, .direction = Direction::kPush};
   // A backup that copied objects/ before records/ has the records of files that it lacks.
-  for (const TransferId& id : files_.list_absent_newest_files(query)) intact_ids.erase(id);
-  std::vector<TransferStatus> statuses;
-  catalog_.visit_statuses(
-      [&](const TransferStatus& status) {
-        if (is_logged_outcome(status) && !intact_ids.contains(status.id)) statuses.push_back(status);
-      },
-      query);
-  return statuses;
+  const std::vector<TransferId> absent_files = files_.list_absent_newest_files(query);
+  const std::set<TransferId> absent_ids(absent_files.begin(), absent_files.end());
+  std::vector<TransferStatus> lost_statuses;
+  const auto compare_status = [&](TransferStatus status) {
+    if (!is_logged_outcome(status)) return;
+    const auto logged = logged_outcomes.find(status.id);
+    if (logged != logged_outcomes.end() && logged->second != std::pair(status.state, status.sequence)) {
+      // A gateway decided the push again before the restore was noticed.
+      std::tie(status.state, status.sequence) = logged->second;
+      differences.changed_outcomes.push_back(copy_with_missing_flag(std::move(status), false));
+    } else if (logged == logged_outcomes.end() || absent_ids.contains(status.id)) {
+      lost_statuses.push_back(std::move(status));
+    }
+  };
+  catalog_.visit_statuses(compare_status, query);
+  differences.lost_outcomes[node_name] = create_restatements(files_, std::move(lost_statuses));
 }
 
-void LogRecovery::restate_outcomes(OutcomesByNode outcomes) {
+void LogRecovery::resolve_differences(Differences differences, std::uint64_t epoch) {
+  for (TransferStatus& status : differences.changed_outcomes) {
+    status.path =
+        status.state == TransferState::kAbandoned ? "" : format_visible_path(context_.cluster, status);
+    catalog_.amend_status(std::move(status));
+  }
   const std::vector<NodeId> nodes = context_.cluster.list_nodes(Role::kOrbital);
-  const auto finish_step = [this, generation = monitor_.get_generation(),
-                            remaining_count = std::make_shared<std::size_t>(nodes.size() + 1)] {
-    if (--*remaining_count == 0) finish_recovery(generation);
+  const auto finish_step = [this, epoch, remaining_count = std::make_shared<std::size_t>(nodes.size() + 1)] {
+    if (--*remaining_count == 0) finish_recovery(epoch);
   };
-  for (const NodeId node : nodes)
-    publisher_.restate_outcomes(node, std::exchange(outcomes[context_.get_name(node)], {}), finish_step);
+  for (const NodeId node : nodes) {
+    publisher_.get_node(node).restate_outcomes(
+        std::exchange(differences.lost_outcomes[context_.get_name(node)], {}), finish_step);
+  }
   // Nothing is appended to the log of a node that has left the cluster.
-  for (const auto& [node_name, node_outcomes] : outcomes) {
-    for (const PublicationOutcome& outcome : node_outcomes) catalog_.amend_status(describe_outcome(outcome));
+  for (const auto& [node_name, outcomes] : differences.lost_outcomes) {
+    for (const PublicationOutcome& outcome : outcomes) catalog_.amend_status(describe_outcome(outcome));
   }
   finish_step();
 }
 
-void LogRecovery::finish_recovery(std::uint64_t generation) {
-  if (generation != monitor_.get_generation()) return;
-  recovered_generation_ = generation;
-  put_node_record(context_.store, kGenerationRecord, generation);
-  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) publisher_.resume_log(node);
+void LogRecovery::finish_recovery(std::uint64_t epoch) {
+  if (epoch != monitor_.get_epoch()) return;
+  recovered_epoch_ = epoch;
+  put_node_record(context_.store, kEpochRecord, epoch);
+  publisher_.set_recovering(false);
+  completion_observers.notify_observers();
 }
 
 }  // namespace obt

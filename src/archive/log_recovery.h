@@ -1,9 +1,8 @@
-// After the store has lost records, reads the logs again and adds the outcomes that only this gateway has.
+// In a new epoch, compares this gateway's catalog with the logs, and logs the outcomes that only it has.
 #pragma once
 
 #include "archive/archive_monitor.h"
-#include "archive/published_files.h"
-#include "publication/publisher.h"
+#include "archive/catalog_indexer.h"
 
 namespace obt {
 
@@ -15,29 +14,36 @@ std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
 
 class LogRecovery {
  public:
-  LogRecovery(NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
+  LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
               std::shared_ptr<ObjectStore> store, Publisher& publisher);
 
-  bool is_finished() const { return recovered_generation_ == monitor_.get_generation(); }
+  bool is_finished() const { return recovered_epoch_ >= monitor_.get_epoch(); }
+
+  ObserverList<> completion_observers;
 
  private:
-  using OutcomesByNode = std::map<std::string, std::vector<PublicationOutcome>>;
+  struct Differences {
+    std::map<std::string, std::vector<PublicationOutcome>> lost_outcomes;  // By the name of their node.
+    std::vector<TransferStatus> changed_outcomes;                          // As a log has them.
+  };
 
-  void handle_generation();
-  void start_comparison();
-  std::vector<TransferStatus> find_lost_outcomes(const std::string& node_name) const;
-  void restate_outcomes(OutcomesByNode outcomes);
-  void finish_recovery(std::uint64_t generation);
+  void start_recovery();
+  JobAttempt prepare_comparison();
+  void compare_log(const std::string& node_name, Differences& differences) const;
+  void resolve_differences(Differences differences, std::uint64_t epoch);
+  void finish_recovery(std::uint64_t epoch);
 
-  NodeContext& context_;
+  const NodeContext& context_;
   ArchiveMonitor& monitor_;
   Catalog& catalog_;
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
-  std::uint64_t recovered_generation_;
-  bool is_comparing_ = false;
-  Timer comparison_timer_{context_.loop, [this] { start_comparison(); }};
+  std::uint64_t recovered_epoch_;
+  RetriedJob comparison_job_{context_.loop,
+                             context_.problems,
+                             {.subject = "recovery", .action = "compare the catalog with the store"},
+                             [this] { return prepare_comparison(); }};
 };
 
 }  // namespace obt

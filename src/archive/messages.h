@@ -1,28 +1,30 @@
 // The control messages by which the fleet remembers the archive. docs/backup.md describes their use.
 #pragma once
 
-#include "archive/archive_identity.h"
 #include "messaging/messages.h"
 #include "status/transfer_status.h"
 
 namespace obt {
 
-// From a gateway: its store, or no ids while it does not use that store.
-struct ArchiveAnnouncement {
+// From a gateway to any node.
+struct ReceiptUpdate {
   static constexpr MessageType kType = MessageType::kArchiveAnnouncement;
-  ArchiveMemory archive;
-  bool is_reply_requested = false;
+  bool is_report_requested = false;
+  // The epoch plus 1, or 0 while the gateway does not use its store. When it changes, a station forgets which
+  // pushes it has released.
   std::uint64_t generation = 0;
+  std::vector<Receipt> new_receipts;
+  std::vector<Receipt> verified_receipts;  // Of the node's report. The store matched them all at one time.
 
-  OBT_FIELDS(archive, is_reply_requested, generation)
+  OBT_FIELDS(kRetiredField<Bytes>, is_report_requested, generation, new_receipts, verified_receipts)
 };
 
-// To a gateway: what the sender remembered before the announcement.
-struct ArchiveReply {
+// To a gateway: the receipts that the sender holds.
+struct ReceiptReport {
   static constexpr MessageType kType = MessageType::kArchiveReply;
-  ArchiveMemory memory;
+  std::vector<Receipt> receipts;
 
-  OBT_FIELDS(memory)
+  OBT_FIELDS(kRetiredField<Bytes>, receipts)
 };
 
 // From a gateway to an orbital node: asks for the outcomes of its pushes that follow an event cursor.
@@ -31,11 +33,10 @@ struct OutcomeQuery {
   std::uint32_t nonce = 0;
   std::uint64_t after_cursor = 0;
   bool are_statuses_requested = false;
+  std::optional<Receipt> receipt;  // Of the node's publication log. It tells the node the epoch.
 
-  OBT_FIELDS(nonce, after_cursor, are_statuses_requested)
+  OBT_FIELDS(nonce, after_cursor, are_statuses_requested, receipt)
 };
-
-inline constexpr std::size_t kMaximumListedMissingIds = 64;
 
 struct OutcomeList {
   static constexpr MessageType kType = MessageType::kOutcomeList;
@@ -44,7 +45,7 @@ struct OutcomeList {
   bool is_at_end = false;
   std::vector<TransferId> ids;
   std::vector<TransferStatus> statuses;
-  std::vector<TransferId> missing_ids;  // Of any age. The node lists them as missing from the archive.
+  std::vector<TransferId> missing_ids;  // The next page of the files that the node lists as missing.
 
   OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids)
 };

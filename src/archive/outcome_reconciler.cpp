@@ -1,10 +1,13 @@
 #include "archive/outcome_reconciler.h"
 
+#include "publication/node_publisher.h"
 #include "store/node_records.h"
 
 namespace obt {
 namespace {
 
+constexpr ProblemKind kStreamsAwaitReport{"streams_await_report", Severity::kWarning};
+constexpr Duration kProblemInterval = 1s;
 constexpr Duration kQueryInterval = 20s;
 constexpr Duration kMissingFileQueryInterval = 3s;
 constexpr Duration kReplyTimeout = 2s;
@@ -40,9 +43,39 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
     nodes_[node].progress =
         read_node_record<Progress>(context_.store, format_progress_record(context_.get_name(node)));
   router_.add_handler<OutcomeList>(std::bind_front(&OutcomeReconciler::handle_list, this));
-  monitor_.generation_observers.add_observer([this] {
+  monitor_.epoch_observers.add_observer([this] {
     for (auto& [node, state] : nodes_) state.next_query_time = {};
+    problem_timer_.arm_after(kProblemInterval);
   });
+  problem_timer_.arm_after(kProblemInterval);
+}
+
+std::optional<Reason> OutcomeReconciler::find_wait_reason(NodeId orbital_node) const {
+  if (!context_.is_orbital(orbital_node) || !publisher_.get_node(orbital_node).is_closed())
+    return std::nullopt;
+  return Reason{
+      ReasonCode::kWaitingForReport,
+      fmt::format("waiting for {} to report which files it published before the archive was restored",
+                  context_.get_name(orbital_node))};
+}
+
+void OutcomeReconciler::report_closed_logs() {
+  if (!publisher_.has_read_logs()) return problem_timer_.arm_after(kProblemInterval);
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+    const std::string name = context_.get_name(node);
+    const std::optional<Reason> reason = find_wait_reason(node);
+    if (!reason) {
+      context_.problems.clear_problem(kStreamsAwaitReport, name);
+      continue;
+    }
+    problem_timer_.arm_after(kProblemInterval);
+    context_.problems.report_problem(
+        kStreamsAwaitReport,
+        {name, node, fmt::format("the streams of {} are {}", name, reason->text),
+         fmt::format(
+             "wait for its next contact, or if it is gone for good run: obt decommission {} --node {}", name,
+             context_.get_name(context_.self))});
+  }
 }
 
 void OutcomeReconciler::handle_report(NodeId orbital_node) {
@@ -53,18 +86,18 @@ void OutcomeReconciler::handle_report(NodeId orbital_node) {
 
 void OutcomeReconciler::send_query(NodeId node, bool are_statuses_requested) {
   NodeState& state = nodes_[node];
+  if (monitor_.get_obstacle() || !recovery_.is_finished()) return;
   state.next_query_time = context_.loop.get_time() + kReplyTimeout;
-  if (!monitor_.is_store_open() || !recovery_.is_finished()) return;
-  if (!monitor_.has_confirmation(node)) monitor_.request_reply(node);
-  if (state.progress.generation != monitor_.get_generation()) state.progress = {monitor_.get_generation(), 0};
+  if (state.progress.epoch != monitor_.get_epoch()) state.progress = {.epoch = monitor_.get_epoch()};
   state.nonce = context_.random.draw_value<std::uint32_t>();
-  router_.send_message(node, OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested});
+  router_.send_message(node, OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested,
+                                          monitor_.get_receipt(Direction::kPush, node)});
 }
 
 void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeList& received_list) {
   const NodeId node = origin.node;
   NodeState& state = nodes_[node];
-  if (state.nonce != received_list.nonce || !monitor_.has_confirmation(node)) return;
+  if (state.nonce != received_list.nonce) return;
   OutcomeList list = received_list;
   for (TransferStatus& status : list.statuses) {
     validate_outcome(status);
@@ -75,41 +108,42 @@ void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeLi
   state.nonce.reset();
   state.is_comparing = true;
   if (list.statuses.empty()) return start_comparison(node, list);
-  indexer_.index_logs([this, node, list] { start_comparison(node, list); });
+  // An outcome counts as lost only once the catalog has the whole log, as the store has it now.
+  publisher_.get_node(node).refresh_outcomes(
+      [this, node, list] { indexer_.index_logs([this, node, list] { start_comparison(node, list); }); });
 }
 
 void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
-  const auto comparison = std::make_shared<Comparison>();
+  CatalogQuery page_query{.node_name = context_.get_name(node),
+                          .direction = Direction::kPush,
+                          .states = {TransferState::kFailed},
+                          .before = nodes_[node].page_end_id};
+  // Only a restore gives a published file another outcome.
+  if (monitor_.get_epoch() > 0)
+    page_query.states.insert({TransferState::kRecovered, TransferState::kAbandoned});
+  const auto comparison = std::make_shared<Comparison>(Comparison{node, list, std::move(page_query)});
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, name = context_.get_name(node), list, comparison] {
-        *comparison = compare_with_catalog(name, list);
+      [this, comparison] {
+        find_lost_outcomes(*comparison);
+        compose_notice(*comparison);
       },
-      [this, node, list, comparison](const std::optional<Error>& error) {
-        NodeState& state = nodes_[node];
-        state.is_comparing = false;
-        // Only a rollback moves a published file to recovered/.
-        if (!monitor_.is_rollback_reported() && list.missing_ids.empty())
-          comparison->notice.recovered_ids.clear();
-        if (!error && state.progress.generation == monitor_.get_generation())
-          handle_comparison(node, list, *comparison);
+      [this, comparison](const std::optional<Error>& error) {
+        nodes_[comparison->node].is_comparing = false;
+        if (!error) handle_comparison(comparison);  // Otherwise the query is repeated.
       });
 }
 
-OutcomeReconciler::Comparison OutcomeReconciler::compare_with_catalog(const std::string& node_name,
-                                                                      const OutcomeList& list) const {
-  Comparison comparison{.notice = compare_missing_files(node_name, list)};
+void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
   std::map<TransferId, std::string> former_names;  // Of a node that was renamed.
-  for (const TransferId& id : list.ids) {
+  for (const TransferId& id : comparison.list.ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
-    if (status && status->state == TransferState::kVisible && status->node_name != node_name)
+    if (status && status->state == TransferState::kVisible &&
+        status->node_name != comparison.page_query.node_name)
       former_names[id] = status->node_name;
     if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
-    // A restored archive may have abandoned a push that the node lists as published.
-    if (status && (status->is_missing || status->state == TransferState::kAbandoned))
-      comparison.notice.missing_ids.push_back(id);
   }
-  std::vector<TransferStatus> lost_statuses = list.statuses;
+  std::vector<TransferStatus> lost_statuses = comparison.list.statuses;
   std::erase_if(lost_statuses, [&](const TransferStatus& status) {
     // A node must not end another node's transfer, or one of its pulls.
     const std::optional<TransferStatus> pending = catalog_.find_status(status.id);
@@ -125,60 +159,51 @@ OutcomeReconciler::Comparison OutcomeReconciler::compare_with_catalog(const std:
       comparison.notice.missing_ids.push_back(outcome.manifest.id);
     }
   }
-  return comparison;
 }
 
-FileNotice OutcomeReconciler::compare_missing_files(const std::string& node_name,
-                                                    const OutcomeList& list) const {
-  FileNotice notice;
-  for (const TransferId& id : list.missing_ids) {
+// A notice can be lost, so the pages repeat in turns.
+void OutcomeReconciler::compose_notice(Comparison& comparison) const {
+  FileNotice& notice = comparison.notice;
+  for (const TransferId& id : comparison.list.missing_ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
     if (status && !status->path.empty() && !status->is_missing)
       (status->state == TransferState::kRecovered ? notice.recovered_ids : notice.restored_ids).push_back(id);
     if (status && get_reported_state(*status) == TransferState::kAbandoned)
       notice.abandoned_ids.push_back(id);
   }
-  const CatalogQuery query{
-      .node_name = node_name, .states = {TransferState::kRecovered}, .limit = kMaximumListedMissingIds};
-  for (const TransferStatus& file : catalog_.list_statuses(query).statuses)
-    notice.recovered_ids.push_back(file.id);
-  if (catalog_.get_missing_count() == 0) return notice;
-  // An earlier notice may have been lost.
-  for (const TransferStatus& file : catalog_.list_missing_files(kMaximumListedMissingIds, node_name)) {
-    if (std::ranges::count(list.missing_ids, file.id) == 0) notice.missing_ids.push_back(file.id);
+  for (const TransferStatus& file : list_next_page(catalog_, comparison.page_query)) {
+    (get_reported_state(file) == TransferState::kRecovered ? notice.recovered_ids : notice.missing_ids)
+        .push_back(file.id);
   }
-  return notice;
 }
 
-void OutcomeReconciler::handle_comparison(NodeId node, const OutcomeList& list,
-                                          const Comparison& comparison) {
-  if (comparison.unknown_ids.empty()) return advance_cursor(node, list, comparison.notice);
-  if (list.statuses.empty()) return send_query(node, /*are_statuses_requested=*/true);
-  const auto is_lost_file = [&](const PublicationOutcome& outcome) {
-    return outcome.node_name == context_.get_name(node) && outcome.state != TransferState::kAbandoned;
-  };
-  if (!monitor_.is_rollback_reported() && std::ranges::any_of(comparison.restatements, is_lost_file))
-    monitor_.report_rollback(
-        fmt::format("{} knows of publications that its log lacks", context_.get_name(node)));
+void OutcomeReconciler::handle_comparison(const std::shared_ptr<Comparison>& comparison) {
+  const NodeId node = comparison->node;
+  if (comparison->unknown_ids.empty()) return advance_cursor(*comparison);
+  if (comparison->list.statuses.empty()) return send_query(node, /*are_statuses_requested=*/true);
   nodes_[node].is_comparing = true;
-  publisher_.restate_outcomes(node, comparison.restatements, [this, node, list, notice = comparison.notice] {
-    nodes_[node].is_comparing = false;
-    advance_cursor(node, list, notice);
+  publisher_.get_node(node).restate_outcomes(comparison->restatements, [this, comparison] {
+    nodes_[comparison->node].is_comparing = false;
+    advance_cursor(*comparison);
   });
 }
 
-void OutcomeReconciler::advance_cursor(NodeId node, const OutcomeList& list, const FileNotice& notice) {
+void OutcomeReconciler::advance_cursor(const Comparison& comparison) {
+  const auto& [node, list, page_query, unknown_ids, restatements, notice] = comparison;
+  NodeState& state = nodes_[node];
+  if (state.progress.epoch != monitor_.get_epoch()) return;
   if (notice != FileNotice()) router_.send_message(node, notice);
   if (!notice.missing_ids.empty()) {
     // A station that has released such a push would refuse the copy that the node may still hold.
     for (const NodeId station : context_.cluster.list_nodes(Role::kStation))
       router_.send_message(station, FileNotice{notice.missing_ids});
   }
-  NodeState& state = nodes_[node];
+  state.page_end_id = page_query.before;
   if (std::exchange(state.progress.cursor, list.cursor) != list.cursor)
     put_node_record(context_.store, format_progress_record(context_.get_name(node)), state.progress);
   if (!list.is_at_end) return send_query(node, /*are_statuses_requested=*/false);
-  const bool has_missing_files = !list.missing_ids.empty() || !notice.missing_ids.empty();
+  publisher_.get_node(node).reopen_log(state.progress.epoch);
+  const bool has_missing_files = !list.missing_ids.empty() || !restatements.empty() || page_query.before;
   state.next_query_time =
       context_.loop.get_time() + (has_missing_files ? kMissingFileQueryInterval : kQueryInterval);
 }

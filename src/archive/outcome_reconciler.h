@@ -1,9 +1,10 @@
 // Follows each orbital node's events, and logs again the outcomes that the archive has lost. A node keeps a
-// push until it has heard its outcome, so no restored store leaves a stream without a way to continue.
+// push until it has heard its outcome, so its report is all that a closed log needs to reopen.
 #pragma once
 
-#include "archive/catalog_indexer.h"
 #include "archive/log_recovery.h"
+#include "archive/messages.h"
+#include "messaging/message_router.h"
 
 namespace obt {
 
@@ -13,24 +14,29 @@ class OutcomeReconciler {
                     const LogRecovery& recovery, CatalogIndexer& indexer, Catalog& catalog,
                     std::shared_ptr<ObjectStore> store, Publisher& publisher);
 
-  void handle_report(NodeId orbital_node);  // The node is in contact.
+  void handle_report(NodeId orbital_node);  // The node is in contact, and its running chain is linked.
+  std::optional<Reason> find_wait_reason(NodeId orbital_node) const;  // Set while the node's log is closed.
 
  private:
-  // The log of this generation has the node's outcomes up to the cursor.
+  // The log of this epoch has the node's outcomes up to the cursor.
   struct Progress {
-    std::uint64_t generation = 0;
     std::uint64_t cursor = 0;
+    std::uint64_t epoch = 0;
 
-    bool operator==(const Progress&) const = default;
-    OBT_FIELDS(generation, cursor)
+    OBT_FIELDS(kRetiredField<std::uint64_t>, cursor, epoch)
   };
   struct NodeState {
     Progress progress;
     std::optional<std::uint32_t> nonce;
+    std::optional<TransferId> page_end_id;  // Of the next page of its files that are not visible.
     MonotonicTime next_query_time;
     bool is_comparing = false;
   };
   struct Comparison {
+    NodeId node = kNoNode;
+    OutcomeList list;
+    CatalogQuery page_query;
+    // The results.
     std::set<TransferId> unknown_ids;
     std::vector<PublicationOutcome> restatements;
     FileNotice notice;
@@ -39,10 +45,12 @@ class OutcomeReconciler {
   void send_query(NodeId node, bool are_statuses_requested);
   void handle_list(const MessageOrigin& origin, const OutcomeList& received_list);
   void start_comparison(NodeId node, const OutcomeList& list);
-  Comparison compare_with_catalog(const std::string& node_name, const OutcomeList& list) const;
-  FileNotice compare_missing_files(const std::string& node_name, const OutcomeList& list) const;
-  void handle_comparison(NodeId node, const OutcomeList& list, const Comparison& comparison);
-  void advance_cursor(NodeId node, const OutcomeList& list, const FileNotice& notice);
+  // Both run on a worker thread.
+  void find_lost_outcomes(Comparison& comparison) const;
+  void compose_notice(Comparison& comparison) const;
+  void handle_comparison(const std::shared_ptr<Comparison>& comparison);
+  void advance_cursor(const Comparison& comparison);
+  void report_closed_logs();
 
   NodeContext& context_;
   MessageRouter& router_;
@@ -53,6 +61,7 @@ class OutcomeReconciler {
   const PublishedFiles files_;
   Publisher& publisher_;
   std::map<NodeId, NodeState> nodes_;
+  Timer problem_timer_{context_.loop, [this] { report_closed_logs(); }};
 };
 
 }  // namespace obt

@@ -10,19 +10,27 @@ constexpr std::size_t kMaximumStatusesPerList = 32;
 
 }  // namespace
 
-OutcomeWitness::OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog)
-    : context_(context), router_(router), ledger_(ledger), catalog_(catalog) {
+OutcomeWitness::OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog,
+                               ReceiptKeeper& receipts)
+    : context_(context), router_(router), ledger_(ledger), catalog_(catalog), receipts_(receipts) {
   router_.add_handler<OutcomeQuery>(std::bind_front(&OutcomeWitness::handle_query, this));
   router_.add_handler<FileNotice>(std::bind_front(&OutcomeWitness::handle_notice, this));
 }
 
 void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuery& query) {
-  if (!context_.is_gateway(origin.node)) return;
+  if (!receipts_.accept_receipt(origin, query.receipt)) return;
   const auto list = std::make_shared<OutcomeList>();
+  const auto missing_query = std::make_shared<CatalogQuery>(missing_query_);
   context_.loop.submit_work(
-      WorkLane::kRequest, [this, list, query] { *list = read_outcomes(query); },
-      [this, list, query, gateway = origin.node](const std::optional<Error>& error) {
+      WorkLane::kRequest,
+      [this, list, query, missing_query] {
+        *list = read_outcomes(query);
+        for (const TransferStatus& file : list_next_page(catalog_, *missing_query))
+          list->missing_ids.push_back(file.id);
+      },
+      [this, list, query, missing_query, gateway = origin.node](const std::optional<Error>& error) {
         if (error) return;  // The gateway asks again.
+        missing_query_ = *missing_query;
         // A push that was abandoned here stays in the ledger until the archive has logged that.
         std::erase_if(list->statuses,
                       [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });
@@ -49,8 +57,6 @@ OutcomeList OutcomeWitness::read_outcomes(const OutcomeQuery& query) const {
     event.status.path.clear();
     if (is_logged_outcome(event.status)) list.statuses.push_back(std::move(event.status));
   }
-  for (const TransferStatus& file : catalog_.list_missing_files(kMaximumListedMissingIds))
-    list.missing_ids.push_back(file.id);
   return list;
 }
 

@@ -1,7 +1,7 @@
 // Tells a gateway which outcomes this orbital node has heard of, and learns which files the archive has lost.
 #pragma once
 
-#include "archive/messages.h"
+#include "archive/receipt_keeper.h"
 #include "custody/ledger.h"
 #include "messaging/message_router.h"
 #include "status/catalog.h"
@@ -10,7 +10,8 @@ namespace obt {
 
 class OutcomeWitness {
  public:
-  OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog);
+  OutcomeWitness(NodeContext& context, MessageRouter& router, Ledger& ledger, Catalog& catalog,
+                 ReceiptKeeper& receipts);
 
  private:
   void handle_query(const MessageOrigin& origin, const OutcomeQuery& query);
@@ -23,6 +24,8 @@ class OutcomeWitness {
   MessageRouter& router_;
   Ledger& ledger_;
   Catalog& catalog_;
+  ReceiptKeeper& receipts_;
+  CatalogQuery missing_query_{.states = {TransferState::kFailed}};  // Selects the next page.
 };
 
 }  // namespace obt

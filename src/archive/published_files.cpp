@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/catalog_indexer.h"
-#include "object_store/record_format.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -15,6 +14,7 @@ constexpr std::size_t kMaximumPageSize = 16'384;
 // finished.
 constexpr const char* kAppliedSource = "applied_deletions";
 constexpr const char* kFinishedSource = "finished_deletions";
+constexpr const char* kEpochSource = "deletion_epoch";
 
 // It is created before any of its files is removed.
 struct DeletionRecord {
@@ -24,14 +24,6 @@ struct DeletionRecord {
 
   OBT_FIELDS(ids, keys, is_finished)
 };
-
-std::string format_deletion_key(std::uint64_t index) { return fmt::format("deletions/{:012}", index); }
-
-// A damaged record is skipped, because listings also omit the files that the store lacks.
-std::optional<DeletionRecord> read_deletion(ObjectStore& store, std::uint64_t index) {
-  return load_intact_record<DeletionRecord>(store, format_deletion_key(index),
-                                            DeletionRecord{.is_finished = true});
-}
 
 bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
   return file.direction == Direction::kPush && !file.is_missing &&
@@ -46,10 +38,10 @@ void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
 }
 
-void finish_deletion(ObjectStore& store, std::uint64_t index, DeletionRecord record) {
+void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
   remove_objects(store, record.keys);
   record.is_finished = true;
-  store.replace_record(format_deletion_key(index), encode_record(record));
+  store.replace_record(key, encode_record(record));
 }
 
 }  // namespace
@@ -232,30 +224,41 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
     remove_objects(*store_, record.keys);
     return catalog_.apply_change({.deleted_ids = record.ids});
   }
-  std::uint64_t index = apply_new_deletions();
-  while (!store_->create_record(format_deletion_key(index), encode_record(record))) ++index;
+  LogSegment<DeletionRecord> segment;
+  while (!segment.is_appended) segment = deletions_->append_record(apply_new_deletions(), record);
   apply_new_deletions();
-  finish_deletion(*store_, index, std::move(record));
+  finish_deletion(*store_, deletions_->format_key(segment.end.next_index - 1), std::move(record));
 }
 
-std::uint64_t PublishedFiles::apply_new_deletions() const {
-  std::uint64_t index = catalog_.read_position(kAppliedSource);
-  while (const auto record = read_deletion(*store_, index))
-    catalog_.apply_change({.deleted_ids = record->ids, .positions = {{kAppliedSource, ++index}}});
-  return index;
+LogPosition PublishedFiles::apply_new_deletions() const {
+  LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
+                       .epoch = catalog_.read_position(kEpochSource)};
+  for (bool is_at_end = false; !is_at_end;) {
+    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
+    is_at_end = segment.is_at_end;
+    if (std::exchange(position, segment.end) == segment.end) continue;
+    // A restore may have brought files back.
+    CatalogChange change{
+        .clears_deletions = segment.is_restarted,
+        .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
+    if (segment.is_restarted) change.positions[kFinishedSource] = 0;
+    for (const DeletionRecord& record : segment.records)
+      std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
+    catalog_.apply_change(change);
+  }
+  return position;
 }
 
 void PublishedFiles::finish_deletions() const {
-  const std::uint64_t record_count = apply_new_deletions();
+  const std::uint64_t record_count = apply_new_deletions().next_index;
   for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
-    const auto record = read_deletion(*store_, index);
-    if (record && !record->is_finished) finish_deletion(*store_, index, *record);
+    const std::string key = deletions_->format_key(index);
+    if (const std::optional<Bytes> bytes = deletions_->read_record(index)) {
+      const auto record = decode_record<DeletionRecord>(key, *bytes);
+      if (!record.is_finished) finish_deletion(*store_, key, record);
+    }
     catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
   }
-}
-
-void PublishedFiles::forget_deletions() const {
-  catalog_.apply_change({.clears_deletions = true, .positions = {{kAppliedSource, 0}, {kFinishedSource, 0}}});
 }
 
 }  // namespace obt

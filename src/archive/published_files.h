@@ -2,7 +2,7 @@
 #pragma once
 
 #include "manifest/restore_path.h"
-#include "object_store/object_store.h"
+#include "object_store/record_log.h"
 #include "status/catalog.h"
 
 namespace obt {
@@ -50,17 +50,17 @@ class PublishedFiles {
   void delete_files(std::span<const TransferStatus> files) const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
-  void forget_deletions() const;  // After a restore, which may have brought files back.
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
-  std::uint64_t apply_new_deletions() const;                     // Returns the number of records.
+  LogPosition apply_new_deletions() const;                       // Returns the end of the log.
   // Visits batches of existing files by descending sequence number, while `visitor` returns true.
   void visit_stream(const CatalogStream& stream,
                     const std::function<bool(std::vector<TransferStatus>)>& visitor) const;
 
   Catalog& catalog_;
   std::shared_ptr<ObjectStore> store_;
+  std::shared_ptr<const RecordLog> deletions_ = std::make_shared<RecordLog>(*store_, kDeletionLogKey);
 };
 
 }  // namespace obt

@@ -1,7 +1,13 @@
-// obt rm, prune and archive accept.
+// obt rm, prune, archive format and archive accept.
+#include "archive/archive_identity.h"
 #include "cli/commands.h"
 #include "cli/file_selector.h"
+#include "cli/standard_output.h"
 #include "cli/text_format.h"
+#include "config/text_file.h"
+#include "core/file_operations.h"
+#include "platform/posix_file_system.h"
+#include "platform/system_random.h"
 
 namespace obt {
 namespace {
@@ -94,10 +100,26 @@ void register_prune(Command command) {
   command.set_footer("Example: obt prune sat-01/checkpoints --keep 10 --older-than 30d --node archive-1");
 }
 
+void register_format(Command command) {
+  command.set_footer(
+      "Run it once, where the store is reachable; no node needs to run. It deletes nothing, and keeps an "
+      "existing\n"
+      "identity. Then give the cluster file to every archive node.");
+  command.set_action([](const GlobalOptions& options) {
+    const std::string id = format_store(options);
+    const std::string store = options.load_cluster().archive.store;
+    print_result(options.use_json, {{"store", store}, {"id", id}},
+                 fmt::format("{} holds archive {}, which the cluster file names.\n", store, id));
+    return ExitStatus::kSuccess;
+  });
+}
+
 void register_accept(Command command) {
   command.set_footer(
-      "Run it after restoring the store from a backup, or to continue with an empty or different store.\n"
-      "Files that the store lacks become `failed`, and streams continue after their last sequence numbers.");
+      "Run it once, on any archive node, after restoring the store from a backup. Files that the store lacks "
+      "become\n"
+      "`failed`. Each orbital node's streams continue in its next contact, after their last sequence "
+      "numbers.");
   command.set_action([](const GlobalOptions& options) {
     ClientSession session(options);
     const Json result = session.client.post_json("/v1/archive/accept");
@@ -109,12 +131,27 @@ void register_accept(Command command) {
 
 }  // namespace
 
+std::string format_store(const GlobalOptions& options) {
+  const ArchiveConfig archive = options.load_cluster().archive;
+  PosixFileSystem file_system;
+  SystemRandom random;
+  const std::uint64_t id = format_archive(archive, file_system, random);
+  if (!archive.id) {
+    const Path path = std::filesystem::canonical(options.cluster_path);
+    const std::filesystem::perms permissions = std::filesystem::status(path).permissions();
+    replace_file_durably(file_system, path, as_bytes(insert_archive_id(read_text_file(path), id)));
+    std::filesystem::permissions(path, permissions);
+  }
+  return fmt::format("{:016x}", id);
+}
+
 void register_archive_commands(Command root) {
   register_rm(root.add_subcommand("rm", "Delete visible files"));
   register_prune(root.add_subcommand("prune", "Delete old visible files by count and age"));
-  register_accept(
-      root.add_subcommand("archive", "Administer the archive's store")
-          .add_subcommand("accept", "Accept the store as the fleet's archive, whatever it lacks"));
+  Command archive = root.add_subcommand("archive", "Administer the archive's store");
+  register_format(
+      archive.add_subcommand("format", "Give the store an identity, and write it to the cluster file"));
+  register_accept(archive.add_subcommand("accept", "Continue an archive that has lost records"));
 }
 
 }  // namespace obt

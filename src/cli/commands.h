@@ -28,4 +28,6 @@ void register_lab_link_command(Command lab);
 void register_lab_simulate_command(Command lab);
 void register_lab_generate_command(Command lab);
 
+std::string format_store(const GlobalOptions& options);  // Does `obt archive format`, and returns the id.
+
 }  // namespace obt

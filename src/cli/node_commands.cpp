@@ -23,18 +23,29 @@ struct ServeOptions {
   std::string log_level = "info";
 };
 
-Json update_keys(const ClusterConfig& cluster, const KeygenOptions& options) {
+Json generate_keys(const GlobalOptions& global_options, const ClusterConfig& cluster) {
+  const std::size_t created_count = generate_missing_keys(cluster);
+  std::string message = fmt::format("Created keys for {} of {} nodes in {}.", created_count,
+                                    cluster.nodes.size(), cluster.key_directory.string());
+  // Any other store may be a mount point, or belong to another machine.
+  if (!cluster.archive.id && created_count == cluster.nodes.size() && cluster.archive.is_relative_path) {
+    message +=
+        fmt::format("\nFormatted {} as archive {}.", cluster.archive.store, format_store(global_options));
+  } else if (!cluster.archive.id) {
+    message += "\nBefore an archive node starts, run `obt archive format`.";
+  }
+  return {{"step", "generated"}, {"message", message}};
+}
+
+Json update_keys(const GlobalOptions& global_options, const KeygenOptions& options) {
+  const ClusterConfig cluster = global_options.load_cluster();
   constexpr std::string_view kDistribute = "Copy each node's key directory to it and send it SIGHUP.";
   if (options.should_retire) {
     return {
         {"step", "retired"},
         {"message", fmt::format("Retired {} previous keys. {}", retire_previous_keys(cluster), kDistribute)}};
   }
-  if (!options.should_rotate) {
-    return {{"step", "generated"},
-            {"message", fmt::format("Created keys for {} of {} nodes in {}.", generate_missing_keys(cluster),
-                                    cluster.nodes.size(), cluster.key_directory.string())}};
-  }
+  if (!options.should_rotate) return generate_keys(global_options, cluster);
   if (rotate_keys(cluster) == RotationStep::kStaged) {
     return {
         {"step", "staged"},
@@ -74,7 +85,7 @@ void register_keygen(Command command) {
   command.set_footer("Existing keys are kept. A node needs only KEY_DIRECTORY/NAME/.");
   command.set_action([options](const GlobalOptions& global_options) {
     if (options->should_rotate && options->should_retire) throw UsageError("--rotate excludes --retire");
-    const Json result = update_keys(global_options.load_cluster(), *options);
+    const Json result = update_keys(global_options, *options);
     print_result(global_options.use_json, result, result["message"].get<std::string>() + '\n');
     return ExitStatus::kSuccess;
   });

@@ -38,8 +38,10 @@ struct LinkConfig {
 };
 
 struct ArchiveConfig {
-  std::string store;     // An absolute directory, or s3://BUCKET/PREFIX.
-  std::string endpoint;  // S3 only.
+  std::string store;                // An absolute directory, or s3://BUCKET/PREFIX.
+  std::string endpoint;             // S3 only.
+  std::optional<std::uint64_t> id;  // `obt archive format` writes it.
+  bool is_relative_path = false;    // The cluster file names the directory by a relative path.
 };
 
 struct ClusterConfig {
@@ -84,5 +86,7 @@ void validate_node_name(std::string_view name);
 // Makes every path absolute. Throws kInvalidArgument with the file, line and cause.
 ClusterConfig load_cluster_config(const Path& path);
 std::string format_cluster_config(const ClusterConfig& config);  // The text of cluster.toml.
+// Adds `id` to the [archive] table of a valid cluster file that has none, and keeps the rest of its text.
+std::string insert_archive_id(std::string cluster_text, std::uint64_t id);
 
 }  // namespace obt

@@ -1,5 +1,6 @@
 // Reads and writes cluster.toml.
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <set>
 
@@ -23,6 +24,17 @@ NodeId parse_node_id(std::string_view text) {
   }
   return static_cast<NodeId>(id);
 }
+
+std::uint64_t parse_archive_id(std::string_view text) {
+  std::uint64_t id = 0;
+  if (text.size() != 2 * sizeof id || std::from_chars(text.begin(), text.end(), id, 16).ptr != text.end()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "'{}' is not the 16 hexadecimal digits that `obt archive format` writes", text);
+  }
+  return id;
+}
+
+std::string format_archive_id(std::uint64_t id) { return fmt::format("id = \"{:016x}\"", id); }
 
 class ClusterReader {
  public:
@@ -66,12 +78,14 @@ class ClusterReader {
   }
 
   void read_archive(const toml::table& table) {
-    const TomlSection section(table, {"store", "endpoint"});
+    const TomlSection section(table, {"store", "id", "endpoint"});
     config_.archive.store = section.parse_required("store", [&](const std::string& text) {
       if (text.starts_with("s3://")) return text;
+      config_.archive.is_relative_path = Path(text).is_relative();
       if (text.find("://") == std::string::npos) return resolve_path(text).string();
       throw Error(ErrorCode::kInvalidArgument, "'{}' is neither a directory nor s3://BUCKET/PREFIX", text);
     });
+    config_.archive.id = section.parse_optional("id", parse_archive_id);
     const auto parse_endpoint = [&](const std::string& text) {
       if (config_.archive.store.starts_with("s3://")) return text;
       throw Error(ErrorCode::kInvalidArgument, "requires store = \"s3://BUCKET/PREFIX\"");
@@ -182,6 +196,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
   if (config.space_mtu) text += fmt::format("space_mtu = {}\n", *config.space_mtu);
   text += "\n[archive]\n" + format_string_key("store", config.archive.store) +
           format_string_key("endpoint", config.archive.endpoint);
+  if (config.archive.id) text += format_archive_id(*config.archive.id) + '\n';
   for (const NodeConfig& node : config.nodes) text += format_node(node);
   for (const LinkConfig& link : config.links) {
     text += "\n[[links]]\n" + format_string_key("from", config.get_node(link.from).name) +
@@ -191,6 +206,19 @@ std::string format_cluster_config(const ClusterConfig& config) {
     if (link.relay_engine_id) text += fmt::format("relay_engine_id = {}\n", *link.relay_engine_id);
   }
   return text;
+}
+
+// The id goes before `store`, in the same syntax: in a table, with a dotted key, or in an inline table.
+std::string insert_archive_id(std::string cluster_text, std::uint64_t id) {
+  const toml::table cluster = toml::parse(cluster_text);
+  const toml::table& archive = *cluster["archive"].as_table();
+  const toml::source_position key = archive.find("store")->first.source().begin;
+  std::size_t line_offset = 0;
+  for (std::size_t line = 1; line < key.line; ++line) line_offset = cluster_text.find('\n', line_offset) + 1;
+  const std::string prefix = cluster_text.substr(line_offset, key.column - 1);
+  if (archive.is_inline())
+    return cluster_text.insert(cluster_text.find('{', line_offset) + 1, ' ' + format_archive_id(id) + ',');
+  return cluster_text.insert(line_offset, prefix + format_archive_id(id) + '\n');
 }
 
 }  // namespace obt

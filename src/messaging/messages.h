@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manifest/manifest.h"
+#include "manifest/receipt.h"
 
 namespace obt {
 
@@ -170,8 +171,9 @@ struct FinalNotice {
   TransferState state = TransferState::kVisible;
   std::uint64_t sequence = 0;
   WallTime time;
+  std::optional<Receipt> receipt;  // From a gateway: of the log that has the outcome, at or after its record.
 
-  OBT_FIELDS(id, orbital_node, state, sequence, time)
+  OBT_FIELDS(id, orbital_node, state, sequence, time, receipt)
 };
 
 struct ManifestList {

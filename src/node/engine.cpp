@@ -1,6 +1,6 @@
 #include "node/engine.h"
 
-#include "archive/archive_witness.h"
+#include "archive/receipt_issuer.h"
 #include "messaging/disk_monitor.h"
 #include "node/gateway_role.h"
 #include "node/heap_prefaulter.h"
@@ -130,6 +130,9 @@ class NodeEngine final : public Engine {
     if (!archive_monitor_) throw make_role_error("archive accept", "an archive node");
     archive_monitor_->accept_store(std::move(completion));
   }
+  bool is_store_rolled_back() const override {
+    return archive_monitor_ && !archive_monitor_->get_failed_receipts().empty();
+  }
   bool set_draining(bool is_draining) override {
     return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
@@ -168,7 +171,7 @@ class NodeEngine final : public Engine {
                      {"corrupt_bytes", counters.corrupt_bytes},
                      {"rejected_fragments", counters.rejected_fragments},
                      {"invalid_messages", counters.invalid_messages}},
-        .is_catching_up = role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_open()),
+        .is_catching_up = role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
         .store_error =
             archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()).message : ""};
   }
@@ -176,11 +179,12 @@ class NodeEngine final : public Engine {
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
     if (agent_.context.is_gateway(environment.self)) {
-      const bool has_history = catalog_.get_counts().by_state[TransferState::kVisible] > 0;
-      archive_monitor_ = std::make_unique<ArchiveMonitor>(
-          agent_.context, agent_.peers, agent_.router, *environment.archive->get_object_store(), has_history);
-      archive_monitor_->generation_observers.add_observer([this] {
-        restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_scrub_result, this));
+      archive_monitor_ =
+          std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
+      receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
+      archive_monitor_->obstacle_observers.add_observer([this] {
+        if (archive_monitor_->is_store_identified())
+          restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_scrub_result, this));
       });
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
@@ -189,8 +193,6 @@ class NodeEngine final : public Engine {
       archive_monitor_->obstacle_observers.add_observer(update_publishing);
       write_watchdog_->writability_observers.add_observer(update_publishing);
       update_publishing();
-    } else {
-      archive_witness_ = std::make_unique<ArchiveWitness>(agent_.context, agent_.router);
     }
     const RoleServices services{agent_,
                                 catalog_,
@@ -198,9 +200,9 @@ class NodeEngine final : public Engine {
                                 passes_,
                                 storage_monitor_,
                                 environment.file_system,
+                                receipts_,
                                 archive_monitor_.get(),
-                                environment.use_ingest_threads ? count_encoder_threads() : 0,
-                                archive_witness_.get()};
+                                environment.use_ingest_threads ? count_encoder_threads() : 0};
     if (agent_.context.is_orbital(environment.self)) return std::make_unique<OrbitalRole>(services);
     if (agent_.context.is_station(environment.self)) return std::make_unique<StationRole>(services);
     return std::make_unique<GatewayRole>(services, *environment.archive);
@@ -281,8 +283,9 @@ class NodeEngine final : public Engine {
   std::optional<PassRecorder> pass_recorder_;
   std::optional<PassProblems> pass_problems_;
   std::optional<ReachabilityMonitor> reachability_;
-  std::unique_ptr<ArchiveMonitor> archive_monitor_;  // A gateway has this, and other nodes the witness.
-  std::unique_ptr<ArchiveWitness> archive_witness_;
+  ReceiptKeeper receipts_{agent_.context, agent_.peers, agent_.router};
+  std::unique_ptr<ArchiveMonitor> archive_monitor_;
+  std::optional<ReceiptIssuer> receipt_issuer_;
   std::optional<WriteWatchdog> write_watchdog_;
   std::unique_ptr<NodeRole> role_;
 };

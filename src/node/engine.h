@@ -83,6 +83,7 @@ class Engine {
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
+  virtual bool is_store_rolled_back() const = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
   // Returns whether the gateways have yet to record that it is drained.
   virtual bool set_draining(bool is_draining) = 0;

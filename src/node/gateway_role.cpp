@@ -15,15 +15,13 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems,
                    *archive.get_object_store()),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
-      indexer_(agent_.context.loop, agent_.context.problems, catalog_, archive.get_object_store()),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},
                       agent_.context.cluster.get_node(agent_.context.self).name),
       publication_(services.get_publisher_environment(), archive, agent_.context, agent_.peers, agent_.ledger,
-                   catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_, indexer_),
-      log_recovery_(agent_.context, archive_monitor_, catalog_, archive.get_object_store(),
-                    publication_.get_publisher()),
-      reconciler_(agent_.context, agent_.router, archive_monitor_, log_recovery_, indexer_, catalog_,
-                  archive.get_object_store(), publication_.get_publisher()),
+                   catalog_, statuses_, failures_, survey_, decommissions_, archive_monitor_),
+      reconciler_(agent_.context, agent_.router, archive_monitor_, publication_.get_recovery(),
+                  publication_.get_indexer(), catalog_, archive.get_object_store(),
+                  publication_.get_publisher()),
       recovered_files_(agent_.context, archive.get_object_store()),
       bases_(agent_, catalog_, *archive.get_object_store(), statuses_, failures_, decommissions_,
              std::bind_front(&ChainService::is_history_known, &chains_),
@@ -36,8 +34,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
           [this](NodeId node, const BootId& boot_id) {
             return chains_.is_history_known(node, boot_id) ? std::nullopt
                                                            : std::optional(chains_.explain_wait(node));
-          },
-          std::bind_front(&ArchiveMonitor::has_remembered_archive, &archive_monitor_)),
+          }),
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
@@ -61,7 +58,10 @@ void GatewayRole::connect_commands() {
 }
 
 void GatewayRole::connect_pushes() {
-  archive_monitor_.generation_observers.add_observer([this] { indexer_.handle_store_change(); });
+  statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
+    if (!publication_.may_release_pushes()) return std::nullopt;
+    return archive_monitor_.get_receipt(status.direction, status.orbital_node);
+  };
   sources_.report_observers.add_observer([this](NodeId node) {
     // A restated outcome passes every chain before the head, so the running one must be linked first.
     if (chains_.is_history_known(node, sources_.get_boot_id(node))) reconciler_.handle_report(node);
@@ -121,6 +121,7 @@ void GatewayRole::connect_pulls() {
     log_refresher_.handle_final_notice(origin, notice);
     publication_.handle_final_notice(origin, notice);
   });
+  archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
   archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
 }
 

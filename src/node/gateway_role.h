@@ -37,14 +37,16 @@ class GatewayRole final : public TransferEndpoint {
   std::vector<NodeSummary> list_summaries() const override;
   bool is_out_of_service(NodeId node) const override { return is_decommissioned(node); }
   bool is_catching_up() const override {
-    return !publication_.get_publisher().has_read_logs() || !pulls_.has_read_logs() ||
-           !indexer_.is_complete() || !log_recovery_.is_finished();
+    return publication_.is_catching_up() || !pulls_.has_read_logs();
   }
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }
   bool admit_fragment(NodeId, const PayloadDescriptor&, Range) override { return true; }
-  bool is_released(const TransferId& id) const override { return can_release_copies(catalog_, id); }
+  bool is_released(const TransferId& id) const override {
+    return can_release_copies(catalog_, id) &&
+           (publication_.may_release_pushes() || catalog_.find_status(id)->direction == Direction::kPull);
+  }
   std::uint64_t get_credit_bytes(NodeId) const override {
     return agent_.context.store.get_available_disk_bytes();
   }
@@ -98,10 +100,8 @@ class GatewayRole final : public TransferEndpoint {
                             agent_.auditor, sources_,     decommissions_};
   GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
                        agent_.ledger,  agent_.receiver, decommissions_};
-  CatalogIndexer indexer_;
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
-  LogRecovery log_recovery_;
   OutcomeReconciler reconciler_;
   LogRefresher log_refresher_{agent_.context,
                               agent_.peers,

@@ -86,6 +86,10 @@ std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
                                                     const Obstacle& obstacle) const {
   if (const std::optional<std::string> error = publication_.get_publisher().find_error(entry.id))
     return Reason{ReasonCode::kStoreUnavailable, *error};
+  // A chain that waits for a silent node also keeps the log closed.
+  if (const auto reason = reconciler_.find_wait_reason(entry.orbital_node);
+      reason && survey_.list_awaited_silent_nodes(entry.orbital_node).empty())
+    return reason;
   if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);
   if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);

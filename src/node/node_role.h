@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/archive_monitor.h"
-#include "archive/archive_witness.h"
+#include "archive/receipt_keeper.h"
 #include "custody/custody_agent.h"
 #include "status/pass_recorder.h"
 #include "status/status_publisher.h"
@@ -18,9 +18,9 @@ struct RoleServices {
   PassHistory& passes;
   const StorageMonitor& storage_monitor;
   FileSystem& file_system;
+  ReceiptKeeper& receipts;
   ArchiveMonitor* archive_monitor = nullptr;  // Gateways only.
   int encoder_thread_count = 0;
-  ArchiveWitness* archive_witness = nullptr;  // Other nodes only.
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;

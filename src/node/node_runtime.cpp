@@ -165,6 +165,7 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, std::string api_tok
     // Copy assignment keeps references to the nodes valid unless a node was added.
     cluster_.nodes = cluster.nodes;
     cluster_.links = std::move(cluster.links);
+    cluster_.archive.id = cluster.archive.id;
     cluster_.space_mtu = cluster.space_mtu;
     api_token_ = std::move(api_token);
   }

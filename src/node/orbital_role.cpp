@@ -15,6 +15,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
              services.encoder_thread_count),
       base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
+      outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
@@ -24,7 +25,10 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     notices_.add_push(entry);
   });
   chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });
-  agent_.router.add_handler<FinalNotice>(std::bind_front(&OrbitalRole::handle_final_notice, this));
+  agent_.router.add_handler<FinalNotice>(
+      [this, &receipts = services.receipts](const MessageOrigin& origin, const FinalNotice& notice) {
+        if (receipts.accept_receipt(origin, notice.receipt)) handle_final_notice(origin, notice);
+      });
   agent_.router.add_handler<CommandList>([this](const MessageOrigin& origin, const CommandList& list) {
     if (!agent_.context.is_gateway(origin.node)) return;
     if (!list.is_partial) {

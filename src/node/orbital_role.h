@@ -99,7 +99,7 @@ class OrbitalRole final : public TransferEndpoint {
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};
-  OutcomeWitness outcome_witness_{agent_.context, agent_.router, agent_.ledger, catalog_};
+  OutcomeWitness outcome_witness_;
   RefusalReporter refusals_;
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
   NoticeSequencer notices_{agent_.ledger, agent_.claims, agent_.auditor, statuses_,

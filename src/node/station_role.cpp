@@ -20,7 +20,7 @@ StationRole::StationRole(const RoleServices& services)
       storage_monitor_(services.storage_monitor),
       reporter_(agent_.context, agent_.peers, agent_.router, services.passes,
                 [this] { return StationRole::list_summaries().front(); }) {
-  services.archive_witness->restart_observers.add_observer([this] {
+  services.receipts.generation_observers.add_observer([this] {
     released_ids_.clear();
     release_order_.clear();
   });
@@ -32,7 +32,10 @@ StationRole::StationRole(const RoleServices& services)
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(
       std::bind_front(&ShardCache::release_unknown_pulls, &shard_cache_));
-  agent_.router.add_handler<FinalNotice>(std::bind_front(&StationRole::handle_final_notice, this));
+  agent_.router.add_handler<FinalNotice>(
+      [this, &receipts = services.receipts](const MessageOrigin& origin, const FinalNotice& notice) {
+        if (receipts.accept_receipt(origin, notice.receipt)) handle_final_notice(origin, notice);
+      });
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
   agent_.peers.ownership_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.ledger.subscribe(kHoldingEvents, [this](const CustodyEntry&) { reporter_.schedule_report(); });

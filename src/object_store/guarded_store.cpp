@@ -29,29 +29,28 @@ auto GuardedStore::run_operation(const Operation& operation, StoreAccess access)
       return result;
     }
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kAlreadyExists)
-      ++failure_count_;
+    if (access == StoreAccess::kWrite && error.get_code() != ErrorCode::kAlreadyExists) ++failed_write_count_;
     throw;
   }
 }
 
+void GuardedStore::check_identity() {
+  std::unique_lock lock(mutex_);
+  const std::function<bool()> is_same_store = is_same_store_;
+  lock.unlock();
+  if (is_same_store()) return;
+  const std::string cause = "the store was unmounted, emptied or replaced";
+  refuse_access(StoreAccess::kAny, cause);
+  throw Error(ErrorCode::kUnavailable, "{}", cause);
+}
+
 // In a remote store the check is concurrent, so it costs no round trip.
 void GuardedStore::write_record(const BlockingJob& write) {
-  const auto check_store = [this] {
-    std::unique_lock lock(mutex_);
-    const std::function<bool()> is_same_store = is_same_store_;
-    lock.unlock();
-    if (is_same_store()) return;
-    const std::string cause = "the store was unmounted, emptied or restored";
-    refuse_access(StoreAccess::kAny, cause);
-    throw Error(ErrorCode::kUnavailable, "{}", cause);
-  };
   run_operation(
       [&] {
-        store_->run_jobs(std::to_array<BlockingJob>({check_store, write}));
+        store_->run_jobs(std::to_array<BlockingJob>({[this] { check_identity(); }, write}));
       },
-      StoreAccess::kRecordWrite);
-  ++written_record_count_;
+      StoreAccess::kWrite);
 }
 
 bool GuardedStore::create_record(const std::string& key, ByteView bytes) {
@@ -73,7 +72,7 @@ void GuardedStore::sync_records(const std::string& key) {
 }
 
 void GuardedStore::remove_record(const std::string& key) {
-  run_operation([&] { store_->remove_record(key); });
+  run_operation([&] { store_->remove_record(key); }, StoreAccess::kWrite);
 }
 
 std::vector<std::string> GuardedStore::list_children(const std::string& key) {
@@ -82,15 +81,20 @@ std::vector<std::string> GuardedStore::list_children(const std::string& key) {
 
 std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,
                                                          const ObjectDescriptor& descriptor) {
-  return run_operation([&] { return store_->begin_object(staging_name, descriptor); });
+  return run_operation(
+      [&] {
+        if (!is_remote()) check_identity();
+        return store_->begin_object(staging_name, descriptor);
+      },
+      StoreAccess::kWrite);
 }
 
 bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
-  return run_operation([&] { return store_->expose_object(object, origin); });
+  return run_operation([&] { return store_->expose_object(object, origin); }, StoreAccess::kWrite);
 }
 
 void GuardedStore::discard_staging(const std::string& staging_name) {
-  run_operation([&] { store_->discard_staging(staging_name); });
+  run_operation([&] { store_->discard_staging(staging_name); }, StoreAccess::kWrite);
 }
 
 void GuardedStore::read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) {
@@ -106,7 +110,7 @@ void GuardedStore::read_range(const std::string& key, std::uint64_t offset, Muta
 }
 
 void GuardedStore::remove_object(const std::string& key) {
-  run_operation([&] { store_->remove_object(key); });
+  run_operation([&] { store_->remove_object(key); }, StoreAccess::kWrite);
 }
 
 std::set<std::string> GuardedStore::find_absent_objects(const std::set<std::string>& keys) {

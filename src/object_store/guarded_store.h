@@ -8,7 +8,7 @@
 
 namespace obt {
 
-enum class StoreAccess { kAny, kRecordWrite };
+enum class StoreAccess { kAny, kWrite };
 
 class GuardedStore final : public ObjectStore {
  public:
@@ -21,8 +21,7 @@ class GuardedStore final : public ObjectStore {
   // returns false, the write throws and all access is refused.
   void set_write_check(std::function<bool()> is_same_store);
   std::uint64_t get_success_count() const { return success_count_; }
-  std::uint64_t get_written_record_count() const { return written_record_count_; }
-  std::uint64_t get_failure_count() const { return failure_count_; }
+  std::uint64_t get_failed_write_count() const { return failed_write_count_; }
 
   bool create_record(const std::string& key, ByteView bytes) override;
   void replace_record(const std::string& key, ByteView bytes) override;
@@ -47,6 +46,7 @@ class GuardedStore final : public ObjectStore {
  private:
   template <typename Operation>
   auto run_operation(const Operation& operation, StoreAccess access = StoreAccess::kAny);
+  void check_identity();
   void write_record(const BlockingJob& write);
 
   const std::unique_ptr<ObjectStore> store_;
@@ -56,8 +56,7 @@ class GuardedStore final : public ObjectStore {
   std::string refusal_cause_;  // Empty while access is allowed.
   std::function<bool()> is_same_store_ = [] { return true; };
   std::atomic<std::uint64_t> success_count_ = 0;
-  std::atomic<std::uint64_t> written_record_count_ = 0;
-  std::atomic<std::uint64_t> failure_count_ = 0;
+  std::atomic<std::uint64_t> failed_write_count_ = 0;
 };
 
 }  // namespace obt

@@ -77,7 +77,6 @@ std::optional<Bytes> RecordLog::read_record(std::uint64_t index) const {
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData) throw;
     std::optional<Bytes> record = rebuilder_ ? rebuilder_(index) : std::nullopt;
-    if (!record && registry_ == nullptr) throw;
     if (!record) end_search_ = EndSearch::kList;  // The log does not end at a damaged record.
     if (!record) return std::nullopt;
     spdlog::error("event=record_rebuilt cause={}", error.what());
@@ -111,7 +110,10 @@ LogSegment<Bytes> RecordLog::read_encoded_records(LogPosition position) const {
     }
   }
   if (!segment.records.empty()) store_.sync_records(key_);
-  if (registry_ == nullptr) return segment;
+  if (registry_ == nullptr) {
+    if (end_search_.exchange(EndSearch::kDone) != EndSearch::kList || !segment.is_at_end) return segment;
+    throw Error(ErrorCode::kMalformedData, "record {} is damaged", store_.format_location(format_key(index)));
+  }
   registry_->raise_receipt({key_, segment.end});
   if (!segment.is_at_end || !(is_gap || index < accepted.end_index || has_later_record(index)))
     return segment;

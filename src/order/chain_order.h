@@ -48,6 +48,7 @@ class ChainOrder {
   bool awaits_survey(const ChainId& chain) const {
     return suspected_epoch_ && find_epoch(chain) >= suspected_epoch_;
   }
+  bool is_open(const ChainId& chain) const { return find_epoch(chain) && !awaits_survey(chain); }
 
  private:
   std::map<ChainId, ChainDecision> decisions_;

@@ -2,7 +2,6 @@
 
 #include "object_store/directory/directory_store.h"
 #include "object_store/s3/s3_store.h"
-#include "object_store/store_check.h"
 #include "shards/shard_store.h"
 
 namespace obt {
@@ -42,7 +41,6 @@ std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::st
       config.store.starts_with("s3://")
           ? create_s3_store(config, gateway_name, random)
           : create_directory_store({config.store, gateway_name}, file_system, random);
-  check_store(*store, gateway_name);
   return std::make_unique<ObjectStoreArchive>(std::move(store));
 }
 

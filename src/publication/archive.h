@@ -25,7 +25,7 @@ class Archive {
   virtual std::shared_ptr<GuardedStore> get_object_store() = 0;
 };
 
-// Throws if the store is unusable, as is one that ignores If-None-Match.
+// It sends no request to the store. Throws Error if `config` is invalid.
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
                                       FileSystem& file_system, RandomSource& random);
 

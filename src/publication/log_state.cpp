@@ -17,6 +17,13 @@ struct RecordKey {
   OBT_VERSION_1_FIELDS(kind, version_1_node, stream, id)
 };
 
+// The fields of a LogPosition come first, as in the values of earlier releases.
+struct StoredPosition : LogPosition {
+  std::uint64_t reopened_epoch = 0;
+
+  OBT_FIELDS(next_index, checksum, kRetiredField<bool>, epoch, reopened_epoch)
+};
+
 template <typename T>
 void put_value(CustodyStore& store, const RecordKey& key, const T& value) {
   store.put_record(RecordTable::kPublisher, encode_stored_value(key), encode_stored_value(value));
@@ -24,9 +31,12 @@ void put_value(CustodyStore& store, const RecordKey& key, const T& value) {
 
 void restore_value(SnapshotRecord& state, const RecordKey& key, ByteView value) {
   switch (key.kind) {
-    case RecordKind::kPosition:
-      state.position = decode_stored_value<PublicationLogPosition>(value);
+    case RecordKind::kPosition: {
+      const auto stored = decode_stored_value<StoredPosition>(value);
+      state.position = {stored.next_index, stored.checksum, stored.epoch};
+      state.reopened_epoch = stored.reopened_epoch;
       break;
+    }
     case RecordKind::kCursor:
       state.streams[key.stream].cursor = decode_stream_cursor(value);
       break;
@@ -59,8 +69,8 @@ std::map<std::string, SnapshotRecord> load_log_states(CustodyStore& store, const
   return states;
 }
 
-void LogStateWriter::put_position(const PublicationLogPosition& position) {
-  put_value(store_, {RecordKind::kPosition, node_name_}, position);
+void LogStateWriter::put_position(const LogPosition& position, std::uint64_t reopened_epoch) {
+  put_value(store_, {RecordKind::kPosition, node_name_}, StoredPosition{position, reopened_epoch});
 }
 
 void LogStateWriter::put_chains(const ChainOrder& chains) {
@@ -81,7 +91,7 @@ void LogStateWriter::erase_abandonment(const Manifest& manifest) {
 }
 
 void LogStateWriter::put_snapshot(const SnapshotRecord& snapshot) {
-  put_position(snapshot.position);
+  put_position(snapshot.position, snapshot.reopened_epoch);
   put_chains(snapshot.chains);
   for (const auto& [name, stream] : snapshot.streams) {
     put_cursor(name, stream.cursor);

@@ -13,7 +13,7 @@ class LogStateWriter {
   LogStateWriter(CustodyStore& store, std::string node_name)
       : store_(store), node_name_(std::move(node_name)) {}
 
-  void put_position(const PublicationLogPosition& position);
+  void put_position(const LogPosition& position, std::uint64_t reopened_epoch);
   void put_chains(const ChainOrder& chains);
   void put_cursor(const std::string& stream, const StreamCursor& cursor);
   // For an abandoned transfer that has no sequence number yet.

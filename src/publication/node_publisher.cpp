@@ -13,14 +13,21 @@ constexpr Duration kBlockedPollInterval = 500ms;
 // The author of an open batch is usually alive, and finishes it without hashing its objects again.
 constexpr Duration kTakeoverDelay = 500ms;
 constexpr Duration kOpenBatchPollInterval = 50ms;
-// Longer than ArchiveMonitor takes to raise the position that covers a batch.
-constexpr Duration kLastBatchCheckDelay = 3s;
 // A batch's two records take two round trips, so this many objects use 80% of a remote store's limit.
 constexpr std::size_t kMinimumRemoteBatchDepth = 8;
 constexpr std::size_t kMaximumActiveStreams = 256;
 constexpr std::size_t kMaximumDequeuedStreams = 256;  // In one callback.
 constexpr std::size_t kMaximumBatchRestatements = 1024;
 constexpr std::uint64_t kInboxTrimBatchCount = 16;
+
+// A file can outlive its record and every disk that knew of it. Its sequence number must not be used again.
+void reserve_stored_sequences(const PublicationLog& log, std::map<std::string, StreamCursor> cursors,
+                              IntentRecord& intent) {
+  for (const auto& [stream, sequence] : log.list_highest_sequences()) {
+    if (sequence > cursors[stream].last_sequence)
+      intent.proposals.push_back({{{.stream = stream}, DecisionKind::kReserve, sequence}});
+  }
+}
 
 }  // namespace
 
@@ -33,6 +40,8 @@ NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbita
       update_timer_(context.environment.loop, [this] { update_node(); }),
       poll_timer_(context.environment.loop, [this] { poll_log(); }) {
   restore_state(stored_state);
+  if (LogRegistry* registry = context_.object_store.find_log_registry())
+    registry->raise_receipt({log_.get_key(), position_});
   for (const auto& [name, stream] : stored_state.streams) {
     for (const Manifest& manifest : stream.abandonments) {
       get_stream(name).restore_abandonment(manifest);
@@ -43,6 +52,7 @@ NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbita
 
 void NodePublisher::restore_state(const SnapshotRecord& snapshot) {
   position_ = snapshot.position;
+  reopened_epoch_ = snapshot.reopened_epoch;
   node_.chains = snapshot.chains;
   for (const auto& [name, stream] : snapshot.streams) cursors_[name] = stream.cursor;
 }
@@ -110,18 +120,30 @@ void NodePublisher::restate_outcomes(const std::vector<PublicationOutcome>& outc
     Decision& decision = restatements_[outcome.manifest.id] = to_decision(outcome);
     // A renamed node continues its streams, but its earlier files keep the former name.
     if (!outcome.node_name.empty() && outcome.node_name != node_.name) decision.kind = DecisionKind::kReserve;
+    // A node of an earlier release has no receipts. Its outcome shows that the log must have a further batch.
+    if (position_.epoch == 0 && !context_.is_recovering && decision.kind == DecisionKind::kPublish &&
+        decision.sequence > cursors_[outcome.manifest.stream].last_sequence)
+      context_.object_store.find_log_registry()->request_verification({log_.get_key(), {get_log_end() + 1}});
   }
   restatement_callbacks_.push_back(std::move(callback));
   request_update();
 }
 
-void NodePublisher::restart_log() {
-  should_restart_ = is_recovering_ = true;
-  request_update();
+void NodePublisher::reopen_log(std::uint64_t epoch) {
+  reported_epoch_ = epoch;
+  if (is_closed()) request_update();
 }
 
-void NodePublisher::resume_log() {
-  if (std::exchange(is_recovering_, false)) request_update();
+void NodePublisher::set_disk_history(const ClosedChains& closed, const Lineage& lineage) {
+  chain_publisher_.set_disk_history(closed, lineage);
+  has_disk_history_ = true;
+  if (is_closed()) request_update();
+}
+
+bool NodePublisher::is_closed() const {
+  if (context_.is_inbox) return false;
+  const std::shared_ptr<const Epoch> epoch = context_.object_store.find_log_registry()->get_epoch();
+  return reopened_epoch_ < epoch->number && epoch->logs.contains(log_.get_key());
 }
 
 void NodePublisher::enqueue_stream(const std::string& name) {
@@ -134,18 +156,17 @@ void NodePublisher::enqueue_stream(const std::string& name) {
 }
 
 void NodePublisher::update_node() {
-  if (should_restart_ && !is_log_busy_) {
-    should_restart_ = has_searched_gap_ = has_searched_snapshot_ = false;
-    takeover_time_.reset();
-    replace_state({});
-  }
-  if (is_caught_up_ && !should_restart_ && restatements_.empty()) {
+  if (is_caught_up_ && restatements_.empty()) {
     for (auto& callback : std::exchange(restatement_callbacks_, {}))
       context_.defer_callback(std::move(callback));
   }
-  const bool may_propose =
-      is_caught_up_ && !is_log_busy_ && !takeover_time_ && (!is_recovering_ || !restatements_.empty());
-  std::optional<ChainUpdate> chain_update = may_propose ? chain_publisher_.propose_update() : std::nullopt;
+  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_ &&
+                           (!context_.is_recovering || !restatements_.empty());
+  // A closed log may have lost the order of chains that only the node's disk can name.
+  const bool may_order_chains =
+      !is_closed() || has_disk_history_ || context_.client.is_decommissioned(node_.id);
+  std::optional<ChainUpdate> chain_update =
+      may_propose && may_order_chains ? chain_publisher_.propose_update() : std::nullopt;
   CandidatesByStream candidates = is_caught_up_ ? advance_streams() : CandidatesByStream();
   schedule_poll();
   if (is_log_busy_) return;
@@ -219,6 +240,10 @@ IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
         update->chain_ends[name] = std::move(ends);
     }
     intent.chain_update = std::move(update);
+  } else if (is_closed()) {
+    if (position_.epoch > reopened_epoch_ &&
+        (reported_epoch_ == position_.epoch || context_.client.is_decommissioned(node_.id)))
+      intent.reopened_epoch = position_.epoch;
   } else {
     const std::size_t depth = compute_batch_depth(candidates);
     for (const auto& [name, stream_candidates] : candidates) {
@@ -231,68 +256,42 @@ IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
 }
 
 void NodePublisher::start_batch_job(IntentRecord intent) {
-  const auto result = std::make_shared<BatchResult>();
+  const auto segment = std::make_shared<BatchSegment>();
   const bool is_overdue = takeover_time_ && *takeover_time_ <= context_.environment.loop.get_time();
   const Takeover takeover = is_overdue ? Takeover::kAnyBatch : Takeover::kOwnBatch;
+  auto cursors = intent.reopened_epoch > 0 ? cursors_ : decltype(cursors_)();
   submit_log_job(
-      [this, result, takeover, position = position_, intent = std::move(intent),
-       should_search_gap = !has_searched_gap_ && !context_.is_inbox,
-       is_archive_new = context_.client.is_archive_new()] {
-        if (!context_.is_inbox && !log_.has_position(position)) return;
-        const std::uint64_t index = position.next_index;
-        const LogSegment& segment = result->segment.emplace(
-            intent.is_empty() ? log_.read_batches(index, takeover) : log_.append_batch(index, intent));
-        if (!should_search_gap || !segment.is_at_end) return;
-        result->gap = find_log_gap(context_.object_store, log_, node_.name, index + segment.commits.size(),
-                                   !is_archive_new && !segment.has_open_batch);
+      [this, segment, takeover, position = position_, intent = std::move(intent),
+       cursors = std::move(cursors)]() mutable {
+        if (intent.reopened_epoch > 0) reserve_stored_sequences(log_, std::move(cursors), intent);
+        *segment =
+            intent.is_empty() ? log_.read_batches(position, takeover) : log_.append_batch(position, intent);
       },
-      [this, result, callback_count = refresh_callbacks_.size()] {
-        handle_batch_result(*result, callback_count);
+      [this, segment, callback_count = refresh_callbacks_.size()] {
+        handle_batch_result(*segment, callback_count);
       });
 }
 
-void NodePublisher::handle_batch_result(const BatchResult& result, std::size_t callback_count) {
-  if (!result.segment) {
-    is_caught_up_ = false;
-    suspend_log(retry_delay_.take_delay());
-    if (should_restart_) return;
-    return context_.client.handle_lost_records(fmt::format(
-        "batch {} of the log of {} is missing or different", position_.next_index - 1, node_.name));
-  }
-  handle_segment(*result.segment);
-  if (result.gap) return skip_gap(*result.gap);
-  if (!result.segment->is_at_end) return start_snapshot_search();
-  has_searched_gap_ = true;
+void NodePublisher::handle_batch_result(const BatchSegment& segment, std::size_t callback_count) {
+  if (segment.snapshot) return replace_state(*segment.snapshot);
+  if (segment.is_restarted) replace_state({.position = {.epoch = segment.end.epoch}});
+  handle_segment(segment);
+  if (!segment.is_at_end) return start_snapshot_search();
   has_searched_snapshot_ = false;
   const std::vector callbacks(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
   refresh_callbacks_.erase(refresh_callbacks_.begin(), refresh_callbacks_.begin() + callback_count);
   for (const auto& callback : callbacks) callback();
 }
 
-void NodePublisher::skip_gap(const LogGap& gap) {
-  const std::string evidence =
-      fmt::format("batch {} of the log of {} is missing", position_.next_index, node_.name);
-  spdlog::warn("event=log_gap_skipped next_index={} cause={}", gap.next_index, evidence);
-  takeover_time_.reset();
-  if (gap.snapshot) return replace_state(*gap.snapshot);
+void NodePublisher::handle_segment(const BatchSegment& segment) {
   is_caught_up_ = false;
-  has_searched_gap_ = gap.next_index == position_.next_index;
-  position_ = {.next_index = gap.next_index, .follows_gap = true};
-  for (const auto& [stream, sequence] : gap.highest_sequences) {
-    const TransferId id{0, context_.environment.random.draw_value<std::uint64_t>()};
-    restatements_[id] = {{.id = id, .stream = stream}, DecisionKind::kReserve, sequence};
-  }
-  // A gateway that has read the lost batches has derived another state, so all must start again.
-  if (!is_recovering_) context_.client.handle_lost_records(evidence);
-}
-
-void NodePublisher::handle_segment(const LogSegment& segment) {
-  is_caught_up_ = false;
-  if (!segment.commits.empty() || !segment.has_open_batch) takeover_time_.reset();
+  if (!segment.records.empty() || !segment.has_open_batch) takeover_time_.reset();
   if (segment.has_open_batch) wait_for_open_batch();
   bool has_chain_update = false;
-  for (const CommitRecord& commit : segment.commits) {
+  position_ = {.next_index = segment.end.next_index - segment.records.size(), .epoch = segment.end.epoch};
+  for (const CommitRecord& commit : segment.records) {
     ++position_.next_index;
+    reopened_epoch_ = std::max(reopened_epoch_, commit.reopened_epoch);
     if (commit.chain_update) apply_chain_update(*commit.chain_update);
     has_chain_update |= commit.chain_update.has_value();
     for (const Decision& decision : commit.decisions) apply_decision(decision);
@@ -301,17 +300,14 @@ void NodePublisher::handle_segment(const LogSegment& segment) {
     }
     if (!context_.is_inbox && is_snapshot_due(position_.next_index, cursors_.size())) write_snapshot();
   }
+  position_ = segment.end;
   is_caught_up_ = segment.is_at_end;
-  if (!segment.commits.empty() || streams_.empty())
+  if (!segment.records.empty() || segment.is_restarted || streams_.empty())
     context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
-  if (segment.commits.empty()) return;
+  if (segment.records.empty()) return;
   retry_delay_ = {};
-  node_.writer.put_position(position_);
-  if (context_.is_inbox) {
-    trim_inbox_log();
-  } else {
-    schedule_last_batch_check();
-  }
+  node_.writer.put_position(position_, reopened_epoch_);
+  if (context_.is_inbox) trim_inbox_log();
   if (!has_chain_update) return;
   node_.writer.put_chains(node_.chains);
   for (const auto& [name, stream] : streams_) enqueue_stream(name);
@@ -344,7 +340,7 @@ void NodePublisher::apply_decision(const Decision& decision) {
 
 // It is not retried, because a reader can use an earlier snapshot or none.
 void NodePublisher::write_snapshot() {
-  SnapshotRecord snapshot{.position = position_, .chains = node_.chains};
+  SnapshotRecord snapshot{.position = position_, .chains = node_.chains, .reopened_epoch = reopened_epoch_};
   for (const auto& [name, cursor] : cursors_) snapshot.streams[name].cursor = cursor;
   for (const auto& [name, stream] : streams_)
     snapshot.streams[name].abandonments = stream.list_abandonments();
@@ -363,7 +359,7 @@ void NodePublisher::start_snapshot_search() {
       context_.client.get_history_capacity() / std::max<std::size_t>(node_count, 1);
   const auto snapshot = std::make_shared<std::optional<SnapshotRecord>>();
   submit_log_job([this, snapshot, batch_count,
-                  index = position_.next_index] { *snapshot = log_.find_snapshot(index, batch_count); },
+                  position = position_] { *snapshot = log_.find_snapshot(position, batch_count); },
                  [this, snapshot] {
                    if (*snapshot) replace_state(**snapshot);
                  });
@@ -408,19 +404,13 @@ void NodePublisher::suspend_log(Duration duration) {
 }
 
 void NodePublisher::schedule_poll() {
-  if (context_.is_inbox || (streams_.empty() && !chain_publisher_.is_waiting())) return;
+  if (context_.is_inbox || (streams_.empty() && !chain_publisher_.is_waiting() && !is_closed())) return;
   const bool is_blocked = !blocked_streams_.empty() && context_.client.is_owner(node_.id);
   poll_timer_.arm_after(is_blocked ? kBlockedPollInterval : kPendingPollInterval);
 }
 
 void NodePublisher::poll_log() {
   if (context_.environment.cluster.list_nodes(Role::kArchive).size() > 1) refresh_outcomes([] {});
-}
-
-// The store's position does not show a restore that undoes a batch before the position is raised.
-void NodePublisher::schedule_last_batch_check() {
-  last_batch_timer_.cancel();
-  last_batch_timer_.arm_after(kLastBatchCheckDelay);
 }
 
 // The inbox has no other reader, so batches before the durable log position are never read again.

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "publication/chain_publisher.h"
-#include "publication/log_gap.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -17,32 +16,31 @@ class NodePublisher {
 
   void add_manifest(const Manifest& manifest);
   void abandon_predecessors(const Manifest& manifest);
-  void refresh_outcomes(std::function<void()> callback);
+  // Reads what other gateways have logged. It finishes an interrupted publication soon afterwards.
+  void refresh_outcomes(std::function<void()> callback = [] {});
+  // Logs outcomes whose records the store has lost, before any other decision and without a guard.
   void restate_outcomes(const std::vector<PublicationOutcome>& outcomes, std::function<void()> callback);
-  void restart_log();
-  void resume_log();
-  void set_disk_history(const ClosedChains& closed, const Lineage& lineage) {
-    chain_publisher_.set_disk_history(closed, lineage);
-  }
+  void reopen_log(std::uint64_t epoch);  // The node has reported all of its outcomes in that epoch.
+  // Takes the chains of the node's disk, which restore their order if the log has lost it.
+  void set_disk_history(const ClosedChains& closed, const Lineage& lineage);
+  // Takes the lineage of the node's running process. Returns nullopt while the log is being read.
   std::optional<ChainSummary> exchange_lineage(const Lineage& lineage);
-  // Replaces everything that was derived from the log, and reads on from there. Pending transfers stay.
-  // No log operation may be running.
-  void replace_state(const SnapshotRecord& snapshot);
+
+  // An epoch closes the log: it may lack outcomes, so it decides no push until its node has reported them.
+  bool is_closed() const;
+  std::uint64_t get_log_end() const { return position_.next_index; }
   const ChainOrder& get_chains() const { return node_.chains; }
   const std::optional<std::string>& get_log_error() const { return log_error_; }
 
  private:
   using CandidatesByStream = std::map<std::string, std::vector<Candidate>>;
 
-  struct BatchResult {
-    std::optional<LogSegment> segment;  // Absent if the store has lost the last batch that was read.
-    std::optional<LogGap> gap;          // After the segment.
-  };
-
   StreamPublisher& get_stream(const std::string& name);  // Creates it if necessary.
   void add_lineage(const Lineage& lineage, LineageSource source);
   void add_manifest_lineage(const Manifest& manifest);
   void restore_state(const SnapshotRecord& snapshot);
+  // Replaces everything that was derived from the log, and reads on from there. Pending transfers stay.
+  void replace_state(const SnapshotRecord& snapshot);
   void request_update() { update_timer_.arm_after(0s); }
   void enqueue_stream(const std::string& name);
   void update_node();
@@ -52,9 +50,8 @@ class NodePublisher {
       const CandidatesByStream& candidates) const;  // In proposals for each stream.
   IntentRecord create_intent(const CandidatesByStream& candidates, std::optional<ChainUpdate> update) const;
   void start_batch_job(IntentRecord intent);
-  void handle_batch_result(const BatchResult& result, std::size_t callback_count);
-  void skip_gap(const LogGap& gap);
-  void handle_segment(const LogSegment& segment);
+  void handle_batch_result(const BatchSegment& segment, std::size_t callback_count);
+  void handle_segment(const BatchSegment& segment);
   void apply_chain_update(const ChainUpdate& update);
   void apply_decision(const Decision& decision);
   void write_snapshot();
@@ -65,13 +62,14 @@ class NodePublisher {
   void suspend_log(Duration duration);
   void schedule_poll();
   void poll_log();
-  void schedule_last_batch_check();
   void trim_inbox_log();
 
   PublisherContext& context_;
   NodeLogState node_;
   PublicationLog log_;
-  PublicationLogPosition position_;
+  LogPosition position_;
+  std::uint64_t reopened_epoch_ = 0;
+  std::uint64_t reported_epoch_ = 0;  // The argument of reopen_log().
   std::uint64_t trimmed_index_ = 0;
   std::map<std::string, StreamCursor> cursors_;
   ChainPublisher chain_publisher_;
@@ -89,16 +87,13 @@ class NodePublisher {
   std::vector<std::function<void()>> refresh_callbacks_;
   bool is_caught_up_ = false;           // The last log operation reached the end of the log.
   bool has_searched_snapshot_ = false;  // Since it was last caught up.
-  bool has_searched_gap_ = false;
-  bool should_restart_ = false;
-  bool is_recovering_ = false;  // From restart_log() to resume_log().
+  bool has_disk_history_ = false;
   bool is_log_busy_ = false;
   std::optional<std::string> log_error_;
   std::optional<MonotonicTime> takeover_time_;  // Set while the next batch is open on another gateway.
   RetryDelay retry_delay_;
   Timer update_timer_;
   Timer poll_timer_;
-  Timer last_batch_timer_{context_.environment.loop, [this] { refresh_outcomes([] {}); }};
 };
 
 }  // namespace obt

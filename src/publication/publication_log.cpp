@@ -1,24 +1,19 @@
 #include "publication/publication_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 #include <charconv>
 #include <ranges>
 
-#include "object_store/record_format.h"
+#include "manifest/hash_chain.h"
 
 namespace obt {
 namespace {
 
-constexpr std::size_t kMaximumBatchesPerRead = 128;
 constexpr int kAdjacentSnapshotAttempts = 8;
 constexpr std::size_t kStreamsPerSnapshotInterval = 1024;
 constexpr std::array kStatesByDecisionKind{TransferState::kVisible, TransferState::kAbandoned,
                                            TransferState::kRecovered};
-constexpr std::string_view kIntent = "intent";
-constexpr std::string_view kCommit = "commit";
-constexpr std::string_view kSnapshot = "snapshot";
+constexpr std::string_view kIntentSuffix = ".intent";
 
 // Returns how many of one stream's proposals took effect. Each object is visible before the next is exposed.
 std::size_t expose_stream(ObjectStore& store, std::span<const Proposal* const> proposals,
@@ -40,6 +35,25 @@ std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
   const auto indices = std::views::iota(begin, end);
   const auto index = std::ranges::partition_point(indices, predicate);
   return index == indices.end() ? end : *index;
+}
+
+// A stream's objects are exposed in order, so its last object proves that all of its proposals took effect.
+// Without that object, nothing tells a file that was deleted from one that never appeared.
+std::optional<Bytes> rebuild_commit(ObjectStore& store, const std::string& intent_key) {
+  const auto intent = load_intact_record<IntentRecord>(store, intent_key);
+  if (!intent) return std::nullopt;
+  CommitRecord commit{.chain_update = intent->chain_update, .reopened_epoch = intent->reopened_epoch};
+  std::map<std::string, ObjectDescriptor> last_objects;
+  for (const auto& [decision, object] : intent->proposals) {
+    commit.decisions.push_back(decision);
+    if (object) last_objects[decision.manifest.stream] = object->descriptor;
+  }
+  for (const auto& [stream, descriptor] : last_objects) {
+    if (!has_object(store, descriptor)) return std::nullopt;
+  }
+  std::ranges::stable_sort(commit.decisions, {},
+                           [](const Decision& decision) { return decision.manifest.stream; });
+  return encode_record(commit);
 }
 
 }  // namespace
@@ -78,80 +92,64 @@ bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count) {
   return next_index % (kSnapshotInterval * std::bit_ceil(stream_count / kStreamsPerSnapshotInterval)) == 0;
 }
 
-std::uint32_t compute_checksum(const CommitRecord& commit) {
-  Encoder encoder;
-  for (const Decision& decision : commit.decisions) {
-    encoder.write(decision.manifest.id);
-    encoder.write(decision.time);
-  }
-  if (commit.chain_update) {
-    for (const ChainDecision& decision : commit.chain_update->decisions) encoder.write(decision.chain);
-  }
-  return compute_crc32c(encoder.take_bytes());
+bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
+  if (!store.find_absent_objects({descriptor.key}).empty()) return false;
+  Sha256Hasher hasher;
+  store.read_object(descriptor, [&](ByteView bytes) { hasher.append_bytes(bytes); });
+  return hasher.get_digest() == descriptor.sha256;
 }
 
-std::uint64_t skip_lost_batches(const IntervalSet& stored_batches, std::uint64_t index) {
-  for (const Range range : stored_batches) {
-    if (range.end > index) return std::max(range.begin, index);
-  }
-  return index;
+RecordLog open_log(ObjectStore& store, const std::string& key) {
+  return {store, key, [&store, key](std::uint64_t index) {
+            return rebuild_commit(store, RecordLog(store, key).format_key(index, kIntentSuffix));
+          }};
 }
 
-PublicationLog::PublicationLog(ObjectStore& store, const std::string& name, NodeId self)
-    : store_(store), key_(fmt::format("{}/{}", kRecordsKey, name)), self_(self) {}
+PublicationLog::PublicationLog(ObjectStore& store, const std::string& node_name, NodeId self)
+    : store_(store),
+      node_name_(node_name),
+      commits_(open_log(store, format_log_key(Direction::kPush, node_name))),
+      self_(self) {}
 
-LogSegment PublicationLog::read_batches(std::uint64_t index, Takeover takeover) const {
-  LogSegment segment{.commits = read_commits(index)};
-  index += segment.commits.size();
-  if (segment.commits.size() < kMaximumBatchesPerRead) {
-    const auto intent = load_record<IntentRecord>(store_, format_key(index, kIntent));
-    const bool may_take_over = takeover == Takeover::kAnyBatch && segment.commits.empty();
-    if (intent && (intent->author == self_ || may_take_over)) {
-      store_.sync_records(key_);
-      segment.commits.push_back(finish_batch(index, *intent, StagingOrigin::kUnknown));
-    } else {
-      segment.is_at_end = true;
-      segment.has_open_batch = intent.has_value();
-    }
-  }
-  if (!segment.commits.empty()) store_.sync_records(key_);
-  return segment;
+BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover takeover) const {
+  BatchSegment segment{commits_.read_records<CommitRecord>(position)};
+  if (segment.snapshot_index) segment.snapshot = read_snapshot(*segment.snapshot_index, segment.end.epoch);
+  if (!segment.is_at_end) return segment;
+  const auto intent =
+      load_record<IntentRecord>(store_, commits_.format_key(segment.end.next_index, kIntentSuffix));
+  const bool is_next_batch = segment.end == position;
+  segment.has_open_batch =
+      intent && intent->author != self_ && (takeover == Takeover::kOwnBatch || !is_next_batch);
+  segment.is_at_end = !intent || segment.has_open_batch;
+  if (segment.is_at_end || !is_next_batch) return segment;
+  store_.sync_records(get_key());
+  return {commits_.append_record(position, expose_objects(*intent, StagingOrigin::kUnknown))};
 }
 
-LogSegment PublicationLog::append_batch(std::uint64_t index, const IntentRecord& intent) const {
-  if (!store_.create_record(format_key(index, kIntent), encode_record(intent))) return read_batches(index);
-  return {.commits = {finish_batch(index, intent, StagingOrigin::kThisProcess)}, .is_at_end = true};
+BatchSegment PublicationLog::append_batch(const LogPosition& position, const IntentRecord& intent) const {
+  if (!commits_.check_position(position) ||
+      !store_.create_record(commits_.format_key(position.next_index, kIntentSuffix), encode_record(intent)))
+    return read_batches(position);
+  return {commits_.append_record(position, expose_objects(intent, StagingOrigin::kThisProcess))};
 }
 
-IntervalSet PublicationLog::list_batches() const {
-  IntervalSet batches;
-  for (const std::string& name : store_.list_children(key_)) {
-    std::uint64_t index = 0;
-    std::from_chars(name.data(), name.data() + name.size(), index);
-    if (format_key(index, kCommit) == key_ + '/' + name) batches.add_range({index, index + 1});
-  }
-  return batches;
-}
-
-bool PublicationLog::has_position(const PublicationLogPosition& position) const {
-  if (position.next_index == 0 || position.follows_gap) return true;
-  const std::optional<CommitRecord> commit = read_commit(position.next_index - 1);
-  return commit && (!position.checksum || position.checksum == compute_checksum(*commit));
-}
-
-std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index) const {
-  return load_intact_record<SnapshotRecord>(store_, format_key(index, kSnapshot));
+std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index, std::uint64_t epoch) const {
+  auto snapshot = load_intact_record<SnapshotRecord>(store_, commits_.format_key(index, kSnapshotSuffix));
+  if (snapshot) snapshot->position = {.next_index = index, .epoch = epoch};
+  return snapshot;
 }
 
 void PublicationLog::write_snapshot(const SnapshotRecord& snapshot) const {
-  store_.create_record(format_key(snapshot.position.next_index, kSnapshot), encode_record(snapshot));
+  store_.create_record(commits_.format_key(snapshot.position.next_index, kSnapshotSuffix),
+                       encode_record(snapshot));
 }
 
 // It probes keys, because the time to list a log grows with its length.
-std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
+std::optional<SnapshotRecord> PublicationLog::find_snapshot(const LogPosition& position,
                                                             std::uint64_t history_batch_count) const {
+  const std::uint64_t index = position.next_index;
   const auto is_skippable = [&](std::uint64_t distance) {
-    return read_commit(index + distance + history_batch_count).has_value();
+    return commits_.read_record(index + distance + history_batch_count).has_value();
   };
   if (!is_skippable(0)) return std::nullopt;
   std::uint64_t distance = kSnapshotInterval;
@@ -159,7 +157,7 @@ std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
   std::uint64_t candidate =
       (index + bisect_indices(0, distance, is_skippable)) / kSnapshotInterval * kSnapshotInterval;
   for (int count = 1; candidate > index; ++count) {
-    if (auto snapshot = read_snapshot(candidate)) return snapshot;
+    if (auto snapshot = read_snapshot(candidate, position.epoch)) return snapshot;
     // Large snapshots are at multiples of higher powers of two.
     candidate =
         count < kAdjacentSnapshotAttempts ? candidate - kSnapshotInterval : candidate & (candidate - 1);
@@ -167,48 +165,27 @@ std::optional<SnapshotRecord> PublicationLog::find_snapshot(std::uint64_t index,
   return std::nullopt;
 }
 
-void PublicationLog::remove_batches(std::uint64_t end_index) const {
-  for (const std::string& name : store_.list_children(key_)) {
-    const std::string key = fmt::format("{}/{}", key_, name);
-    if (key < format_key(end_index, "")) store_.remove_record(key);
-  }
-}
-
-std::string PublicationLog::format_key(std::uint64_t index, std::string_view kind) const {
-  return fmt::format("{}/{:012}.{}", key_, index, kind);
-}
-
-std::optional<CommitRecord> PublicationLog::read_commit(std::uint64_t index) const {
-  try {
-    return load_record<CommitRecord>(store_, format_key(index, kCommit));
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kMalformedData) throw;
-    const auto intent = load_record<IntentRecord>(store_, format_key(index, kIntent));
-    if (!intent) throw;
-    // The intent and the objects determine the commit.
-    spdlog::error("event=record_rebuilt cause={}", error.what());
-    CommitRecord commit = expose_objects(*intent, StagingOrigin::kUnknown);
-    store_.replace_record(format_key(index, kCommit), encode_record(commit));
-    return commit;
-  }
-}
-
-// The number of concurrent requests doubles, because a reader usually lacks at most one batch.
-std::vector<CommitRecord> PublicationLog::read_commits(std::uint64_t index) const {
-  std::vector<CommitRecord> commits;
-  while (commits.size() < kMaximumBatchesPerRead) {
-    std::vector<std::optional<CommitRecord>> records(std::max<std::size_t>(commits.size(), 1));
-    std::vector<BlockingJob> jobs;
-    jobs.reserve(records.size());
-    for (auto& record : records)
-      jobs.emplace_back([this, &record, record_index = index++] { record = read_commit(record_index); });
-    store_.run_jobs(jobs);
-    for (auto& record : records) {
-      if (!record) return commits;
-      commits.push_back(std::move(*record));
+std::map<std::string, std::uint64_t> PublicationLog::list_highest_sequences() const {
+  std::map<std::string, std::uint64_t> sequences;
+  for (const std::string& stream : store_.list_children("objects/" + node_name_)) {
+    const std::string stream_key = fmt::format("objects/{}/{}", node_name_, stream);
+    const std::vector<std::string> names = store_.list_children(stream_key);
+    for (const std::string& name : std::views::reverse(names)) {
+      std::uint32_t sequence = 0;
+      std::from_chars(name.data(), name.data() + name.size(), sequence);
+      if (sequence > sequences[stream] && name == fmt::format("{:08}", sequence) &&
+          !store_.list_children(fmt::format("{}/{}", stream_key, name)).empty())
+        sequences[stream] = sequence;
     }
   }
-  return commits;
+  return sequences;
+}
+
+void PublicationLog::remove_batches(std::uint64_t end_index) const {
+  for (const std::string& name : store_.list_children(get_key())) {
+    const std::string key = fmt::format("{}/{}", get_key(), name);
+    if (key < commits_.format_key(end_index, "")) store_.remove_record(key);
+  }
 }
 
 CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingOrigin origin) const {
@@ -224,7 +201,7 @@ CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingO
     jobs.emplace_back([&] { stream.decided_count = expose_stream(store_, stream.proposals, origin); });
   store_.run_jobs(jobs);
 
-  CommitRecord commit{.chain_update = intent.chain_update};
+  CommitRecord commit{.chain_update = intent.chain_update, .reopened_epoch = intent.reopened_epoch};
   for (const auto& [proposals, decided_count] : std::views::values(streams)) {
     for (const Proposal* proposal : std::span(proposals).first(decided_count))
       commit.decisions.push_back(proposal->decision);
@@ -232,16 +209,6 @@ CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingO
       commit.lost_ids.push_back(proposals[decided_count]->decision.manifest.id);
   }
   return commit;
-}
-
-CommitRecord PublicationLog::finish_batch(std::uint64_t index, const IntentRecord& intent,
-                                          StagingOrigin origin) const {
-  CommitRecord commit = expose_objects(intent, origin);
-  const std::string key = format_key(index, kCommit);
-  if (store_.create_record(key, encode_record(commit))) return commit;
-  store_.sync_records(key_);
-  if (auto existing_commit = load_record<CommitRecord>(store_, key)) return std::move(*existing_commit);
-  throw Error(ErrorCode::kUnavailable, "record {} exists but cannot be read", store_.format_location(key));
 }
 
 }  // namespace obt

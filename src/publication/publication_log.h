@@ -9,12 +9,11 @@
 // gateway which is far behind need not read them.
 #pragma once
 
-#include "object_store/object_store.h"
+#include "object_store/record_log.h"
 #include "publication/publisher.h"
 
 namespace obt {
 
-inline constexpr const char* kRecordsKey = "records";  // Its children are the names of the logs.
 inline constexpr std::uint64_t kSnapshotInterval = 256;
 
 enum class DecisionKind {
@@ -58,9 +57,10 @@ struct IntentRecord {
   NodeId author = kNoNode;
   std::vector<Proposal> proposals;
   std::optional<ChainUpdate> chain_update;
+  std::uint64_t reopened_epoch = 0;  // With this batch, the log has what the node knew when that epoch began.
 
-  bool is_empty() const { return proposals.empty() && !chain_update; }
-  OBT_FIELDS(author, proposals, chain_update)
+  bool is_empty() const { return proposals.empty() && !chain_update && reopened_epoch == 0; }
+  OBT_FIELDS(author, proposals, chain_update, reopened_epoch)
   OBT_VERSION_1_FIELDS(author, kRetiredField<TransferId>, proposals)
 };
 
@@ -68,8 +68,9 @@ struct CommitRecord {
   std::vector<Decision> decisions;
   std::vector<TransferId> lost_ids;  // Their staged objects could not be exposed.
   std::optional<ChainUpdate> chain_update;
+  std::uint64_t reopened_epoch = 0;
 
-  OBT_FIELDS(decisions, lost_ids, chain_update)
+  OBT_FIELDS(decisions, lost_ids, chain_update, reopened_epoch)
   OBT_VERSION_1_FIELDS(kRetiredField<TransferId>, decisions, lost_ids)
 };
 
@@ -80,21 +81,13 @@ struct StreamSnapshot {
   OBT_FIELDS(cursor, abandonments)
 };
 
-struct PublicationLogPosition {
-  std::uint64_t next_index = 0;
-  std::optional<std::uint32_t> checksum;  // Of the previous batch.
-  bool follows_gap = false;               // The previous batch is known to be lost.
-
-  OBT_FIELDS(next_index, checksum, follows_gap)
-  OBT_VERSION_1_FIELDS(next_index, kRetiredField<TransferId>)
-};
-
 struct SnapshotRecord {
-  PublicationLogPosition position;
+  LogPosition position;
   std::map<std::string, StreamSnapshot> streams;
   ChainOrder chains;
+  std::uint64_t reopened_epoch = 0;
 
-  OBT_FIELDS(position, streams, chains)
+  OBT_FIELDS(position, streams, chains, reopened_epoch)
   OBT_VERSION_1_FIELDS(position, streams)
 };
 
@@ -107,46 +100,42 @@ Decision to_decision(const PublicationOutcome& outcome);
 // Snapshots become rarer as they grow, so that their cost for each batch is bounded.
 bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count);
 
-struct LogSegment {
-  std::vector<CommitRecord> commits;  // Consecutive batches.
-  bool is_at_end = false;             // No later batch was committed when the read began.
-  bool has_open_batch = false;        // The next batch has the intent of another gateway, and no commit.
-};
+bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor);  // With that content. It blocks.
+// Any log of the store. A publication log rebuilds a damaged commit if its intent and its objects prove it.
+RecordLog open_log(ObjectStore& store, const std::string& key);
 
-std::uint32_t compute_checksum(const CommitRecord& commit);
-// The first of stored_batches from `index` on, or `index` if there is none.
-std::uint64_t skip_lost_batches(const IntervalSet& stored_batches, std::uint64_t index);
+struct BatchSegment : LogSegment<CommitRecord> {
+  bool has_open_batch = false;             // The next batch has the intent of another gateway, and no commit.
+  std::optional<SnapshotRecord> snapshot;  // The one that snapshot_index names.
+};
 
 enum class Takeover { kOwnBatch, kAnyBatch };
 
 // Methods block, are thread-safe and throw Error.
 class PublicationLog {
  public:
-  PublicationLog(ObjectStore& store, const std::string& name, NodeId self);
+  PublicationLog(ObjectStore& store, const std::string& node_name, NodeId self);
 
-  // Reads a bounded number of batches from `index`, and finishes an open one that `takeover` allows.
-  LogSegment read_batches(std::uint64_t index, Takeover takeover = Takeover::kOwnBatch) const;
-  // Decides batch `index`. If that batch exists, this equals read_batches().
-  LogSegment append_batch(std::uint64_t index, const IntentRecord& intent) const;
-  std::optional<CommitRecord> read_commit(std::uint64_t index) const;
-  std::vector<CommitRecord> read_commits(std::uint64_t index) const;  // A bounded number of consecutive ones.
-  IntervalSet list_batches() const;                                   // The committed ones.
-  bool has_position(
-      const PublicationLogPosition& position) const;  // False if the store has lost the batch before it.
-  std::optional<SnapshotRecord> read_snapshot(std::uint64_t index) const;  // nullopt if it is damaged.
+  // Reads a bounded number of batches, and finishes an open one that `takeover` allows.
+  BatchSegment read_batches(const LogPosition& position, Takeover takeover = Takeover::kOwnBatch) const;
+  // Decides the batch at `position`. If that batch exists, this equals read_batches().
+  BatchSegment append_batch(const LogPosition& position, const IntentRecord& intent) const;
   void write_snapshot(const SnapshotRecord& snapshot) const;
-  // A snapshot after batch `index` that at least history_batch_count batches follow; normally the last such.
-  std::optional<SnapshotRecord> find_snapshot(std::uint64_t index, std::uint64_t history_batch_count) const;
+  // A snapshot after `position` that at least history_batch_count batches follow; normally the last such.
+  std::optional<SnapshotRecord> find_snapshot(const LogPosition& position,
+                                              std::uint64_t history_batch_count) const;
+  std::map<std::string, std::uint64_t> list_highest_sequences() const;  // Of each stream's visible files.
   // Only for a log with one writer, which no longer needs the batches before end_index.
   void remove_batches(std::uint64_t end_index) const;
+  const std::string& get_key() const { return commits_.get_key(); }
 
  private:
-  std::string format_key(std::uint64_t index, std::string_view kind) const;
+  std::optional<SnapshotRecord> read_snapshot(std::uint64_t index, std::uint64_t epoch) const;
   CommitRecord expose_objects(const IntentRecord& intent, StagingOrigin origin) const;
-  CommitRecord finish_batch(std::uint64_t index, const IntentRecord& intent, StagingOrigin origin) const;
 
   ObjectStore& store_;
-  std::string key_;
+  std::string node_name_;
+  RecordLog commits_;
   NodeId self_;
 };
 

@@ -9,7 +9,11 @@
 
 namespace obt {
 
-class Archive;
+class NodePublisher;
+class ObjectStore;
+class StagingCleaner;
+class StreamPublisher;
+struct PublisherContext;
 
 // A decision that is durable in the write-once log. Its object, if it has one, is exposed and durable.
 struct PublicationOutcome {
@@ -20,7 +24,7 @@ struct PublicationOutcome {
   WallTime time;
   std::string node_name;
   bool is_order_unproven = false;
-  bool is_missing = false;  // The store has lost its object: see Publisher::restate_outcomes().
+  bool is_missing = false;  // The store has lost its object: see NodePublisher::restate_outcomes().
 };
 
 // Which silent ground nodes a survey waits for.
@@ -68,8 +72,6 @@ class PublisherClient {
   // back. It replaces the node's previous request.
   virtual void start_survey(const SurveyRequest& request) { request.callback(true); }
   virtual void cancel_survey(NodeId /*orbital_node*/) {}
-  virtual bool is_archive_new() const { return true; }                  // So it cannot have lost a whole log.
-  virtual void handle_lost_records(const std::string& /*evidence*/) {}  // It leads to restart_log().
   virtual void handle_chain_decisions(NodeId /*orbital_node*/) {}
   // `id` is the first pending transfer of its stream, and what it waits for has changed.
   virtual void handle_obstacle(NodeId /*orbital_node*/, const TransferId& /*id*/,
@@ -82,51 +84,6 @@ struct MissingPush {
   bool is_predecessor_known = false;
 };
 
-// Call it on the loop's thread only. It retries object store errors without limit. It keeps pending
-// transfers in memory only: the client repeats its calls after a restart.
-//
-// The archive orders a stream by its manifests' positions, and an inbox by the calls of add_manifest().
-class Publisher {
- public:
-  virtual ~Publisher() = default;
-  // Adds or updates a pending transfer. A manifest without content only holds its position in the stream.
-  virtual void add_manifest(const Manifest& manifest) = 0;
-  // Inbox only: takes a refused transfer out of its stream. It uses no sequence number.
-  virtual void remove_manifest(const TransferId& id) = 0;
-  virtual void notify_progress(const TransferId& id) = 0;  // The store's durable ranges grew.
-  // Competes with publication, and is decided without waiting for predecessors.
-  virtual void request_abandonment(const TransferId& id) = 0;
-  // Abandons whatever is undecided before the push, and ends its wait for silent ground nodes.
-  virtual void abandon_predecessors(const TransferId& id) = 0;
-  // Publishes `id` from the complete payload of pending transfer source_id, which has equal content.
-  virtual void supply_from_payload(const TransferId& id, const TransferId& source_id) = 0;
-  // Inbox only: publishes a verified copy of `path` instead of a payload.
-  virtual void supply_from_file(const TransferId& id, const Path& path) = 0;
-  // Reads what other gateways logged for the node. It finishes an interrupted publication soon afterwards.
-  virtual void refresh_outcomes(NodeId orbital_node, std::function<void()> callback) = 0;
-  // Logs outcomes whose records the store has lost, before any other decision and without a guard.
-  virtual void restate_outcomes(NodeId orbital_node, const std::vector<PublicationOutcome>& outcomes,
-                                std::function<void()> callback) = 0;
-  // Reads the node's log again from its start, and logs only restatements until resume_log().
-  virtual void restart_log(NodeId orbital_node) = 0;
-  virtual void resume_log(NodeId orbital_node) = 0;
-
-  // Takes the chains of the node's disk, which restore their order if the log has lost it.
-  virtual void set_disk_history(NodeId orbital_node, const ClosedChains& closed, const Lineage& lineage) = 0;
-  // Takes the lineage of the node's running process. Returns nullopt while the log is being read.
-  virtual std::optional<ChainSummary> exchange_lineage(NodeId orbital_node, const Lineage& lineage) = 0;
-  // Whether the chain is linked, and waits for no survey.
-  virtual bool is_chain_open(NodeId orbital_node, const ChainId& chain) const = 0;
-
-  virtual Obstacle find_obstacle(const TransferId& id) const = 0;
-  // Only for the obstacle that handle_obstacle() last reported for a stream.
-  virtual std::optional<MissingPush> find_missing_push(const TransferId& id) const = 0;
-  virtual std::vector<TransferId> list_missing_ids() const = 0;
-  // The object store error after which the transfer's staging or its node's log is being retried.
-  virtual std::optional<std::string> find_error(const TransferId& id) const = 0;
-  virtual bool has_read_logs() const = 0;  // Whether every decision from before its creation is reported.
-};
-
 struct PublisherEnvironment {
   const ClusterConfig& cluster;
   NodeId self;
@@ -136,9 +93,51 @@ struct PublisherEnvironment {
   CustodyStore& store;
 };
 
-std::unique_ptr<Publisher> create_archive_publisher(const PublisherEnvironment& environment, Archive& archive,
-                                                    PublisherClient& client);
-std::unique_ptr<Publisher> create_inbox_publisher(const PublisherEnvironment& environment,
-                                                  PublisherClient& client);
+// Call it on the loop's thread only. It retries object store errors without limit. It keeps pending
+// transfers in memory only: the client repeats its calls after a restart.
+//
+// The archive orders a stream by its manifests' positions, and an inbox by the calls of add_manifest().
+class Publisher {
+ public:
+  // Without archive_store, it publishes to the inbox of this orbital node.
+  Publisher(const PublisherEnvironment& environment, PublisherClient& client,
+            const std::shared_ptr<ObjectStore>& archive_store = nullptr);
+  ~Publisher();
+
+  // Adds or updates a pending transfer. A manifest without content only holds its position in the stream.
+  void add_manifest(const Manifest& manifest);
+  void remove_manifest(const TransferId& id);  // The transfer leaves its stream without a sequence number.
+  void notify_progress(const TransferId& id);  // The store's durable ranges grew.
+  // Competes with publication, and is decided without waiting for predecessors.
+  void request_abandonment(const TransferId& id);
+  // Abandons whatever is undecided before the push, and ends its wait for silent ground nodes.
+  void abandon_predecessors(const TransferId& id);
+  // Publishes `id` from the complete payload of pending transfer source_id, which has equal content.
+  void supply_from_payload(const TransferId& id, const TransferId& source_id);
+  // Inbox only: publishes a verified copy of `path` instead of a payload.
+  void supply_from_file(const TransferId& id, const Path& path);
+  // While it is set, the logs take only restatements. Each call makes the publisher read every log.
+  void set_recovering(bool is_recovering);
+
+  NodePublisher& get_node(NodeId orbital_node);          // The node must be in the cluster.
+  std::map<std::string, std::uint64_t> list_log_ends();  // By the name of each orbital node.
+  Obstacle find_obstacle(const TransferId& id) const;
+  // Only for the obstacle that handle_obstacle() last reported for a stream.
+  std::optional<MissingPush> find_missing_push(const TransferId& id) const;
+  std::vector<TransferId> list_missing_ids() const;
+  // The object store error after which the transfer's staging or its node's log is being retried.
+  std::optional<std::string> find_error(const TransferId& id) const;
+  // Whether every decision from before its creation is reported.
+  bool has_read_logs() const { return unread_log_count_ == 0; }
+
+ private:
+  StreamPublisher* find_stream(const TransferId& id) const;
+
+  const std::shared_ptr<ObjectStore> object_store_;
+  const std::unique_ptr<PublisherContext> context_;
+  const std::unique_ptr<StagingCleaner> cleaner_;
+  std::map<NodeId, std::unique_ptr<NodePublisher>> nodes_;
+  std::size_t unread_log_count_ = 0;
+};
 
 }  // namespace obt

@@ -17,6 +17,7 @@ struct PublisherContext {
   ObjectStore& object_store;
   PublisherClient& client;
   bool is_inbox = false;
+  bool is_recovering = false;
   std::unordered_map<TransferId, StreamPublisher*> pending_streams;  // The stream of each pending transfer.
   std::map<TransferId, StreamPublisher*> blocked_streams;            // By the id of the missing manifest.
   // From the source_id of each supply_from_payload() call to its id, until the source has an outcome.

@@ -35,19 +35,15 @@ void SpillArea::add_payload(const PayloadDescriptor& descriptor) {
 void SpillArea::restore_chunks() {
   const std::vector<std::string> names = object_store_.list_children(key_);
   if (!names.empty()) object_store_.sync_records(key_);
-  std::vector<SpillChunk> orphans;
   for (const std::string& name : names) {
     const std::optional<SpillChunk> chunk = parse_chunk_name(name);
     if (!chunk) continue;
     next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
     const auto entry = payloads_.find(chunk->descriptor.id);
-    if (entry == payloads_.end() || entry->second.storage->get_descriptor() != chunk->descriptor) {
-      orphans.push_back(*chunk);
-    } else {
+    // A chunk that this disk does not know stays in the store, because the right disk may only be unmounted.
+    if (entry != payloads_.end() && entry->second.storage->get_descriptor() == chunk->descriptor)
       entry->second.add_chunk(*chunk);
-    }
   }
-  remove_chunks(orphans);
   for (const auto& [id, payload] : payloads_) {
     if (payload.durable_ranges.empty()) unlisted_ids_.insert(id);
   }

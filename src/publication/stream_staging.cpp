@@ -2,7 +2,6 @@
 #include <spdlog/spdlog.h>
 
 #include "config/removed_node.h"
-#include "manifest/hash_chain.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -11,13 +10,6 @@ namespace {
 // Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
 constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
-
-bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
-  if (!store.find_absent_objects({descriptor.key}).empty()) return false;
-  Sha256Hasher hasher;
-  store.read_object(descriptor, [&](ByteView bytes) { hasher.append_bytes(bytes); });
-  return hasher.get_digest() == descriptor.sha256;
-}
 
 }  // namespace
 

@@ -135,11 +135,6 @@ TransferId StatusPublisher::publish_refusal(TransferStatus status) {
 }
 
 void StatusPublisher::publish_outcome(const PublicationOutcome& outcome) {
-  const std::optional<TransferStatus> known = outcome.is_missing || outcome.state == TransferState::kRecovered
-                                                  ? catalog_.find_status(outcome.manifest.id)
-                                                  : std::nullopt;
-  if (known && is_final(known->state) && known->is_missing != outcome.is_missing)
-    catalog_.amend_status(describe_outcome(outcome));
   publish_final_status(describe_outcome(outcome), outcome.time);
 }
 
@@ -182,9 +177,13 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
   if (!context_.is_gateway(context_.self) && !context_.is_gateway(recipient)) return;
   const std::optional<TransferStatus> status = catalog_.find_status(id);
   if (!status || !status->final_time) return;
-  router_.send_message(
-      recipient, FinalNotice{id, status->orbital_node, status->state, status->sequence, *status->final_time},
-      kPiggybackDelay);
+  const FinalNotice notice{id,
+                           status->orbital_node,
+                           status->state,
+                           status->sequence,
+                           *status->final_time,
+                           issue_receipt ? issue_receipt(*status) : std::nullopt};
+  if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 
 void StatusPublisher::track_failure(const TransferStatus& status) {

@@ -24,14 +24,14 @@ void run_fuzz_input(ByteView input) {
   SeededRandom random(1);
   const auto store = create_directory_store({"/archive", "gateway"}, disk, random);
   const PublicationLog log(*store, "sat", kNoNode);
-  log.append_batch(0, {});
-  const Path directory = Path("/archive") / kRecordsKey / "sat";
+  log.append_batch({}, {});
+  const Path directory = Path("/archive") / kPublicationLogsKey / "sat";
   const std::vector<std::string> names = disk.list_directory(directory);
   OBT_CHECK(names.size() == 2 && names[0].ends_with(".commit"));
   disk.remove_path(directory / names[0]);
   const Bytes record = wrap_record(input.subspan(1));
   replace_file_durably(disk, directory / names[input[0] & 1], input[0] & 2 ? input.subspan(1) : record);
-  log.read_batches(0, Takeover::kAnyBatch);
+  log.read_batches({}, Takeover::kAnyBatch);
   OBT_CHECK(disk.list_directory("/").size() == 1);
 }
 

@@ -1,6 +1,7 @@
 // Real engines in permanent contact, and one node that has valid keys but sends whatever a test tells it to.
 #pragma once
 
+#include "archive/archive_identity.h"
 #include "content/containers/input_stream.h"
 #include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
@@ -24,6 +25,8 @@ class HostileFleet : private LinkClient {
   // kStation is in contact with both satellites.
   explicit HostileFleet(NodeId hostile_node) : hostile_node_(hostile_node) {
     cluster_.archive.store = "/store";
+    SeededRandom identity_random(1);
+    cluster_.archive.id = format_archive(cluster_.archive, disk_, identity_random);
     cluster_.ground_protocol = LinkProtocol::kCompact;
     for (NodeId id = kSatellite; id <= kOtherGateway; ++id) {
       const std::string name = fmt::format("node-{}", id);

@@ -89,7 +89,6 @@ TEST(HostileStationTest, CannotReplaceTheContentOfAGenuineManifest) {
   const PayloadDescriptor descriptor = manifests.at(0).get_descriptor();
   const Catalog& catalog = fleet.get_engine(kGateway).get_catalog();
 
-  ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ArchiveReply{})));
   ASSERT_TRUE(fleet.send_message(kGateway, encode_message(ManifestList{manifests})));
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_whole_payload(descriptor, Bytes(1000, 9))));
   fleet.run_for(40s);

@@ -172,8 +172,10 @@ TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {
 }
 
 TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChain) {
-  gateway->publisher->restate_outcomes(
-      kOrbitalNode, {{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}}, [] {});
+  gateway->publisher->set_recovering(true);
+  gateway->publisher->get_node(kOrbitalNode)
+      .restate_outcomes({{.manifest = make_transfer(2, 1).manifest, .sequence = 2, .is_missing = true}},
+                        [&] { gateway->publisher->set_recovering(false); });
   TestTransfer successor = make_push_after_restart(10, 2);
   successor.manifest.lineage.clear();
   deliver_transfers({successor});

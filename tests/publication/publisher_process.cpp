@@ -55,8 +55,8 @@ PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterCon
     outcomes[manifest.id] = {manifest, manifest.state, manifest.sequence};
   });
   const PublisherEnvironment environment{cluster, self, loop, random, file_system, *store};
-  publisher = archive ? create_archive_publisher(environment, *archive, *this)
-                      : create_inbox_publisher(environment, *this);
+  publisher =
+      std::make_unique<Publisher>(environment, *this, archive ? archive->get_object_store() : nullptr);
 }
 
 void PublisherProcess::write_payload(const TestTransfer& transfer, const IntervalSet& ranges) {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "publication/archive.h"
-#include "publication/publisher.h"
+#include "publication/node_publisher.h"
 #include "simulation/simulated_event_loop.h"
 
 namespace obt {

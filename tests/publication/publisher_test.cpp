@@ -127,7 +127,7 @@ TEST_P(PublisherTest, RacingGatewaysDecideEachTransferOnce) {
     scheduler.run_for(random.draw_duration(0ms, 60ms));
     if (number % 3 == 0) gateways[1]->publisher->request_abandonment(transfer.get_id());
   }
-  for (const auto& gateway : gateways) gateway->publisher->refresh_outcomes(kOrbitalNode, [] {});
+  for (const auto& gateway : gateways) gateway->publisher->get_node(kOrbitalNode).refresh_outcomes([] {});
   scheduler.run_for(1s);
   const std::vector<std::uint64_t> numbers = gateways[0]->list_visible_numbers();
   EXPECT_GE(numbers.size(), 20U);
@@ -193,7 +193,7 @@ TEST_P(PublisherTest, RefetchesACorruptRecordOfAPayloadInTheObjectStore) {
   expect_visible(*gateway, transfer, 1);
 }
 
-TEST_P(PublisherTest, WipedGatewayRemovesItsPayloadsFromTheObjectStore) {
+TEST_P(PublisherTest, GatewayWithoutItsDiskKeepsItsPayloadsInTheObjectStore) {
   cluster.nodes[kFirstGateway - 1].storage_bytes = 1;
   auto gateway = start_gateway();
   gateway->write_payload(make_transfer(1, 0));
@@ -203,7 +203,7 @@ TEST_P(PublisherTest, WipedGatewayRemovesItsPayloadsFromTheObjectStore) {
   file_system.remove_path(cluster.get_node(kFirstGateway).data_directory);
   gateway = start_gateway();
   scheduler.run_for(1s);
-  EXPECT_THAT(list_children(*gateway, "spill/first"), IsEmpty());
+  EXPECT_EQ(list_children(*gateway, "spill/first").size(), 1U);
 }
 
 TEST_P(PublisherTest, BacklogDelaysNeitherAnotherStreamNorAnAbandonment) {

@@ -2,6 +2,7 @@
 #include <latch>
 
 #include "object_store/s3/s3_client.h"
+#include "object_store/store_check.h"
 #include "publication/backend_test.h"
 
 namespace obt {
@@ -10,7 +11,7 @@ namespace {
 using S3StoreTest = BackendTest;
 
 TEST_P(S3StoreTest, NamesTheCauseOfAnUnusableConfiguration) {
-  const auto open_store = [&] { open_gateway("a"); };
+  const auto open_store = [&] { check_store(*open_gateway("a")->get_object_store(), "a"); };
   config.store = "s3://missing-bucket";
   EXPECT_THAT(open_store, throws_error(ErrorCode::kIo, "NoSuchBucket"));
   config = {server->get_config().store, ""};

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import re
 import shutil
 
 import pytest
@@ -53,6 +54,16 @@ class ArchiveCluster:
         self.cluster_file.write_text(text)
         (self.directory / "plan.csv").write_text(plan)
         run_obt("keygen", "--cluster", self.cluster_file)
+        self.format_store()
+
+    def format_store(self):
+        """Makes the store the fleet's archive, whatever the cluster file names."""
+        self.cluster_file.write_text(re.sub(r'id = "\w+"\n', "", self.cluster_file.read_text()))
+        run_obt("archive", "format", "--cluster", self.cluster_file)
+
+    def accept_rollback(self):
+        wait_until(lambda: "store_rolled_back" in self.list_problem_kinds())
+        self.run_command("archive-1", "archive", "accept")
 
     def start_nodes(self, *nodes):
         for node in nodes:

@@ -23,8 +23,11 @@ def test_gateway_refuses_an_empty_store_until_the_real_one_is_back(cluster, gate
         cluster.start_nodes("archive-1")
     transfer = cluster.submit_file("b", stream="new")
     wait_for_store_reason(cluster, transfer, "empty")
-    assert cluster.list_problem_kinds() & {"store_empty", "store_foreign"}
-    assert not (cluster.store / "objects").exists()
+    assert "store_empty" in cluster.list_problem_kinds()
+    assert "is empty" in cluster.run_command("archive-1", "archive", "accept", expected_status=1).stderr
+    assert "no identity" in cluster.run_command("archive-1", "archive", "format", expected_status=1).stderr
+    # In S3, the check runs beside the write that starts an upload.
+    assert not (cluster.store / ("objects" if gateway == "running" and cluster.minio else "")).exists()
     assert cluster.run_json("archive-1", "status")["is_catching_up"] or gateway == "running"
 
     remove_path(cluster.store)
@@ -39,6 +42,7 @@ def test_wiped_gateway_refuses_the_store_of_another_fleet(cluster, tmp_path):
     for node in cluster.nodes:
         cluster.wipe_node(node)
     cluster.store.rename(tmp_path / "foreign-store")
+    cluster.format_store()
     cluster.start_nodes(*cluster.nodes)
     cluster.publish_file("a")
 
@@ -47,7 +51,7 @@ def test_wiped_gateway_refuses_the_store_of_another_fleet(cluster, tmp_path):
     (tmp_path / "foreign-store").rename(cluster.store)
     cluster.start_nodes("archive-1")
     transfer = cluster.submit_file("b")
-    wait_for_store_reason(cluster, transfer, "gs-01 remembers")
+    wait_for_store_reason(cluster, transfer, "is foreign")
     assert "foreign" in cluster.run_command("archive-1", "ls", expected_status=1).stderr
     cluster.run_command("archive-1", "put", tmp_path / "a", "shard", expected_status=1)
 
@@ -131,4 +135,5 @@ def test_pull_is_reported_lost_after_a_restore_of_its_node_and_the_store(cluster
         remove_path(path)
         copy_path(tmp_path / "backup" / path.name, path)
     cluster.start_nodes(*nodes)
+    cluster.accept_rollback()
     wait_until(lambda: cluster.get_status(pull).get("reason_code") == "lost_with_disk")

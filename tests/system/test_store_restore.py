@@ -1,4 +1,4 @@
-"""After a store has lost records, the loss is reported, and streams continue with new sequence numbers."""
+"""After a store has lost records, publication stops until an operator accepts the loss."""
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
@@ -7,6 +7,8 @@ from command_support import list_transfers
 from lab_support import wait_until
 
 # ruff: noqa: F811
+
+RESTORE_PROBLEMS = {"store_rolled_back", "streams_await_report", "file_missing", "publication_blocked"}
 
 
 def create_backup(cluster):
@@ -38,9 +40,21 @@ def test_restored_store_reports_the_missing_file_and_reuses_no_sequence_number(c
     create_backup(cluster)
     lost = cluster.publish_file("b")
     restore_backup(cluster, gateway)
-    assert cluster.publish_file("c")["sequence"] == 3
+    transfers = cluster.submit_file("c"), cluster.submit_file("other", stream="other")
+    for transfer in transfers:
+        wait_until(lambda transfer=transfer: "rolled back" in cluster.get_status(transfer).get("reason", ""))
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.start_nodes("archive-1")
+    assert not (cluster.store / "objects/sat-01/other").exists()
+    cluster.accept_rollback()
+    wait_until(lambda: "streams_await_report" in cluster.list_problem_kinds())
+    assert cluster.get_status(transfers[1])["reason_code"] == "waiting_for_report"
+
+    cluster.start_nodes("gs-01", "sat-01")
+    assert [cluster.wait_for_file(transfer)["sequence"] for transfer in transfers] == [3, 1]
+    cluster.run_command("archive-1", "rm", transfers[1]["id"])
     wait_for_state(cluster, lost, "failed")
-    wait_until(lambda: {"store_rolled_back", "file_missing"} <= cluster.list_problem_kinds())
+    wait_until(lambda: cluster.list_problem_kinds() & RESTORE_PROBLEMS == {"file_missing"})
 
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")
@@ -62,6 +76,7 @@ def test_missing_files_can_be_put_back_or_abandoned(cluster):
     cluster.kill_nodes("sat-01")
     restore_backup(cluster, "restored")
     cluster.start_nodes("sat-01")
+    cluster.accept_rollback()
     for transfer in transfers:
         wait_for_state(cluster, transfer, "failed")
     key = "objects/sat-01/s/00000002"
@@ -69,8 +84,7 @@ def test_missing_files_can_be_put_back_or_abandoned(cluster):
     cluster.run_command("archive-1", "abandon", transfers[1]["id"])
     wait_for_state(cluster, transfers[0], "visible")
     wait_for_state(cluster, transfers[1], "abandoned")
-    cluster.run_command("archive-1", "archive", "accept")
-    wait_until(lambda: not cluster.list_problem_kinds() & {"store_rolled_back", "file_missing"})
+    wait_until(lambda: not cluster.list_problem_kinds() & RESTORE_PROBLEMS)
     cluster.publish_file("d")
     assert cluster.list_files() == {1: "a", 2: "b", 4: "d"}
 
@@ -86,6 +100,7 @@ def test_pulls_continue_after_a_restore(cluster, tmp_path):
     create_backup(cluster)
     assert pull_shard() == 2
     restore_backup(cluster, "restored")
+    cluster.accept_rollback()
     assert pull_shard() == 3
 
 
@@ -93,9 +108,9 @@ def test_accepted_empty_store_continues_the_streams(cluster):
     lost = cluster.publish_file("a")
     cluster.wipe_node("archive-1")
     remove_path(cluster.store)
+    cluster.format_store()
     cluster.start_nodes("archive-1")
-    wait_until(lambda: "store_foreign" in cluster.list_problem_kinds())
-    cluster.run_command("archive-1", "archive", "accept")
+    cluster.accept_rollback()
     assert cluster.publish_file("b")["sequence"] == 2
     wait_for_state(cluster, lost, "failed")
 
@@ -119,6 +134,8 @@ def test_streams_continue_after_records_expire(cluster, pattern, wiped_nodes):
     for path in [*cluster.store.glob(pattern), *map(cluster.get_data_directory, wiped_nodes)]:
         remove_path(path)
     cluster.start_nodes(*stopped_nodes)
+    if pattern.startswith("records"):
+        cluster.accept_rollback()
     assert cluster.publish_file("d")["sequence"] == 4
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")
@@ -146,6 +163,7 @@ def test_push_is_published_once_if_its_log_expires_before_its_node_hears(cluster
     cluster.wipe_node("archive-1")
     remove_path(cluster.store / "records")
     cluster.start_nodes("archive-1", "sat-01")
+    cluster.accept_rollback()
     assert cluster.wait_for_file(transfer)["sequence"] == 2
     cluster.publish_file("c")
     assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
@@ -156,6 +174,7 @@ def test_missing_file_is_recovered_from_the_copy_that_its_node_still_holds(clust
     create_backup(cluster)
     transfer = publish_without_telling_the_node(cluster, "b")
     restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
     wait_until(lambda: "file_missing" in cluster.list_problem_kinds())
     cluster.start_nodes("sat-01")
     wait_for_state(cluster, transfer, "recovered")

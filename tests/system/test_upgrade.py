@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from command_support import list_transfers, push_path, read_tree
-from lab_support import wait_until
+from lab_support import run_obt, wait_until
 from release_fixture import ENDPOINTS, FixtureCluster, pull_shard
 
 FINAL_STATES = ("visible", "refused", "abandoned")
@@ -27,6 +27,7 @@ EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 @pytest.fixture(params=["0.1.0", "0.2.0"])
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "releases" / f"{request.param}.tar.xz", tmp_path)
+    run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
     with FixtureCluster(tmp_path) as cluster:
         yield cluster
 

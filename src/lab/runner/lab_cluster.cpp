@@ -1,6 +1,7 @@
 #include "lab/runner/lab_cluster.h"
 
 #include "api/client.h"
+#include "archive/archive_identity.h"
 #include "core/parallel_jobs.h"
 #include "lab/content_generator.h"
 #include "lab/output_file.h"
@@ -43,6 +44,9 @@ LabCluster::LabCluster(const Scenario& scenario, const RunDirectory& directory,
     : directory_(directory),
       config_(create_cluster_config(scenario, directory.get_path())),
       network_(scenario, config_) {
+  PosixFileSystem file_system;
+  SystemRandom random;
+  config_.archive.id = format_archive(config_.archive, file_system, random);
   write_output_file(directory.get_path() / "cluster.toml", format_cluster_config(config_));
   generate_missing_keys(config_);
   put_shards(scenario, config_, interrupts);

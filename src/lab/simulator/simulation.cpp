@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/archive_identity.h"
 #include "core/file_operations.h"
+#include "lab/simulator/archive_operator.h"
 #include "lab/simulator/base_faults.h"
 #include "lab/simulator/drain_monitor.h"
 #include "lab/simulator/durability_audit.h"
@@ -25,6 +27,8 @@ class Simulation final : private NodeObserver {
   Simulation(const SimulationCase& simulation_case, const SimulationOptions& options)
       : options_(options), context_(simulation_case) {
     create_directories_durably(*store_disk_, context_.cluster.archive.store);
+    SeededRandom identity_random(context_.scenario.seed);
+    context_.cluster.archive.id = format_archive(context_.cluster.archive, *store_disk_, identity_random);
     client_.prepare_sources(*open_archive(context_.cluster.archive, "lab", *store_disk_, context_.random));
     for (const NodeConfig& config : context_.cluster.nodes) add_node(config);
     for (auto& [id, node] : nodes_) node.start_process();
@@ -162,10 +166,9 @@ class Simulation final : private NodeObserver {
     for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
       const PublicationLog log(*store, context_.cluster.get_node(node).name, kNoNode);
       bool is_fully_surveyed = true;
-      LogSegment segment;
-      for (std::uint64_t index = 0; !segment.is_at_end; index += segment.commits.size()) {
-        segment = log.read_batches(index);
-        for (const CommitRecord& commit : segment.commits) {
+      for (BatchSegment segment; !segment.is_at_end;) {
+        segment = log.read_batches(segment.end);
+        for (const CommitRecord& commit : segment.records) {
           const ChainUpdate update = commit.chain_update.value_or(ChainUpdate());
           for (const ChainDecision& decision : update.decisions) {
             const bool is_excluded = decision.verdict == ChainVerdict::kExclude;
@@ -191,6 +194,7 @@ class Simulation final : private NodeObserver {
   SimulatedFaults faults_{context_, nodes_, network_, client_};
   PublicationMonitor publications_{context_};
   StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
+  ArchiveOperator archive_operator_{context_, nodes_};
   DrainMonitor drain_{context_, nodes_, client_};
   std::map<std::tuple<NodeId, std::uint64_t, TransferId>, IntervalSet> audited_ranges_;  // Also by process.
   std::map<std::pair<NodeId, TransferId>, std::string> logged_statuses_;

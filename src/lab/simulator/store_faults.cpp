@@ -113,7 +113,7 @@ void StoreFaults::remove_shards(Duration duration) {
 void StoreFaults::expire_records() {
   SimulatedFileSystem old_store;
   old_store.restore_snapshot(snapshot_);
-  old_store.visit_files(kRecordsKey, [&](const Path& key, const SparseBytes&) {
+  old_store.visit_files(kPublicationLogsKey, [&](const Path& key, const SparseBytes&) {
     spdlog::info("FAULT {} expires", key.string());
     if (disk_.get_status(root_ / key)) disk_.restore_snapshot(nullptr, root_ / key);
     context_.observation.has_store_loss = true;

@@ -28,7 +28,7 @@ Inbox::Inbox(const PublisherEnvironment& environment, const BootId& boot_id, Led
       problems_(problems),
       tickets_(environment.store),
       bases_(environment, space, problems),
-      publisher_(create_inbox_publisher(environment, *this)) {
+      publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this))) {
   restore_pulls();
   ledger_.subscribe({EntryEvent::kManifestChanged}, std::bind_front(&Inbox::handle_manifest_change, this));
   ledger_.subscribe({EntryEvent::kRangesStored}, [this](const CustodyEntry& entry) {

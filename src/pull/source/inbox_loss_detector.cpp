@@ -51,12 +51,12 @@ void InboxLossDetector::read_earlier_outcomes() {
 void InboxLossDetector::read_log_batch(OutcomeBatch& batch) const {
   std::uint64_t& index = batch.position.log_end_index;
   while (index > 0 && batch.visible_ids.size() < kMinimumBatchSize) {
-    const std::optional<PullRecord> record = log_.read_record(--index);
+    const std::optional<Bytes> record = log_.read_record(--index);
     if (!record) {
       index = 0;
       break;
     }
-    for (const PullOutcome& outcome : record->outcomes) {
+    for (const PullOutcome& outcome : decode_record<PullRecord>(log_.get_key(), *record).outcomes) {
       const std::optional<TransferStatus> status = catalog_.read_status(outcome.request.id);
       if (status && is_listed_in_inbox(*status)) batch.visible_ids.push_back(status->id);
     }

@@ -12,7 +12,7 @@ namespace obt {
 
 class InboxLossDetector {
  public:
-  InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const PullLog& log,
+  InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const RecordLog& log,
                     NodeId orbital_node, std::string node_name)
       : loop_(loop),
         router_(router),
@@ -46,7 +46,7 @@ class InboxLossDetector {
   EventLoop& loop_;
   MessageRouter& router_;
   const Catalog& catalog_;
-  const PullLog& log_;
+  const RecordLog& log_;
   NodeId orbital_node_;
   std::string node_name_;
   BootId boot_id_{};

@@ -12,16 +12,15 @@ constexpr std::uint64_t kPollsPerFullPoll = 12;  // A full poll also covers idle
 }  // namespace
 
 PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
-    : log(source.shards_.get_object_store(), source.context_.get_name(orbital_node)),
-      issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
-             source.shards_, source, log, orbital_node),
-      loss_detector(source.context_.loop, source.router_, source.catalog_, log, orbital_node,
-                    source.context_.get_name(orbital_node)) {}
+    : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
+             source.shards_, source, orbital_node),
+      loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
+                    orbital_node, source.context_.get_name(orbital_node)) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
                        const SourceTracker& sources, ShardServer& shards, CommandLog& commands,
-                       HistoryGate history_gate, std::function<bool()> is_store_confirmed)
+                       HistoryGate history_gate)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -32,8 +31,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
       sources_(sources),
       shards_(shards),
       commands_(commands),
-      history_gate_(std::move(history_gate)),
-      is_store_confirmed_(std::move(is_store_confirmed)) {
+      history_gate_(std::move(history_gate)) {
   restore_state();
   ledger_.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRequestChanged},
                     std::bind_front(&PullSource::update_pull, this));
@@ -44,8 +42,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
       get_node(notice.orbital_node).issuer.get_follower().schedule_read();
   });
   peers_.contact_observers.add_observer([this](NodeId peer, ContactState) {
-    if (!context_.is_gateway(peer)) return;
-    for (auto& [orbital_node, node] : nodes_) node.issuer.get_follower().schedule_read();
+    if (context_.is_gateway(peer)) read_logs();
   });
   peers_.ownership_observers.add_observer([this] {
     for (const auto& [orbital_node, node] : nodes_) resume_requests(orbital_node);
@@ -108,7 +105,7 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
 
 void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   NodePulls& node = get_node(orbital_node);
-  PullLogFollower& follower = node.issuer.get_follower();
+  LogFollower<PullRecord>& follower = node.issuer.get_follower();
   node.reported_boot_id = boot_id;
   if (std::exchange(node.is_next_boot_waived, false)) node.waived_boot_id = boot_id;
   node.awaits_report = false;
@@ -185,6 +182,10 @@ void PullSource::resume_requests(NodeId orbital_node) {
   offers_.schedule_offers(orbital_node);
 }
 
+void PullSource::read_logs() {
+  for (auto& [orbital_node, node] : nodes_) node.issuer.get_follower().schedule_read();
+}
+
 bool PullSource::has_read_logs() const {
   return std::ranges::all_of(
       nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
@@ -200,9 +201,7 @@ bool PullSource::may_serve_pulls(NodeId orbital_node) const {
 void PullSource::poll_logs() {
   const bool has_silent_node = std::ranges::any_of(peers_.list_other_ground_nodes(),
                                                    [this](NodeId peer) { return !peers_.is_open(peer); });
-  // The first read may have found a store that was not yet mounted.
-  const bool is_full_poll = poll_count_ < kPollsPerFullPoll || poll_count_ % kPollsPerFullPoll == 0;
-  ++poll_count_;
+  const bool is_full_poll = ++poll_count_ % kPollsPerFullPoll == 0;
   for (auto& [orbital_node, node] : nodes_) {
     node.awaits_report = node.awaits_report && has_silent_node;
     if (is_full_poll || sources_.is_in_contact(orbital_node) || !node.issuer.get_book().empty())

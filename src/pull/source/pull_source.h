@@ -17,8 +17,7 @@ class PullSource final : private TicketListener {
 
   PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
-             ShardServer& shards, CommandLog& commands, HistoryGate history_gate,
-             std::function<bool()> is_store_confirmed);
+             ShardServer& shards, CommandLog& commands, HistoryGate history_gate);
 
   void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback,
                              ErrorCallback error_callback);
@@ -26,6 +25,7 @@ class PullSource final : private TicketListener {
   void handle_decommission_change() { decommission_scan_.start(); }
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
+  void read_logs();
   void handle_demand(const Demand& demand);
   void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
   void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
@@ -41,7 +41,6 @@ class PullSource final : private TicketListener {
   struct NodePulls {
     NodePulls(PullSource& source, NodeId orbital_node);
 
-    PullLog log;
     TicketIssuer issuer;
     InboxLossDetector loss_detector;
     std::optional<BootId> reported_boot_id;
@@ -51,7 +50,6 @@ class PullSource final : private TicketListener {
   };
 
   bool may_order_requests(NodeId orbital_node) const override;
-  bool is_store_confirmed() const override { return is_store_confirmed_(); }
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
   void handle_lost_pull(const TransferId& id) override;
@@ -83,7 +81,6 @@ class PullSource final : private TicketListener {
   ShardServer& shards_;
   const CommandLog& commands_;
   HistoryGate history_gate_;
-  std::function<bool()> is_store_confirmed_;
   OfferSender offers_{context_,
                       peers_,
                       router_,

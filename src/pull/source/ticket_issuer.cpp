@@ -1,7 +1,5 @@
 #include "pull/source/ticket_issuer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <ranges>
 
 namespace obt {
@@ -9,13 +7,14 @@ namespace {
 
 constexpr std::size_t kBatchSize = 256;  // Of each kind of decision in one record.
 constexpr std::uint64_t kMaximumTicketNumber = std::uint64_t{1} << 60;
+constexpr int kTicketEpochShift = 40;  // The upper bits of a ticket number are its epoch.
 constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWarning};
 
 struct StoredPosition {
-  PullLogPosition position;
   std::uint64_t last_number = 0;
+  LogPosition position;
 
-  OBT_FIELDS(position, last_number)
+  OBT_FIELDS(kRetiredField<Bytes>, last_number, position)
 };
 
 PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
@@ -29,7 +28,7 @@ PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t 
 
 TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses,
                            const Catalog& catalog, const SourceTracker& sources, ShardServer& shards,
-                           TicketListener& listener, const PullLog& log, NodeId orbital_node)
+                           TicketListener& listener, NodeId orbital_node)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
@@ -37,7 +36,8 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
       shards_(shards),
       listener_(listener),
       orbital_node_(orbital_node),
-      follower_(context.loop, context.random, log, *this),
+      follower_(context.loop, shards.get_object_store(),
+                format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
       ground_requests_(context.loop, statuses) {}
 
 void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
@@ -49,6 +49,7 @@ void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
 
 void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t number) {
   book_.set_ticket(entry.id, entry.manifest->stream, number);
+  if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
 }
 
 void TicketIssuer::submit_ground_request(Manifest request, std::string idempotency_key,
@@ -95,14 +96,21 @@ bool TicketIssuer::confirm_previous_request(const CustodyEntry& entry,
 void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_number) {
   OBT_CHECK(book_.find_ticket(id));
   if (last_number > kMaximumTicketNumber) return;
-  passed_numbers_[id] = last_number;
+  mark_passed_tickets(describe_ticket(id).request.stream, last_number);
   follower_.schedule_proposal();
 }
 
-PullRecord TicketIssuer::propose_record() {
-  was_store_confirmed_ = listener_.is_store_confirmed();
+void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t last_number) {
+  passed_numbers_[stream] = std::max(passed_numbers_[stream], last_number);
+}
+
+std::uint64_t TicketIssuer::get_epoch_base() const {
+  return follower_.get_position().epoch << kTicketEpochShift;
+}
+
+std::optional<PullRecord> TicketIssuer::propose_record() {
   PullRecord record;
-  propose_repairs(record);
+  propose_renumbering(record);
   if (record.empty()) {
     if (listener_.may_order_requests(orbital_node_)) {
       propose_requests(record);
@@ -110,14 +118,14 @@ PullRecord TicketIssuer::propose_record() {
     }
     std::ranges::move(ground_requests_.propose_tickets(kBatchSize), std::back_inserter(record.tickets));
   }
-  std::uint64_t number = last_number_;
+  std::uint64_t number = std::max(last_number_, get_epoch_base());
   for (IssuedTicket& ticket : record.tickets) {
     if (ticket.number == 0) ticket.number = ++number;
   }
   std::ranges::copy(outcomes_ | std::views::values | std::views::take(kBatchSize),
                     std::back_inserter(record.outcomes));
   std::ranges::copy(lost_ids_ | std::views::take(kBatchSize), std::back_inserter(record.lost_ids));
-  return record;
+  return record.empty() ? std::nullopt : std::optional(std::move(record));
 }
 
 IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t number) const {
@@ -128,15 +136,17 @@ IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t n
           entry->idempotency_key};
 }
 
-// After a rollback of the store: logs the lost tickets again, or moves a stream's above those of its node.
-void TicketIssuer::propose_repairs(PullRecord& record) {
-  for (const TransferId& id : unlogged_ids_ | std::views::take(kBatchSize))
-    record.tickets.push_back(describe_ticket(id, book_.find_ticket(id)->number));
-  if (!record.empty() || passed_numbers_.empty()) return;
-  const auto& [passed_id, passed_number] = *passed_numbers_.begin();
-  last_number_ = std::max(last_number_, passed_number);
-  for (const TransferId& id : book_.list_tickets(describe_ticket(passed_id).request.stream))
-    record.tickets.push_back(describe_ticket(id));
+// All tickets of a stream move in one record, which keeps their order. In a new epoch, this also logs the
+// tickets again that the store has lost.
+void TicketIssuer::propose_renumbering(PullRecord& record) {
+  for (; !passed_numbers_.empty(); passed_numbers_.erase(passed_numbers_.begin())) {
+    const auto& [stream, passed_number] = *passed_numbers_.begin();
+    const std::optional<TransferId> first_id = book_.find_next_pull(stream, 0);
+    if (!first_id || book_.find_ticket(*first_id)->number > passed_number) continue;
+    last_number_ = std::max(last_number_, passed_number);
+    for (const TransferId& id : book_.list_tickets(stream)) record.tickets.push_back(describe_ticket(id));
+    return;
+  }
 }
 
 void TicketIssuer::propose_requests(PullRecord& record) const {
@@ -165,21 +175,19 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
   }
 }
 
-// A ticket on a bare mount point would be lost, and its number would precede those in the fleet's store.
 void TicketIssuer::complete_record(PullRecord& record) const {
   shards_.look_up_contents(record.tickets);
-  const auto has_content = [](const IssuedTicket& ticket) { return ticket.content.has_value(); };
-  if (was_store_confirmed_ || std::ranges::any_of(record.tickets, has_content))
-    return ground_requests_.begin_append();
-  throw Error(
-      ErrorCode::kUnavailable,
-      "the store lacks the requested objects, and no station has confirmed that it is the fleet's store");
+  ground_requests_.begin_append();
 }
 
-void TicketIssuer::apply_records(const PullLogSegment& segment) {
+void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
-  if (segment.is_rolled_back) handle_rollback();
+  if (segment.is_restarted) {
+    for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
+      if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
+    }
+  }
   if (segment.records.empty()) return;
   const auto put_record = [this](const std::string& stream, const auto& value) {
     context_.store.put_record(RecordTable::kPull, encode_value(PullLogRecordKey{orbital_node_, stream}),
@@ -187,6 +195,14 @@ void TicketIssuer::apply_records(const PullLogSegment& segment) {
   };
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
+    // A reply names the stream's previous ticket, which is final only once the whole record is applied.
+    for (const IssuedTicket& ticket : record.tickets) {
+      const std::optional<Ticket> issued = book_.find_ticket(ticket.request.id);
+      if (!issued) continue;
+      CustodyEntry& entry = *ledger_.find_entry(ticket.request.id);
+      shards_.issue_reply(entry, *issued, ticket.content);
+      listener_.handle_ticket(entry);
+    }
     for (const auto& [stream, id] : record.last_requests) {
       book_.set_last_request(stream, id);
       put_record(stream, id);
@@ -197,8 +213,7 @@ void TicketIssuer::apply_records(const PullLogSegment& segment) {
       listener_.handle_lost_pull(id);
     }
   }
-  // Until the repair is complete, a restart must find the rollback again.
-  if (unlogged_ids_.empty()) put_record("", StoredPosition{segment.end, last_number_});
+  put_record("", StoredPosition{last_number_, segment.end});
   ledger_.commit_changes([] {});  // The entries share a commit with the position.
   listener_.handle_log_advance(orbital_node_, segment.is_appended);
   for (const PullRecord& record : segment.records) {
@@ -211,14 +226,19 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
   last_number_ = std::max(last_number_, ticket.number);
   forget_proposals(request.id);
-  if (catalog_.has_final_status(request.id) || ticket.number == 0) return;
+  if (ticket.number == 0) return;
+  if (catalog_.has_final_status(request.id)) {
+    // The store may have lost the outcome. If a later record has it, that cancels this proposal.
+    const TransferStatus status = *catalog_.find_status(request.id);
+    if (ticket.number <= get_epoch_base())
+      add_outcome(request, status.state, status.sequence, *status.final_time);
+    return;
+  }
   CustodyEntry* entry = ledger_.ensure_entry(request.id, orbital_node_, Direction::kPull);
   if (entry == nullptr) return;
   if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
   ledger_.merge_manifest(*entry, request);
-  book_.set_ticket(request.id, entry->manifest->stream, ticket.number);
-  shards_.issue_reply(*entry, *book_.find_ticket(request.id), ticket.content);
-  listener_.handle_ticket(*entry);
+  restore_ticket(*entry, ticket.number);
 }
 
 void TicketIssuer::apply_outcome(PullOutcome outcome) {
@@ -229,14 +249,7 @@ void TicketIssuer::apply_outcome(PullOutcome outcome) {
   listener_.handle_outcome(outcome);
 }
 
-void TicketIssuer::handle_rollback() {
-  spdlog::warn("event=pull_log_rolled_back node={}", context_.get_name(orbital_node_));
-  for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
-    if (book_.find_ticket(entry->id)) unlogged_ids_.insert(entry->id);
-  }
-}
-
-void TicketIssuer::handle_store_error(const Error& error, const PullRecord&) {
+void TicketIssuer::handle_store_error(const Error& error, const std::optional<PullRecord>&) {
   context_.problems.report_problem(
       kPullLogUnavailable,
       {.subject = context_.get_name(orbital_node_),
@@ -247,8 +260,7 @@ void TicketIssuer::handle_store_error(const Error& error, const PullRecord&) {
 }
 
 void TicketIssuer::forget_proposals(const TransferId& id) {
-  for (std::set<TransferId>* ids : {&preordered_ids_, &orphaned_ids_, &unlogged_ids_}) ids->erase(id);
-  passed_numbers_.erase(id);
+  for (std::set<TransferId>* ids : {&preordered_ids_, &orphaned_ids_}) ids->erase(id);
 }
 
 }  // namespace obt

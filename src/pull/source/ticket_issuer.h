@@ -1,10 +1,10 @@
 // Proposes the tickets and outcomes of one orbital node's pulls, and applies those that the log has decided.
 #pragma once
 
+#include "object_store/log_follower.h"
 #include "order/ticket_book.h"
 #include "pull/messages.h"
 #include "pull/source/ground_requests.h"
-#include "pull/source/pull_log_follower.h"
 #include "pull/source/shard_server.h"
 #include "status/source_tracker.h"
 
@@ -23,7 +23,6 @@ class TicketListener {
   virtual ~TicketListener() = default;
   // Whether this gateway may now decide which of the node's own requests comes next.
   virtual bool may_order_requests(NodeId orbital_node) const = 0;
-  virtual bool is_store_confirmed() const = 0;  // If not, it may be a bare mount point.
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
   virtual void handle_lost_pull(const TransferId& id) = 0;
@@ -31,11 +30,11 @@ class TicketListener {
   virtual void handle_log_end(NodeId orbital_node) = 0;
 };
 
-class TicketIssuer final : private PullLogClient {
+class TicketIssuer final : private LogClient<PullRecord> {
  public:
   TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, const Catalog& catalog,
                const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
-               const PullLog& log, NodeId orbital_node);
+               NodeId orbital_node);
 
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
@@ -51,23 +50,24 @@ class TicketIssuer final : private PullLogClient {
   void renumber_stream(const TransferId& id, std::uint64_t last_number);
 
   const TicketBook& get_book() const { return book_; }
-  PullLogFollower& get_follower() { return follower_; }
-  const PullLogFollower& get_follower() const { return follower_; }
+  LogFollower<PullRecord>& get_follower() { return follower_; }
+  const LogFollower<PullRecord>& get_follower() const { return follower_; }
 
  private:
-  PullRecord propose_record() override;
+  std::optional<PullRecord> propose_record() override;
   void complete_record(PullRecord& record) const override;
-  void apply_records(const PullLogSegment& segment) override;
+  void apply_records(const LogSegment<PullRecord>& segment) override;
   void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
-  void handle_store_error(const Error& error, const PullRecord& uncertain_record) override;
+  void handle_store_error(const Error& error, const std::optional<PullRecord>& uncertain_record) override;
 
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
-  void propose_repairs(PullRecord& record);
+  void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
+  std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
+  void propose_renumbering(PullRecord& record);
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
   void apply_ticket(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome);
-  void handle_rollback();
   void forget_proposals(const TransferId& id);
 
   NodeContext& context_;
@@ -79,15 +79,13 @@ class TicketIssuer final : private PullLogClient {
   NodeId orbital_node_;
   TicketBook book_;
   std::uint64_t last_number_ = 0;
-  bool was_store_confirmed_ = false;  // At the last proposal, for complete_record().
-  PullLogFollower follower_;
+  LogFollower<PullRecord> follower_;
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
   std::set<TransferId> preordered_ids_;  // Requests that the node has put in order without this log.
   std::set<TransferId> orphaned_ids_;    // Requests without a ticket that the node has lost.
-  std::set<TransferId> unlogged_ids_;    // Tickets that a rollback has removed from the store.
-  std::map<TransferId, std::uint64_t> passed_numbers_;  // The arguments of renumber_stream().
+  std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, PullOutcome> outcomes_;
   std::set<TransferId> lost_ids_;
 };

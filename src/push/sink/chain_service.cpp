@@ -1,5 +1,7 @@
 #include "push/sink/chain_service.h"
 
+#include "publication/node_publisher.h"
+
 namespace obt {
 namespace {
 
@@ -37,7 +39,7 @@ ChainService::ChainService(NodeContext& context, MessageRouter& router, Ledger& 
 bool ChainService::is_history_known(NodeId orbital_node, const BootId& boot_id) const {
   const auto node = nodes_.find(orbital_node);
   return node != nodes_.end() && node->second.boot_id == boot_id && !node->second.lineage.empty() &&
-         publisher_.is_chain_open(orbital_node, node->second.lineage.back().chain);
+         publisher_.get_node(orbital_node).get_chains().is_open(node->second.lineage.back().chain);
 }
 
 Reason ChainService::explain_wait(NodeId orbital_node) const {
@@ -52,19 +54,22 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   decommissions_.handle_node_heard(origin.node);
   NodeState& node = nodes_[origin.node];
   node.lineage = report.lineage;
-  publisher_.set_disk_history(origin.node, report.closed_chains, report.lineage);
+  publisher_.get_node(origin.node).set_disk_history(report.closed_chains, report.lineage);
   const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
   node.has_sent_wait_reason |= is_new_boot;  // Perhaps by another gateway or an earlier process.
   send_notice(origin.node);
   if (!is_new_boot) return;
-  publisher_.refresh_outcomes(origin.node, [this, orbital_node = origin.node] { send_notice(orbital_node); });
+  publisher_.get_node(origin.node).refresh_outcomes([this, orbital_node = origin.node] {
+    send_notice(orbital_node);
+  });
   history_observers.notify_observers(origin.node);
 }
 
 void ChainService::send_notice(NodeId orbital_node) {
   NodeState& node = nodes_[orbital_node];
   if (node.lineage.empty()) return;
-  const std::optional<ChainSummary> summary = publisher_.exchange_lineage(orbital_node, node.lineage);
+  const std::optional<ChainSummary> summary =
+      publisher_.get_node(orbital_node).exchange_lineage(node.lineage);
   if (!summary) return;
   const ChainNotice notice{*summary, survey_.find_wait_reason(orbital_node)};
   const bool has_sent_wait_reason = std::exchange(node.has_sent_wait_reason, notice.wait_reason.has_value());

@@ -1,5 +1,7 @@
 #include "push/sink/log_refresher.h"
 
+#include "publication/node_publisher.h"
+
 namespace obt {
 namespace {
 
@@ -31,18 +33,19 @@ LogRefresher::LogRefresher(const NodeContext& context, PeerTable& peers, Ledger&
 }
 
 void LogRefresher::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
-  if (!context_.is_gateway(origin.node) || !context_.is_orbital(notice.orbital_node)) return;
+  if (!context_.is_gateway(origin.node)) return;
   schedule_refresh(notice.orbital_node);
   refresh_timer_.arm_after(0s);  // A user who waited for the push may list it here next.
 }
 
 void LogRefresher::schedule_refresh(NodeId orbital_node) {
+  if (!context_.is_orbital(orbital_node)) return;
   outdated_nodes_.insert(orbital_node);
   refresh_timer_.arm_after(kRefreshDelay);
 }
 
 void LogRefresher::refresh_logs() {
-  for (const NodeId node : std::exchange(outdated_nodes_, {})) publisher_.refresh_outcomes(node, [] {});
+  for (const NodeId node : std::exchange(outdated_nodes_, {})) publisher_.get_node(node).refresh_outcomes();
 }
 
 }  // namespace obt

@@ -1,5 +1,7 @@
 #include "push/sink/publication_driver.h"
 
+#include "publication/node_publisher.h"
+
 namespace obt {
 
 bool can_release_copies(const Catalog& catalog, const TransferId& id) {
@@ -12,7 +14,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
                                      const NodeContext& context, PeerTable& peers, Ledger& ledger,
                                      Catalog& catalog, StatusPublisher& statuses, FailureDetector& failures,
                                      GroundSurvey& survey, DecommissionList& decommissions,
-                                     ArchiveMonitor& monitor, CatalogIndexer& indexer)
+                                     ArchiveMonitor& monitor)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
@@ -22,8 +24,12 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       survey_(survey),
       decommissions_(decommissions),
       monitor_(monitor),
-      indexer_(indexer),
-      publisher_(create_archive_publisher(environment, archive, *this)) {
+      publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
+                                             archive.get_object_store())),
+      indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_),
+      recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_) {
+  monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
+  recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
                     std::bind_front(&PublicationDriver::update_publisher, this));
@@ -33,7 +39,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
     ownership_scan_.start();
   });
   decommissions.change_observers.add_observer([this] {
-    for (const NodeId node : ledger_.list_orbital_nodes()) publisher_->refresh_outcomes(node, [] {});
+    for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
+      publisher_->get_node(node).refresh_outcomes();
   });
 }
 
@@ -174,6 +181,14 @@ void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const F
 }
 
 void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
+  // After a restore, the log can hold another outcome than the one that this gateway has recorded.
+  if (const auto known = catalog_.find_status(outcome.manifest.id); known && is_final(known->state)) {
+    const TransferStatus logged = describe_outcome(outcome);
+    if (known->state != logged.state || known->sequence != logged.sequence ||
+        (logged.is_missing && !known->is_missing) ||
+        (logged.state == TransferState::kRecovered && logged.is_missing != known->is_missing))
+      catalog_.amend_status(logged);
+  }
   statuses_.publish_outcome(outcome);
   outcome_observers.notify_observers(outcome);
   // A remaining copy of a missing file is behind the stream's cursor, so the publisher writes it to
@@ -200,15 +215,14 @@ void PublicationDriver::load_outcomes(const std::vector<TransferId>& ids,
 // The monitor reports a store that is closed or unavailable.
 void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                                            const std::optional<Error>& error) {
-  const bool is_store_working = monitor_.is_store_open() && !monitor_.get_obstacle();
   report_store_error(context_.problems, id ? to_string(*id) : context_.get_name(orbital_node),
-                     is_store_working ? error : std::nullopt);
+                     monitor_.get_obstacle() ? std::nullopt : error);
   id ? statuses_.schedule_update(*id) : status_scan_.start(orbital_node);
 }
 
 void PublicationDriver::release_transfer(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr) return;
+  if (entry == nullptr || (!may_release_pushes() && has_outcome(id))) return;
   OBT_CHECK(catalog_.has_final_status(id));
   std::set<NodeId> recipients = peers_.get_open_gateways();
   for (const auto& [peer, progress] : entry->peers) {

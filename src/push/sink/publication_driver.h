@@ -1,8 +1,8 @@
 // Feeds a gateway's pushes to the publisher, and releases them once they are decided.
 #pragma once
 
-#include "archive/archive_monitor.h"
-#include "archive/catalog_indexer.h"
+#include "archive/log_recovery.h"
+#include "publication/archive.h"
 #include "push/sink/failure_detector.h"
 #include "push/sink/ground_survey.h"
 #include "status/status_publisher.h"
@@ -17,9 +17,16 @@ class PublicationDriver final : private PublisherClient {
   PublicationDriver(const PublisherEnvironment& environment, Archive& archive, const NodeContext& context,
                     PeerTable& peers, Ledger& ledger, Catalog& catalog, StatusPublisher& statuses,
                     FailureDetector& failures, GroundSurvey& survey, DecommissionList& decommissions,
-                    ArchiveMonitor& monitor, CatalogIndexer& indexer);
+                    ArchiveMonitor& monitor);
 
   Publisher& get_publisher() const { return *publisher_; }
+  CatalogIndexer& get_indexer() { return indexer_; }
+  const LogRecovery& get_recovery() const { return recovery_; }
+  bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
+  // False from a rollback until the catalog says which files the store has lost.
+  bool may_release_pushes() const {
+    return monitor_.get_failed_receipts().empty() && recovery_.is_finished();
+  }
   void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
 
@@ -41,8 +48,6 @@ class PublicationDriver final : private PublisherClient {
   }
   void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override;
-  bool is_archive_new() const override { return monitor_.is_archive_new(); }
-  void handle_lost_records(const std::string& evidence) override { monitor_.report_rollback(evidence); }
   std::size_t get_history_capacity() const override { return kRecentStatusCount; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
   bool is_owner(NodeId orbital_node) const override {
@@ -74,14 +79,19 @@ class PublicationDriver final : private PublisherClient {
   GroundSurvey& survey_;
   const DecommissionList& decommissions_;
   ArchiveMonitor& monitor_;
-  CatalogIndexer& indexer_;
   StoredEntryTable<bool> predecessor_abandonments_{ledger_, RecordSection::kPredecessorAbandonment};
   std::unique_ptr<Publisher> publisher_;
+  CatalogIndexer indexer_;
+  LogRecovery recovery_;
   std::set<std::pair<Sha256Digest, TransferId>> failed_pushes_;
   LedgerScan supply_scan_{context_.loop, ledger_,
                           std::bind_front(&PublicationDriver::supply_failed_pushes, this)};
   LedgerScan ownership_scan_{context_.loop, ledger_,
                              std::bind_front(&PublicationDriver::update_publisher, this)};
+  LedgerScan release_scan_{context_.loop, ledger_, [this](CustodyEntry& entry) {
+                             if (entry.direction == Direction::kPush && has_outcome(entry.id))
+                               release_transfer(entry.id);
+                           }};
   LedgerScan loss_scan_{context_.loop, ledger_,
                         std::bind_front(&PublicationDriver::track_lost_predecessor, this)};
   LedgerScan status_scan_{context_.loop, ledger_,
