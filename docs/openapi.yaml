@@ -199,7 +199,7 @@ paths:
         default: *error
   /v1/archive/accept:
     post:
-      summary: Accept an archive node's store as the fleet's archive, although it is empty, foreign or restored.
+      summary: Continue an archive that has lost records, in a new epoch for the whole fleet.
       responses: {"200": {description: The `store`.}, default: *error}
   /v1/transfers/{id}/verify:
     parameters: *id_parameter

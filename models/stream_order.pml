@@ -17,7 +17,7 @@ byte after[CHAIN_COUNT + 1], ancestors[CHAIN_COUNT + 1];
 byte file_chain[FILE_COUNT + 1], predecessor[FILE_COUNT + 1];
 
 /* The log. A file's index ascends with its number within a chain, so the number serves as the index. */
-byte epoch[CHAIN_COUNT + 1], head, linked_chains = 1, excluded_chains, adopted_chains;
+byte ordinal[CHAIN_COUNT + 1], head, linked_chains = 1, excluded_chains, adopted_chains;
 byte cursor, passed_files, newest_visible_file;
 
 #define IS_UNDECIDED(chain) (chain <= running_chain && !CONTAINS(linked_chains | excluded_chains, chain))
@@ -25,7 +25,7 @@ byte cursor, passed_files, newest_visible_file;
 #define IS_AFTER_HEAD(chain) CONTAINS(after[chain], head)
 #define PROVEN_CHAINS (IS_AFTER_HEAD(1) * BIT(1) | IS_AFTER_HEAD(2) * BIT(2) | IS_AFTER_HEAD(3) * BIT(3))
 #define HAS_ENDED(chain) CONTAINS(after[1] | after[2] | after[3] | after[4], chain)
-#define POSITION(file) (epoch[file_chain[file]] * (FILE_COUNT + 1) + file)
+#define POSITION(file) (ordinal[file_chain[file]] * (FILE_COUNT + 1) + file)
 #define IS_LINKED(file) CONTAINS(linked_chains, file_chain[file])
 #define IS_DECIDED(file) \
   (CONTAINS(excluded_chains, file_chain[file]) || IS_LINKED(file) && POSITION(file) <= cursor)
@@ -43,7 +43,7 @@ inline start_process() {
 }
 
 inline link_chain(linked) {
-  epoch[linked] = epoch[head] + 1;
+  ordinal[linked] = ordinal[head] + 1;
   head = linked;
   linked_chains = linked_chains | BIT(linked)
 }

@@ -56,7 +56,8 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
 }
 
 void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name) {
-  index_log(catalog, store, node_name, {read_indexed_end(catalog, store, node_name), UINT64_MAX}, [](const TransferStatus&) {});
+  index_log(catalog, store, node_name, {read_indexed_end(catalog, store, node_name), UINT64_MAX},
+            [](const TransferStatus&) {});
 }
 
 std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query) {

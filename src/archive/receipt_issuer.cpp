@@ -52,6 +52,8 @@ void ReceiptIssuer::send_updates() {
   const std::uint64_t generation = monitor_.get_epoch() + 1;
   const std::vector<Receipt> unverified = registry_.list_unverified_receipts();
   std::erase_if(unanswered_reports_, [&](const auto& report) {
+    // A receipt of an earlier epoch is not compared, and counts again if a restore undoes this epoch.
+    if (report.second.front().position.epoch != monitor_.get_epoch()) return true;
     if (std::ranges::find_first_of(report.second, unverified) != report.second.end()) return false;
     router_.send_message(report.first,
                          ReceiptUpdate{.generation = generation, .verified_receipts = report.second});

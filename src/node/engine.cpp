@@ -153,27 +153,27 @@ class NodeEngine final : public Engine {
     const CustodyCounters& counters = agent_.context.counters;
     std::vector<NodeSummary> summaries = role_->list_summaries();
     summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
-    return {
-        .time = agent_.get_wall_time(),
-        .plan = agent_.context.plan,
-        .nodes = std::move(summaries),
-        .peer_problems = peer_problems_.list_problems(agent_.context.cluster.nodes.size()),
-        .out_of_service_nodes = list_out_of_service_nodes(),
-        .links = agent_.link->list_statuses(),
-        .rejected_packets = agent_.link->get_rejected_packet_counts(),
-        .counters = {{"stored_bytes", counters.stored_bytes},
-                     {"pushed_file_bytes", counters.pushed_file_bytes},
-                     {"pushed_payload_bytes", counters.pushed_payload_bytes},
-                     {"duplicate_bytes", counters.duplicate_bytes},
-                     {"repair_bytes", counters.repair_bytes},
-                     {"orbital_repair_bytes", counters.orbital_repair_bytes},
-                     {"evicted_bytes", counters.evicted_bytes},
-                     {"corrupt_bytes", counters.corrupt_bytes},
-                     {"rejected_fragments", counters.rejected_fragments},
-                     {"invalid_messages", counters.invalid_messages}},
-        .is_catching_up = role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
-        .store_error =
-            archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()).message : ""};
+    return {.time = agent_.get_wall_time(),
+            .plan = agent_.context.plan,
+            .nodes = std::move(summaries),
+            .peer_problems = peer_problems_.list_problems(agent_.context.cluster.nodes.size()),
+            .out_of_service_nodes = list_out_of_service_nodes(),
+            .links = agent_.link->list_statuses(),
+            .rejected_packets = agent_.link->get_rejected_packet_counts(),
+            .counters = {{"stored_bytes", counters.stored_bytes},
+                         {"pushed_file_bytes", counters.pushed_file_bytes},
+                         {"pushed_payload_bytes", counters.pushed_payload_bytes},
+                         {"duplicate_bytes", counters.duplicate_bytes},
+                         {"repair_bytes", counters.repair_bytes},
+                         {"orbital_repair_bytes", counters.orbital_repair_bytes},
+                         {"evicted_bytes", counters.evicted_bytes},
+                         {"corrupt_bytes", counters.corrupt_bytes},
+                         {"rejected_fragments", counters.rejected_fragments},
+                         {"invalid_messages", counters.invalid_messages}},
+            .is_catching_up =
+                role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
+            .store_error =
+                archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()).message : ""};
   }
 
  private:

@@ -28,13 +28,12 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
              std::bind_front(&GatewayRole::is_catalog_current, this)),
       spill_cleaner_(agent_.context, agent_.peers, catalog_, *archive.get_object_store(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
-      pulls_(
-          agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
-          sources_, shards_, command_log_,
-          [this](NodeId node, const BootId& boot_id) {
-            return chains_.is_history_known(node, boot_id) ? std::nullopt
-                                                           : std::optional(chains_.explain_wait(node));
-          }),
+      pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
+             sources_, shards_, command_log_,
+             [this](NodeId node, const BootId& boot_id) {
+               return chains_.is_history_known(node, boot_id) ? std::nullopt
+                                                              : std::optional(chains_.explain_wait(node));
+             }),
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,

@@ -36,9 +36,7 @@ class GatewayRole final : public TransferEndpoint {
                     ErrorCallback error_callback) override;
   std::vector<NodeSummary> list_summaries() const override;
   bool is_out_of_service(NodeId node) const override { return is_decommissioned(node); }
-  bool is_catching_up() const override {
-    return publication_.is_catching_up() || !pulls_.has_read_logs();
-  }
+  bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }

@@ -15,6 +15,8 @@
 namespace obt {
 namespace {
 
+constexpr Duration kArchiveIdPollInterval = 2s;
+
 FileDescriptor lock_data_directory(FileSystem& file_system, const NodeConfig& node) {
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
@@ -87,6 +89,20 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();
+  if (archive_) poll_archive_id();
+}
+
+// A gateway that was started before `obt archive format` continues once its cluster file has the id.
+void NodeRuntime::poll_archive_id() {
+  if (cluster_.archive.id) return;
+  const auto id = std::make_shared<std::optional<std::uint64_t>>();
+  loop_.submit_work(
+      WorkLane::kRequest, [this, id] { *id = load_cluster_config(options_.cluster_path).archive.id; },
+      [this, id](const std::optional<Error>&) {  // A file that is being edited may be invalid.
+        const std::lock_guard lock(configuration_mutex_);
+        cluster_.archive.id = *id;
+        loop_.schedule_callback(loop_.get_time() + kArchiveIdPollInterval, [this] { poll_archive_id(); });
+      });
 }
 
 NodeRuntime::~NodeRuntime() {

@@ -74,6 +74,7 @@ class NodeRuntime {
   void run_on_engine(const std::function<void(Engine&)>& operation);
 
  private:
+  void poll_archive_id();
   void handle_signal();
   void load_clock_offset();
   void reload_configuration();

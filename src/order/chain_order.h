@@ -10,7 +10,7 @@ namespace obt {
 enum class ChainVerdict {
   kLink,     // It becomes the head. Its header proves that it comes after the previous head.
   kAdopt,    // It becomes the head, but only a descendant, linked in the same record, has that proof.
-  kExclude,  // It has no epoch, and all of its pushes are superseded.
+  kExclude,  // It has no ordinal, and all of its pushes are superseded.
   kMaximum = kExclude,
 };
 
@@ -18,10 +18,10 @@ struct ChainDecision {
   ChainId chain{};
   ChainVerdict verdict = ChainVerdict::kLink;
   WallTime start_time;
-  std::uint64_t epoch = 0;  // Its index among the linked and adopted chains.
-  ChainId previous_head{};  // Restores that link if the store has lost its record.
+  std::uint64_t ordinal = 0;  // Its index among the linked and adopted chains.
+  ChainId previous_head{};    // Restores that link if the store has lost its record.
 
-  OBT_FIELDS(chain, verdict, start_time, epoch, previous_head)
+  OBT_FIELDS(chain, verdict, start_time, ordinal, previous_head)
 };
 
 enum class SurveyOutcome {
@@ -39,25 +39,25 @@ class ChainOrder {
   void suspect_loss(const ChainId& chain);
 
   const ChainDecision& get_head() const { return head_; }
-  std::optional<std::uint64_t> find_epoch(const ChainId& chain) const;
-  std::set<std::uint64_t> list_epochs() const;  // 1 to the head's, unless the log has lost records.
+  std::optional<std::uint64_t> find_ordinal(const ChainId& chain) const;
+  std::set<std::uint64_t> list_ordinals() const;  // 1 to the head's, unless the log has lost records.
   bool is_decided(const ChainId& chain) const { return chain == kInitialChain || decisions_.contains(chain); }
   bool has_verdict(const ChainId& chain, ChainVerdict verdict) const;
-  bool is_loss_suspected() const { return suspected_epoch_.has_value(); }
+  bool is_loss_suspected() const { return suspected_ordinal_.has_value(); }
   // Whether streams must wait for a complete survey before they enter the linked chain.
   bool awaits_survey(const ChainId& chain) const {
-    return suspected_epoch_ && find_epoch(chain) >= suspected_epoch_;
+    return suspected_ordinal_ && find_ordinal(chain) >= suspected_ordinal_;
   }
-  bool is_open(const ChainId& chain) const { return find_epoch(chain) && !awaits_survey(chain); }
+  bool is_open(const ChainId& chain) const { return find_ordinal(chain) && !awaits_survey(chain); }
 
  private:
   std::map<ChainId, ChainDecision> decisions_;
   ChainDecision head_;
-  std::uint64_t surveyed_epoch_ = 0;              // The head's at the last complete survey.
-  std::optional<std::uint64_t> suspected_epoch_;  // The first later one that may follow a disk loss.
+  std::uint64_t surveyed_ordinal_ = 0;              // The head's at the last complete survey.
+  std::optional<std::uint64_t> suspected_ordinal_;  // The first later one that may follow a disk loss.
 
  public:
-  OBT_FIELDS(decisions_, head_, surveyed_epoch_, suspected_epoch_)
+  OBT_FIELDS(decisions_, head_, surveyed_ordinal_, suspected_ordinal_)
 };
 
 }  // namespace obt

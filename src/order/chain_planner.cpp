@@ -52,16 +52,16 @@ bool ChainPlanner::add_forgotten_ancestors() {
   return add_lineage(disk_history_, LineageSource::kReport);
 }
 
-// If older records have expired, the disk's undecided chains before a linked one get the epochs that no chain
-// has.
-std::vector<ChainDecision> ChainPlanner::restore_lost_epochs() const {
+// If older records have expired, the disk's undecided chains before a linked one get the ordinals that no
+// chain has.
+std::vector<ChainDecision> ChainPlanner::restore_lost_ordinals() const {
   std::vector<ChainDecision> decisions;
-  std::uint64_t epoch = 0;
+  std::uint64_t ordinal = 0;
   for (const ChainHeader& header : std::views::reverse(disk_history_)) {
     if (order_.is_decided(header.chain)) {
-      epoch = order_.find_epoch(header.chain).value_or(epoch);
-    } else if (epoch > 1 && !order_.list_epochs().contains(epoch - 1)) {
-      decisions.push_back({.chain = header.chain, .epoch = --epoch});
+      ordinal = order_.find_ordinal(header.chain).value_or(ordinal);
+    } else if (ordinal > 1 && !order_.list_ordinals().contains(ordinal - 1)) {
+      decisions.push_back({.chain = header.chain, .ordinal = --ordinal});
     }
   }
   return decisions;
@@ -106,15 +106,15 @@ bool ChainPlanner::has_sign_of_loss(std::uint64_t head_push_count) const {
 }
 
 std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) const {
-  if (std::vector<ChainDecision> restored = restore_lost_epochs(); !restored.empty()) return restored;
+  if (std::vector<ChainDecision> restored = restore_lost_ordinals(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
   if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
   ChainOrder order = order_;
   std::vector<ChainDecision> decisions;
   const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict) {
-    const std::uint64_t epoch = verdict == ChainVerdict::kExclude ? 0 : order.get_head().epoch + 1;
+    const std::uint64_t ordinal = verdict == ChainVerdict::kExclude ? 0 : order.get_head().ordinal + 1;
     decisions.push_back(
-        {statement.header.chain, verdict, statement.header.start_time, epoch, order.get_head().chain});
+        {statement.header.chain, verdict, statement.header.start_time, ordinal, order.get_head().chain});
     order.apply_decision(decisions.back());
   };
   while (const Statement* next = select_next_link(order, newest)) {
@@ -127,8 +127,8 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
       decide_chain(**ancestor, ancestor < last_vetoed.base() ? ChainVerdict::kExclude : ChainVerdict::kAdopt);
     decide_chain(*next, ChainVerdict::kLink);
   }
-  // A remaining chain may have had a lost epoch, which only the node's report can tell.
-  if (disk_history_.empty() && !has_node_ended && order.list_epochs().size() < order.get_head().epoch)
+  // A remaining chain may have had a lost ordinal, which only the node's report can tell.
+  if (disk_history_.empty() && !has_node_ended && order.list_ordinals().size() < order.get_head().ordinal)
     return decisions;
   for (const Statement* statement : list_undecided(order)) decide_chain(*statement, ChainVerdict::kExclude);
   return decisions;

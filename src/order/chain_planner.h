@@ -45,7 +45,7 @@ class ChainPlanner {
 
   Statements list_undecided(const ChainOrder& order) const;
   Statements list_undecided_ancestors(const ChainOrder& order, const Statement& statement) const;
-  std::vector<ChainDecision> restore_lost_epochs() const;
+  std::vector<ChainDecision> restore_lost_ordinals() const;
   const Statement* find_newest() const;
   const Statement* select_next_link(const ChainOrder& order, const Statement* newest) const;
 

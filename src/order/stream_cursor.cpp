@@ -14,21 +14,21 @@ bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& oth
   if (chains.has_verdict(other.chain, ChainVerdict::kExclude)) return true;
   if (other.chain == position.chain) return other.index <= position.index;
   // After a loss of records, the cursor's chain may have been linked after the cursor entered it.
-  const std::uint64_t current_epoch = std::max(epoch, chains.find_epoch(position.chain).value_or(0));
-  return chains.find_epoch(other.chain).value_or(current_epoch) < current_epoch;
+  const std::uint64_t current_ordinal = std::max(ordinal, chains.find_ordinal(position.chain).value_or(0));
+  return chains.find_ordinal(other.chain).value_or(current_ordinal) < current_ordinal;
 }
 
 Obstacle StreamCursor::find_obstacle(const ChainOrder& chains, const StreamEntry& entry) const {
   OBT_CHECK(entry.position);
-  const std::optional<std::uint64_t> entry_epoch = chains.find_epoch(entry.position.chain);
-  if (!entry_epoch) return {ObstacleKind::kUnlinkedChain};
+  const std::optional<std::uint64_t> entry_ordinal = chains.find_ordinal(entry.position.chain);
+  if (!entry_ordinal) return {ObstacleKind::kUnlinkedChain};
   if (position == entry.get_previous_index()) return {};
 
   const ChainPosition predecessor = entry.get_predecessor();
   if (predecessor.chain != kInitialChain && !has_passed(chains, predecessor))
     return {ObstacleKind::kMissingManifest, entry.predecessor_id, predecessor};
   for (const ChainEnd& end : chain_ends) {
-    if (chains.find_epoch(end.position.chain) < entry_epoch && !has_passed(chains, end.position))
+    if (chains.find_ordinal(end.position.chain) < entry_ordinal && !has_passed(chains, end.position))
       return {ObstacleKind::kMissingManifest, end.id, end.position};
   }
   return {chains.awaits_survey(entry.position.chain) ? ObstacleKind::kSurvey : ObstacleKind::kNone};
@@ -56,7 +56,7 @@ void StreamCursor::move_to(const ChainOrder& chains, const StreamEntry& entry, s
   if (entry.position.chain == kInitialChain) return;
   position = entry.position;
   // The chain is not linked if the store has lost that record. The head may then be newer.
-  epoch = chains.find_epoch(position.chain).value_or(chains.get_head().epoch);
+  ordinal = chains.find_ordinal(position.chain).value_or(chains.get_head().ordinal);
   std::erase_if(chain_ends, [&](const ChainEnd& end) { return has_passed(chains, end.position); });
 }
 

@@ -47,7 +47,7 @@ struct StreamCursor {
   std::uint64_t last_sequence = 0;
   std::optional<TransferId> last_id;
   ChainPosition position;
-  std::uint64_t epoch = 0;           // Every chain with a lower epoch has been passed.
+  std::uint64_t ordinal = 0;         // Every chain with a lower ordinal has been passed.
   ChainPosition abandoned_through;   // An operator abandoned the undecided pushes of this chain up to here.
   std::vector<ChainEnd> chain_ends;  // The cursor stops at each of these.
   std::uint64_t reserved_count = 0;  // The last sequence numbers belong to files whose records are lost.
@@ -63,7 +63,7 @@ struct StreamCursor {
   // Moves to just before `entry`, whatever precedes it.
   void skip_to(const ChainOrder& chains, const StreamEntry& entry);
 
-  OBT_FIELDS(last_sequence, last_id, position, epoch, abandoned_through, chain_ends, reserved_count)
+  OBT_FIELDS(last_sequence, last_id, position, ordinal, abandoned_through, chain_ends, reserved_count)
   OBT_VERSION_1_FIELDS(last_sequence, last_id, kRetiredField<TransferId>,
                        kRetiredField<std::optional<TransferId>>)
 };

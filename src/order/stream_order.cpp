@@ -112,9 +112,9 @@ bool StreamOrder::is_before(const TransferId& id, const TransferId& later_id) co
   if (!entries_.contains(id) || !entries_.contains(later_id)) return false;
   const ChainPosition& position = entries_.at(id).position;
   const ChainPosition& later_position = entries_.at(later_id).position;
-  const std::optional<std::uint64_t> epoch = chains_.find_epoch(position.chain);
-  return epoch && std::pair(epoch, position.index) <
-                      std::pair(chains_.find_epoch(later_position.chain), later_position.index);
+  const std::optional<std::uint64_t> ordinal = chains_.find_ordinal(position.chain);
+  return ordinal && std::pair(ordinal, position.index) <
+                        std::pair(chains_.find_ordinal(later_position.chain), later_position.index);
 }
 
 std::optional<ChainId> StreamOrder::find_chain_after_loss() const {
@@ -142,12 +142,12 @@ std::vector<ChainEnd> StreamOrder::list_chain_ends() const {
 }
 
 std::vector<const StreamOrder::RankedIds*> StreamOrder::list_linked_chains() const {
-  std::map<std::uint64_t, const RankedIds*> chains_by_epoch;
+  std::map<std::uint64_t, const RankedIds*> chains_by_ordinal;
   for (const auto& [chain, pushes] : pending_chains_) {
-    if (const std::optional<std::uint64_t> epoch = chains_.find_epoch(chain))
-      chains_by_epoch[*epoch] = &pushes;
+    if (const std::optional<std::uint64_t> ordinal = chains_.find_ordinal(chain))
+      chains_by_ordinal[*ordinal] = &pushes;
   }
-  const auto chains = std::views::values(chains_by_epoch);
+  const auto chains = std::views::values(chains_by_ordinal);
   return {chains.begin(), chains.end()};
 }
 
@@ -159,7 +159,7 @@ std::vector<TransferId> StreamOrder::list_successors(const TransferId& id) const
 }
 
 bool StreamOrder::awaits_version_1_predecessor(const StreamCursor& cursor, const StreamEntry& entry) const {
-  return entry.predecessor_id && entry.get_predecessor().chain == kInitialChain && cursor.epoch == 0 &&
+  return entry.predecessor_id && entry.get_predecessor().chain == kInitialChain && cursor.ordinal == 0 &&
          entry.predecessor_id != cursor.last_id && !has_outcome_(*entry.predecessor_id);
 }
 
@@ -168,7 +168,7 @@ bool StreamOrder::is_root_superseded(const StreamCursor& cursor, const StreamEnt
   if (added_pull_count_ > 0) return false;
   const bool is_other_branch = cursor.last_id && entry.predecessor_id != cursor.last_id &&
                                !awaits_version_1_predecessor(cursor, entry);
-  return cursor.epoch > 0 || (is_other_branch && entry.id.creation_ms <= cursor.last_id->creation_ms);
+  return cursor.ordinal > 0 || (is_other_branch && entry.id.creation_ms <= cursor.last_id->creation_ms);
 }
 
 }  // namespace obt

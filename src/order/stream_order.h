@@ -1,6 +1,6 @@
 // The order in which one stream's pending transfers receive their sequence numbers. No I/O.
 //
-// Pushes go by epoch and index. Transfers without a position precede them: pushes of format version 1, each
+// Pushes go by ordinal and index. Transfers without a position precede them: pushes of format version 1, each
 // after its predecessor, and an inbox's pulls, in the order in which they were added.
 #pragma once
 
@@ -49,7 +49,7 @@ class StreamOrder {
   };
 
   bool visit_unchained(StreamCursor& cursor, const Visitor& visitor) const;
-  std::vector<const RankedIds*> list_linked_chains() const;  // By epoch.
+  std::vector<const RankedIds*> list_linked_chains() const;  // By ordinal.
   std::vector<TransferId> list_successors(const TransferId& id) const;
   bool awaits_version_1_predecessor(const StreamCursor& cursor, const StreamEntry& entry) const;
   bool is_root_superseded(const StreamCursor& cursor, const StreamEntry& entry) const;

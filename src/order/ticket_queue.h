@@ -19,7 +19,7 @@ class TicketQueue {
   void remove_ticket(const TransferId& id);
   // Removes and returns the pull whose turn has come. A ticket that the queue has already passed stops it,
   // until the archive reports that pull's outcome or gives it a higher number.
-  // A restored store repeats numbers, so is_dequeued must also hold for the pull that the ticket follows.
+  // An unnoticed restore repeats numbers, so is_dequeued must also hold for the pull that the ticket follows.
   std::optional<TransferId> take_next_pull(const PullPredicate& is_dequeued);
 
   bool contains(const TransferId& id) const { return tickets_.contains(id); }

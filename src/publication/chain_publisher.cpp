@@ -26,7 +26,7 @@ std::optional<ChainUpdate> ChainPublisher::propose_update() {
     return std::nullopt;
   }
   ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
-  const bool has_link = std::ranges::any_of(update.decisions, &ChainDecision::epoch);
+  const bool has_link = std::ranges::any_of(update.decisions, &ChainDecision::ordinal);
   if (!has_link && !update.decisions.empty()) return update;  // No survey can change these exclusions.
 
   if (!survey_ || is_survey_outdated_) head_push_count_ = count_head_pushes();

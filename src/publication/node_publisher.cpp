@@ -317,9 +317,10 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
 void NodePublisher::apply_chain_update(const ChainUpdate& update) {
   for (const ChainDecision& decision : update.decisions) {
     node_.chains.apply_decision(decision);
-    spdlog::info("event=chain_decided orbital_node={} chain={} epoch={} is_adopted={} is_survey_complete={}",
-                 node_.name, format_hex(decision.chain), decision.epoch,
-                 decision.verdict == ChainVerdict::kAdopt, update.survey == SurveyOutcome::kComplete);
+    spdlog::info(
+        "event=chain_decided orbital_node={} chain={} ordinal={} is_adopted={} is_survey_complete={}",
+        node_.name, format_hex(decision.chain), decision.ordinal, decision.verdict == ChainVerdict::kAdopt,
+        update.survey == SurveyOutcome::kComplete);
   }
   node_.chains.apply_survey(update.survey);
   chain_publisher_.restart_planning();

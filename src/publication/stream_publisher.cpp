@@ -115,10 +115,14 @@ Obstacle StreamPublisher::find_obstacle(const TransferId& id) const {
        count < kMaximumSkippedObstacles && obstacle.id && logged_abandonments_.contains(*obstacle.id);
        ++count)
     obstacle = order_.find_obstacle(*obstacle.id);
-  if (!obstacle.id || !logged_abandonments_.contains(*obstacle.id)) return obstacle;
+  // A push that was abandoned before its stream was known is logged only once it is the first of the stream.
+  if (!obstacle.id ||
+      !(logged_abandonments_.contains(*obstacle.id) || context_.client.has_outcome(*obstacle.id)))
+    return obstacle;
   const TransferId& first_id = order_.find_first()->id;
-  return logged_abandonments_.contains(first_id) ? order_.find_obstacle(first_id)
-                                                 : Obstacle{ObstacleKind::kPredecessor, first_id};
+  return first_id == id || logged_abandonments_.contains(first_id)
+             ? order_.find_obstacle(first_id)
+             : Obstacle{ObstacleKind::kPredecessor, first_id};
 }
 
 std::optional<MissingPush> StreamPublisher::find_missing_push() const {
@@ -207,9 +211,16 @@ void StreamPublisher::report_obstacle() {
   });
 }
 
+// An adopted chain may be older than the chains before it, unless they are of its own disk.
 bool StreamPublisher::precedes_released_push(const TransferId& id) const {
-  return std::ranges::any_of(released_ids_,
-                             [&](const TransferId& later) { return order_.is_before(id, later); });
+  return std::ranges::any_of(released_ids_, [&](const TransferId& released_id) {
+    const Manifest& released = get_manifest(released_id);
+    const ChainPosition& position = get_manifest(id).position;
+    return order_.is_before(id, released_id) &&
+           (!node_.chains.has_verdict(released.position.chain, ChainVerdict::kAdopt) || !position ||
+            position.chain == released.position.chain || position.chain == released.base.chain ||
+            std::ranges::count(list_named_chains(released.lineage), position.chain) > 0);
+  });
 }
 
 bool StreamPublisher::is_to_be_abandoned(const TransferId& id) const {
@@ -227,7 +238,7 @@ std::optional<Candidate> StreamPublisher::skip_missing_pushes() {
     return skip_missing_pushes();
   }
   const ObstacleKind obstacle = order_.find_obstacle(first->id).kind;
-  if (!first->position || !node_.chains.find_epoch(first->position.chain) ||
+  if (!first->position || !node_.chains.find_ordinal(first->position.chain) ||
       (obstacle != ObstacleKind::kMissingManifest && obstacle != ObstacleKind::kSurvey))
     return std::nullopt;
   return Candidate{{first->id}, DecisionKind::kSkip};

@@ -63,6 +63,8 @@ class Catalog {
   // Returns durable events only. Throws kInvalidArgument for a cursor that follows other events than here.
   std::vector<CatalogEvent> wait_for_events(std::uint64_t after_cursor, std::size_t limit,
                                             Duration timeout) const;
+  // The newest that are not abandoned, of one node or of all.
+  std::vector<TransferStatus> list_missing_files(std::size_t limit, const std::string& node_name = "") const;
   // See CatalogDatabase.
   std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
   std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,

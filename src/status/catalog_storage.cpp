@@ -282,6 +282,17 @@ std::uint64_t Catalog::get_missing_count() const {
   return written_counts_.by_state[TransferState::kFailed];
 }
 
+std::vector<TransferStatus> Catalog::list_missing_files(std::size_t limit,
+                                                        const std::string& node_name) const {
+  std::vector<TransferStatus> files;
+  run_on_current_database([&](CatalogDatabase& database) {
+    files =
+        database.list_statuses({.node_name = node_name, .states = {TransferState::kFailed}, .limit = limit});
+  });
+  for (TransferStatus& file : files) complete_status(file);
+  return files;
+}
+
 std::uint64_t Catalog::read_position(const std::string& source) const {
   std::uint64_t position = 0;
   run_on_database([&](CatalogDatabase& database) { position = database.read_position(source); });

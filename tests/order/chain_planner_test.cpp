@@ -53,7 +53,7 @@ TEST_F(ChainPlannerTest, RestartsNeedNoRoundTrip) {
   add_push({make_header(1), make_header(2), make_header(3)});
   EXPECT_FALSE(planner.has_sign_of_loss());
   EXPECT_THAT(log_decisions(), ElementsAre("link 2", "link 3"));
-  EXPECT_EQ(order.find_epoch({3}), 3);
+  EXPECT_EQ(order.find_ordinal({3}), 3);
 }
 
 TEST_F(ChainPlannerTest, DiskThatLacksPushesOfTheHeadIsASignOfLoss) {
@@ -68,7 +68,7 @@ TEST_F(ChainPlannerTest, LinkRestoresThePreviousOneIfItsRecordHasExpired) {
   add_push({make_header(1), make_header(2)});
   ChainOrder reread_order;
   reread_order.apply_decision(planner.plan_decisions(/*has_node_ended=*/false).at(0));
-  EXPECT_EQ(reread_order.find_epoch({1}), 1);
+  EXPECT_EQ(reread_order.find_ordinal({1}), 1);
 }
 
 TEST_F(ChainPlannerTest, WipedNodeIsLinkedOnceItHasHeardOfTheHead) {

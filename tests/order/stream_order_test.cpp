@@ -26,7 +26,7 @@ class StreamOrderTest : public testing::Test {
  protected:
   void link_chains(std::uint8_t count) {
     for (std::uint8_t number = 1; number <= count; ++number)
-      chains.apply_decision({.chain = {number}, .epoch = number});
+      chains.apply_decision({.chain = {number}, .ordinal = number});
   }
   void add_push(std::uint64_t number, std::uint64_t predecessor_number) {
     order.add_transfer(manifests[{number, 0}] = make_push(number, predecessor_number));

@@ -77,5 +77,16 @@ TEST_F(LogSnapshotTest, ReadsEveryBatchIfTheSnapshotsAreMissingOrCorrupt) {
   EXPECT_EQ(gateway->outcomes.size(), kFileCount + 3);
 }
 
+TEST_F(LogSnapshotTest, ContinuesAfterTheBatchesBehindASnapshotExpire) {
+  for (std::uint64_t index = 0; index < kSnapshotInterval + 10; ++index) {
+    for (const char* kind : {"intent", "commit", "snapshot"})
+      disk.remove_path(fmt::format("/archive/records/sat/{:012}.{}", index, kind));
+  }
+  const auto gateway = start_process(kSecondGateway);
+  for (const std::uint64_t number : {3, 5}) gateway->deliver_transfer(make_idle_transfer(number));
+  scheduler.run_for(2s);
+  EXPECT_EQ(gateway->outcomes.at({5, 0}).sequence, 5U);
+}
+
 }  // namespace
 }  // namespace obt

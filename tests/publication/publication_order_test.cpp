@@ -1,6 +1,7 @@
 // Abandonment, disk losses, and manifests that are older than the client's history.
 #include <gmock/gmock.h>
 
+#include "core/file_operations.h"
 #include "publication/simulated_machine.h"
 
 namespace obt {
@@ -164,6 +165,57 @@ TEST_F(PublicationOrderTest, LogsAMissingPushThatTheClientAbandonedByItself) {
   gateway->publisher->request_abandonment(missing.manifest.id);
   scheduler.run_for(1s);
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000002"));
+}
+
+TEST_F(PublicationOrderTest, ObstacleIsNeverAPushThatTheClientAbandonedByItself) {
+  gateway->publisher->add_manifest(make_transfer(1, 0).manifest);
+  deliver_transfers({make_transfer(4, 3)});
+  EXPECT_EQ(gateway->publisher->find_obstacle({4, 0}).id, TransferId(3, 0));
+  gateway->outcomes[{3, 0}].state = TransferState::kAbandoned;
+  EXPECT_EQ(gateway->publisher->find_obstacle({4, 0}).id, TransferId(1, 0));
+}
+
+// The disk of push 1 is wiped, and returns after the second process has accepted push 10.
+TEST_F(PublicationOrderTest, AbandoningPredecessorsSparesANewerChainThatAnAdoptionPutsFirst) {
+  TestTransfer newer = make_push_after_wipe(10, 1);
+  newer.manifest.lineage = {{{2}}};
+  gateway->publisher->add_manifest(newer.manifest);
+  scheduler.run_for(1s);
+  deliver_transfers({make_transfer(1, 0)});
+  gateway->publisher->abandon_predecessors({1, 0});
+  gateway->publisher->get_node(kOrbitalNode).exchange_lineage({{kFirstChain}, {{3}, {ChainId{2}}}});
+  scheduler.run_for(1s);
+  EXPECT_THAT(gateway->outcomes, IsEmpty());
+  deliver_transfers({newer});
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(10, 1));
+}
+
+// Batch 1 has the files 1 to 3.
+TEST_F(PublicationOrderTest, RebuildsADamagedCommitOnlyIfItsLastFileProvesIt) {
+  const Path commit_path = "/archive/records/sat/000000000001.commit";
+  for (const std::uint64_t number : {1, 2, 3}) gateway->write_payload(make_transfer(number, number - 1));
+  scheduler.run_for(1s);
+  gateway->loop.set_maximum_work_delay(0s);
+  for (const std::uint64_t number : {1, 2, 3})
+    gateway->publisher->add_manifest(make_transfer(number, number - 1).manifest);
+  scheduler.run_for(1s);
+  ASSERT_EQ(list_names("/archive/records/sat").size(), 4);
+  const Bytes commit = read_whole_file(disk, commit_path);
+  const auto last_file = disk.take_snapshot("/archive/objects/sat/s/00000003");
+  for (const char* sequence : {"00000001", "00000003"})
+    disk.remove_path(Path("/archive/objects/sat/s") / sequence);
+  disk.flip_bit(commit_path, 20);
+  const Bytes damaged_commit = read_whole_file(disk, commit_path);
+
+  gateway = start_process(kSecondGateway);
+  deliver_transfers({make_transfer(4, 3)});
+  EXPECT_THAT(gateway->outcomes, IsEmpty());
+  EXPECT_EQ(read_whole_file(disk, commit_path), damaged_commit);
+
+  disk.restore_snapshot(last_file, "/archive/objects/sat/s/00000003");
+  scheduler.run_for(5s);
+  EXPECT_THAT(gateway->list_visible_numbers(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(read_whole_file(disk, commit_path), commit);
 }
 
 TEST_F(PublicationOrderTest, IgnoresTheOrderOfIds) {

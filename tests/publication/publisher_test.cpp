@@ -212,7 +212,7 @@ TEST_P(PublisherTest, BacklogDelaysNeitherAnotherStreamNorAnAbandonment) {
   const auto store = open_gateway("second")->get_object_store();
   store->create_record(
       "records/sat/000000000000.commit",
-      encode_record(CommitRecord{.chain_update = ChainUpdate{{{.chain = kFirstChain, .epoch = 1}}}}));
+      encode_record(CommitRecord{.chain_update = ChainUpdate{{{.chain = kFirstChain, .ordinal = 1}}}}));
   store->create_record("records/sat/000000000001.intent", encode_record(IntentRecord{kSecondGateway}));
   const auto gateway = start_gateway();
   for (std::uint64_t number = 1; number <= kBacklogCount; ++number)

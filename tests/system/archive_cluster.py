@@ -56,9 +56,12 @@ class ArchiveCluster:
         run_obt("keygen", "--cluster", self.cluster_file)
         self.format_store()
 
+    def remove_archive_id(self):
+        self.cluster_file.write_text(re.sub(r'id = "\w+"\n', "", self.cluster_file.read_text()))
+
     def format_store(self):
         """Makes the store the fleet's archive, whatever the cluster file names."""
-        self.cluster_file.write_text(re.sub(r'id = "\w+"\n', "", self.cluster_file.read_text()))
+        self.remove_archive_id()
         run_obt("archive", "format", "--cluster", self.cluster_file)
 
     def accept_rollback(self):

@@ -127,6 +127,7 @@ def test_node_resends_a_base_that_a_restored_store_lacks(fleet, tmp_path):
     remove_path(fleet.store)
     copy_path(tmp_path / "backup", fleet.store)
     fleet.start_nodes("gs-01", "archive-1")
+    fleet.accept_rollback()
     assert fleet.wait_for_file(transfer)["sequence"] == 2
     assert_archive_has(fleet, transfer, path)
 
@@ -142,6 +143,7 @@ def test_nodes_base_restores_the_newest_checkpoint_that_a_restored_store_lacks(f
     remove_path(fleet.store)
     copy_path(tmp_path / "backup", fleet.store)
     fleet.start_nodes("archive-1")
+    fleet.accept_rollback()
     wait_until((fleet.store / "objects/sat-01/checkpoints/00000002" / path.name).exists)
     for node in ("archive-1", "sat-01"):
         wait_until(lambda node=node: fleet.get_status(transfer, node).get("state") == "visible")

@@ -7,7 +7,14 @@ import pytest
 from lab_support import REPOSITORY
 
 MODEL_DIRECTORY = REPOSITORY / "models"
-MODELS = ("stream_order.pml", "tickets.pml", "publication.pml", "two_copies.pml", "delta_bases.pml")
+MODELS = (
+    "stream_order.pml",
+    "tickets.pml",
+    "publication.pml",
+    "restore.pml",
+    "two_copies.pml",
+    "delta_bases.pml",
+)
 GUARDS = [
     (model, guard)
     for model in MODELS

@@ -137,3 +137,18 @@ def test_pull_is_reported_lost_after_a_restore_of_its_node_and_the_store(cluster
     cluster.start_nodes(*nodes)
     cluster.accept_rollback()
     wait_until(lambda: cluster.get_status(pull).get("reason_code") == "lost_with_disk")
+
+
+def test_gateway_waits_for_the_format_of_a_new_store(cluster):
+    for node in cluster.nodes:
+        cluster.wipe_node(node)
+    remove_path(cluster.store)
+    cluster.remove_archive_id()
+    cluster.start_nodes(*cluster.nodes)
+    transfer = cluster.submit_file("a")
+    wait_for_store_reason(cluster, transfer, "has no archive id")
+    assert not cluster.store.exists()
+    archive_id = cluster.run_json("archive-1", "archive", "format")["id"]
+    assert cluster.run_json("archive-1", "archive", "format")["id"] == archive_id
+    assert cluster.cluster_file.read_text().count(archive_id) == 1
+    assert cluster.wait_for_file(transfer)["sequence"] == 1

@@ -185,3 +185,36 @@ def test_missing_file_is_recovered_from_the_copy_that_its_node_still_holds(clust
     assert cluster.publish_file("c")["sequence"] == 3
     wait_for_state(cluster, transfer, "recovered")
     assert cluster.run_command("archive-1", "get", transfer["id"], "-").stdout == "b"
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_loss_is_detected_again_after_an_accepted_gap(cluster):
+    for name in "ab":
+        cluster.publish_file(name)
+    cluster.wipe_node("archive-1")
+    for path in cluster.store.glob("records/sat-01/*0[01].*"):
+        path.unlink()
+    cluster.start_nodes("archive-1")
+    cluster.accept_rollback()
+    cluster.publish_file("c")
+    for path in sorted(cluster.store.glob("records/sat-01/*"))[-2:]:
+        path.unlink()
+    cluster.accept_rollback()
+    assert cluster.publish_file("d")["sequence"] == 4
+    assert cluster.list_files() == dict(enumerate("abcd", 1))
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_decommission_ends_the_wait_for_a_nodes_report(cluster):
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    transfer = cluster.submit_file("b")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01", "gs-01")
+    cluster.start_nodes("archive-1")
+    cluster.run_command("archive-1", "archive", "accept")
+    cluster.start_nodes("gs-01")
+    wait_until(lambda: "to report which files" in cluster.get_status(transfer).get("reason", ""))
+    cluster.run_command("archive-1", "decommission", "sat-01")
+    assert cluster.run_json("archive-1", "wait", transfer["id"], "--timeout", 60)["sequence"] == 2
+    wait_until(lambda: not cluster.list_problem_kinds() & RESTORE_PROBLEMS)

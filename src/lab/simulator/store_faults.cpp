@@ -73,8 +73,7 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
     context_.observation.has_store_loss = true;
     publications_.mark_lost_files();
     mark_lost_transfers(fault);
-  } else if (disk_.get_status(root_ /
-                              "identity/positions")) {  // A fleet that has never used its store is new.
+  } else {
     spdlog::info("FAULT the store is unmounted for duration={:.3f}", to_seconds(fault.duration));
     snapshot_ = disk_.take_snapshot(root_);
     disk_.restore_snapshot(nullptr, root_);

@@ -24,22 +24,18 @@ RecoveredFiles::RecoveredFiles(NodeContext& context, std::shared_ptr<ObjectStore
   schedule_listing();
 }
 
-void RecoveredFiles::schedule_listing() { listing_timer_.arm_after(kListingDelay); }
+void RecoveredFiles::schedule_listing() { listing_job_.schedule_attempt(kListingDelay); }
 
-void RecoveredFiles::list_files() {
-  if (std::exchange(is_listing_, true)) return schedule_listing();
+JobAttempt RecoveredFiles::prepare_listing() {
   const auto keys = std::make_shared<std::vector<std::string>>();
-  context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, keys] {
-        append_keys(*store_, kRecoveredKey, kKeyDepth, *keys);
-        std::ranges::sort(*keys);
-      },
-      [this, keys](const std::optional<Error>& error) {
-        is_listing_ = false;
-        if (!error) report_files(*keys);
-        if (error || !keys_.empty()) listing_timer_.arm_after(kListingInterval);
-      });
+  return {[this, keys] {
+            append_keys(*store_, kRecoveredKey, kKeyDepth, *keys);
+            std::ranges::sort(*keys);
+          },
+          [this, keys] {
+            report_files(*keys);
+            if (!keys_.empty()) listing_job_.schedule_attempt(kListingInterval);
+          }};
 }
 
 void RecoveredFiles::report_files(const std::vector<std::string>& keys) {

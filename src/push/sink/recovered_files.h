@@ -1,6 +1,7 @@
 // Lists each file below recovered/ as a problem, until an operator deletes it.
 #pragma once
 
+#include "core/retried_job.h"
 #include "messaging/node_context.h"
 #include "object_store/object_store.h"
 
@@ -13,14 +14,16 @@ class RecoveredFiles {
   void schedule_listing();  // Call it when a push has been recovered.
 
  private:
-  void list_files();
+  JobAttempt prepare_listing();
   void report_files(const std::vector<std::string>& keys);
 
   NodeContext& context_;
   std::shared_ptr<ObjectStore> store_;
   std::vector<std::string> keys_;  // Sorted.
-  bool is_listing_ = false;
-  Timer listing_timer_{context_.loop, [this] { list_files(); }};
+  RetriedJob listing_job_{
+      context_.loop, context_.problems, {.subject = kRecoveredKey, .action = "list recovered/"}, [this] {
+        return prepare_listing();
+      }};
 };
 
 }  // namespace obt
