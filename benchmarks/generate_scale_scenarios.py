@@ -3,6 +3,8 @@
 
 import argparse
 import collections
+import random
+import re
 import subprocess
 from pathlib import Path
 
@@ -13,6 +15,7 @@ COMMON_OPTIONS = "--file-size-scale 0.5"
 # Submissions end at 72 s. The passes after that let every push finish.
 FLEET_OPTIONS = "--duration 240s --submission-fraction 0.3 --bandwidth-scale 0.1"
 SCALING_OPTIONS = "--duration 30s --submission-fraction 0.6 --bandwidth-scale 0.02"
+LARGEST_OPTIONS = f"{SCALING_OPTIONS} --orbital-count 1024 --station-count 128 --archive-count 8"
 
 
 def generate_fleet(directory: Path, options: str) -> Path:
@@ -52,6 +55,22 @@ def destroy_machines(directory: Path) -> None:
         capacities[row["station"]] += (float(row["end"]) - float(row["start"])) * float(row["downlink_mbps"])
     station = max(capacities, key=lambda name: capacities[name])
     write_lines(directory / "events.csv", ["time,action,target", f"40,wipe,{station}", "40,wipe,archive-1"])
+
+
+def add_ground_faults(directory: Path, ground_protocol: str) -> None:
+    """Sets backhaul delays of 10 to 130 ms, kills a quarter of the ground nodes, and partitions 16 stations."""
+    generator = random.Random(1)
+    settings = directory / "scenario.toml"
+    text = re.sub(r"backhaul_delay_ms = .*\n", "", settings.read_text())
+    text = re.sub('role = "station"', lambda match: f"{match[0]}\nbackhaul_delay_ms = {generator.randint(10, 130)}", text)
+    write_lines(settings, [f'ground_protocol = "{ground_protocol}"', text])
+    stations, gateways = (re.findall(f'name = "(.*)"\nrole = "{role}"', text) for role in ("station", "archive"))
+    generator.shuffle(stations)
+    events = [(10.0, f"partition,{name},12") for name in stations[-16:]]
+    for names in (stations, gateways):
+        events += [(generator.uniform(3, 26), f"kill,{name},2") for name in names[: len(names) // 4]]
+    rows = [f"{time:.1f},{event}" for time, event in sorted(events)]
+    write_lines(directory / "events.csv", ["time,action,target,duration_s", *rows])
 
 
 def write_busy_station(directory: Path, contact_count: int) -> None:
@@ -96,9 +115,9 @@ def main() -> None:
     isolate_links(generate_fleet(root / "fleet_isolated_links", FLEET_OPTIONS))
     destroy_machines(generate_fleet(root / "fleet_destroyed", f"{FLEET_OPTIONS} --push-load 2"))
     generate_fleet(root / "scaling_48", SCALING_OPTIONS)
-    generate_fleet(
-        root / "scaling_1024", f"{SCALING_OPTIONS} --orbital-count 1024 --station-count 128 --archive-count 8"
-    )
+    generate_fleet(root / "scaling_1024", LARGEST_OPTIONS)
+    for protocol in ("tcp", "compact"):
+        add_ground_faults(generate_fleet(root / f"faults_1024_{protocol}", LARGEST_OPTIONS), protocol)
     write_takeover(root / "gateway_takeover")
     write_busy_station(root / "station_100_contacts", 100)
     write_busy_station(root / "station_400_contacts", 400)

@@ -53,6 +53,8 @@ struct Endpoint {
 
 }  // namespace
 
+void raise_emulator_priority() { setpriority(PRIO_PROCESS, gettid(), kThreadNiceness); }
+
 struct Emulator::Network {
   Duration get_time() const { return std::chrono::steady_clock::now() - origin.load(); }
 
@@ -106,8 +108,7 @@ class Emulator::Worker {
   };
 
   void run_loop(const std::stop_token& stop) {
-    // A real link does not slow down when its nodes are busy. This has no effect without CAP_SYS_NICE.
-    setpriority(PRIO_PROCESS, gettid(), kThreadNiceness);
+    raise_emulator_priority();
     std::array<epoll_event, 64> events;
     while (!stop.stop_requested()) {
       const Duration wake_time = release_due_datagrams();

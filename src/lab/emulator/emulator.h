@@ -27,6 +27,9 @@ struct EmulatorConfig {
   bool uses_ipv6 = false;
 };
 
+// For the calling thread, because a real link does not slow down when its nodes are busy. It has no effect without CAP_SYS_NICE.
+void raise_emulator_priority();
+
 class Emulator {
  public:
   // Binds the proxy ports and starts forwarding. Channel time is negative until set_origin().

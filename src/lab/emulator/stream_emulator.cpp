@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lab/emulator/emulator.h"
 #include "lab/emulator/udp_port.h"
 
 namespace obt {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Duration kQueueDuration = 10ms;  // It keeps a backhaul busy when a timer is late.
 constexpr Duration kPartitionPollInterval = 20ms;
+constexpr Duration kSynInterval = 1s;
+constexpr Duration kCleanupInterval = 1s;
 constexpr Duration kPartitionedLifetime = 15s;   // By then both ends have timed out.
 constexpr std::size_t kReceiveBufferChunks = 8;  // The buffer adds to the queue.
 constexpr std::size_t kMinimumReceiveBufferBytes = 64 * kKibibyte;
@@ -77,50 +80,65 @@ class StreamEmulator::Direction {
 
 class StreamEmulator::Relay {
  public:
-  Relay(StreamEmulator& emulator, EventLoop& loop, NodePair pair, std::unique_ptr<StreamSocket> client,
-        std::unique_ptr<StreamSocket> server)
-      : emulator_(emulator),
-        loop_(loop),
-        pair_(pair),
-        client_(std::move(client)),
-        server_(std::move(server)) {
-    for (StreamSocket* socket : {client_.get(), server_.get()})
-      socket->set_ready_handler([this] { timer_.arm_after(0s); });
+  Relay(StreamEmulator& emulator, EventLoop& loop, SocketPoller& poller, NodePair pair, FileDescriptor client,
+        const SocketAddress& target)
+      : emulator_(emulator), loop_(loop), poller_(poller), pair_(pair), target_(target),
+        client_(adopt_tcp_socket(poller, std::move(client))) {
+    configure_socket(*client_);
   }
 
   bool is_closed() const { return client_ == nullptr; }
 
  private:
+  void configure_socket(TcpSocket& socket) {
+    socket.set_receive_buffer(
+        std::max(kMinimumReceiveBufferBytes, kReceiveBufferChunks * emulator_.model_.get_chunk_bytes(pair_)));
+    socket.set_ready_handler([this] { timer_.arm_after(0s); });
+  }
+
+  void connect_to_target() {
+    server_ = connect_tcp_socket(poller_, target_, pair_.first);
+    configure_socket(*server_);
+    directions_.emplace_back(emulator_, pair_, *client_, *server_);
+    directions_.emplace_back(emulator_, NodePair{pair_.second, pair_.first}, *server_, *client_);
+  }
+
   void forward_chunks() {
     const MonotonicTime now = loop_.get_time();
     if (emulator_.is_partitioned(pair_, now)) {
-      if (now < forward_time_ + kPartitionedLifetime) return timer_.arm_after(kPartitionPollInterval);
-      return close_sockets();
+      // A SYN does not cross a partition, so the target never sees an attempt that the client gives up.
+      if (now >= forward_time_ + kPartitionedLifetime || (!server_ && client_->has_peer_closed())) return close_sockets();
+      return timer_.arm_after(server_ ? kPartitionPollInterval : kSynInterval);
     }
     forward_time_ = now;
     try {
+      if (!server_) connect_to_target();
       for (Direction& direction : directions_) {
         if (const MonotonicTime time = direction.forward_chunks(now); time != MonotonicTime::max())
           timer_.arm_at(time);
       }
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable && !emulator_.has_reported_failure_.exchange(true))
+        spdlog::warn("the lab drops ground connections, which distorts the results: {}", error.what());
       close_sockets();
     }
   }
 
   void close_sockets() {
     timer_.cancel();
+    directions_.clear();
     client_.reset();
     server_.reset();
   }
 
   StreamEmulator& emulator_;
   EventLoop& loop_;
+  SocketPoller& poller_;
   const NodePair pair_;
-  std::unique_ptr<StreamSocket> client_;
-  std::unique_ptr<StreamSocket> server_;
-  std::array<Direction, 2> directions_{
-      {{emulator_, pair_, *client_, *server_}, {emulator_, {pair_.second, pair_.first}, *server_, *client_}}};
+  const SocketAddress target_;
+  std::unique_ptr<TcpSocket> client_;
+  std::unique_ptr<TcpSocket> server_;  // Null until the attempt has reached the target.
+  std::list<Direction> directions_;
   MonotonicTime forward_time_ = loop_.get_time();
   Timer timer_{loop_, [this] { forward_chunks(); }};
 };
@@ -129,6 +147,7 @@ struct StreamEmulator::Worker {
   SystemEventLoop loop{HeapTrimming::kNever};
   SocketPoller poller{loop};
   std::list<Relay> relays;
+  Timer cleanup_timer{loop, [this] { relays.remove_if(std::mem_fn(&Relay::is_closed)); }};
   std::thread thread;
 };
 
@@ -145,8 +164,12 @@ StreamEmulator::StreamEmulator(const Scenario& scenario, ClusterConfig& cluster,
     node.ground_address = to_string(
         listeners_.emplace_back(address, workers_[0]->loop, workers_[0]->poller, handler).get_address());
   }
-  for (const auto& worker : workers_)
-    worker->thread = std::thread(&SystemEventLoop::run_until_stopped, &worker->loop);
+  for (const auto& worker : workers_) {
+    worker->thread = std::thread([&loop = worker->loop] {
+      raise_emulator_priority();
+      loop.run_until_stopped();
+    });
+  }
 }
 
 StreamEmulator::~StreamEmulator() {
@@ -160,17 +183,8 @@ void StreamEmulator::add_relay(NodePair pair, const SocketAddress& target,
                                const std::shared_ptr<FileDescriptor>& socket) {
   Worker& worker = *workers_[(pair.first + pair.second) % workers_.size()];
   worker.loop.post_callback([this, &worker, pair, target, socket] {
-    worker.relays.remove_if(std::mem_fn(&Relay::is_closed));
-    const std::size_t buffer_bytes =
-        std::max(kMinimumReceiveBufferBytes, kReceiveBufferChunks * model_.get_chunk_bytes(pair));
-    try {
-      auto client = adopt_tcp_socket(worker.poller, std::move(*socket));
-      auto server = connect_tcp_socket(worker.poller, target, pair.first);
-      for (TcpSocket* end : {client.get(), server.get()}) end->set_receive_buffer(buffer_bytes);
-      worker.relays.emplace_back(*this, worker.loop, pair, std::move(client), std::move(server));
-    } catch (const Error& error) {
-      spdlog::debug("cannot relay from node {} to node {}: {}", pair.first, pair.second, error.what());
-    }
+    worker.relays.emplace_back(*this, worker.loop, worker.poller, pair, std::move(*socket), target);
+    worker.cleanup_timer.arm_after(kCleanupInterval);
   });
 }
 

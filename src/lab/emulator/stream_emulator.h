@@ -28,6 +28,7 @@ class StreamEmulator {
 
   const PartitionSchedule partitions_;
   std::atomic<MonotonicTime> origin_ = MonotonicTime::max();
+  std::atomic<bool> has_reported_failure_ = false;
   std::mutex model_mutex_;
   BackhaulModel model_;
   std::vector<std::unique_ptr<Worker>> workers_;
