@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kCreditRequestInterval = 100ms;
 constexpr std::uint64_t kWorkPerStatusRequest = OutboundFlow::kWorkWindow / 4;
 constexpr std::uint64_t kBlindRecordBytes = 4 * kMebibyte;
+constexpr Duration kLagDuration = 1s;  // A link that keeps its rate delivers its ranges in flight sooner.
+constexpr Duration kLagCheckInterval = 500ms;
+constexpr double kTakeoverRateRatio = 2;
 
 bool is_ltp(LinkProtocol protocol) {
   return protocol == LinkProtocol::kLtp || protocol == LinkProtocol::kPlainLtp;
@@ -79,6 +82,30 @@ void OutboundFlow::request_credit() {
   }
 }
 
+double OutboundFlow::estimate_delivery_rate() const {
+  const LinkStatus link = link_.get_status(peer_);
+  return compute_capacity_bytes(link.send_rate, 1s) * (1 - link.loss_fraction);
+}
+
+bool OutboundFlow::is_lagging() const {
+  return state_ == ContactState::kOpen &&
+         outstanding_bytes_ + queue_.get_read_ahead_bytes() > estimate_delivery_rate() * to_seconds(kLagDuration);
+}
+
+bool OutboundFlow::is_outpaced_by(const OutboundFlow& other) const {
+  return is_lagging() && other.estimate_delivery_rate() > kTakeoverRateRatio * estimate_delivery_rate();
+}
+
+void OutboundFlow::offer_lagging_entries() {
+  if (outstanding_bytes_ + queue_.get_read_ahead_bytes() > 0) lag_timer_.arm_after(kLagCheckInterval);
+  if (!is_lagging()) return;
+  std::set<TransferId> ids = queue_.list_read_ahead_ids();
+  for (const auto& [token, sent] : outstanding_fragments_) ids.insert(sent.id);
+  for (const TransferId& id : ids) {
+    if (const CustodyEntry* entry = ledger_.find_entry(id)) ledger_.raise_event(*entry, EntryEvent::kSendAborted);
+  }
+}
+
 void OutboundFlow::handle_contact_state(ContactState state) {
   const bool is_continued = state_ == ContactState::kBlind && state == ContactState::kOpen;
   state_ = state;
@@ -143,6 +170,7 @@ OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
   const bool is_blind = state_ == ContactState::kBlind;
   outstanding_fragments_[last_token_] = {entry.id, range, is_blind, bundle.head.size()};
   outstanding_bytes_ += range.size();
+  if (context_.is_orbital(context_.self)) lag_timer_.arm_after(kLagCheckInterval);
   count_work(1);
   sent_ids_.insert(entry.id);
   entry.activity_time = context_.loop.get_time();

@@ -26,6 +26,8 @@ class OutboundFlow {
   std::weak_ordering compare_next_rank() { return queue_.compare_next_rank(); }
   bool is_sending() const { return queue_.has_payload_candidates(); }
   bool is_peer_full() const { return is_peer_full_; }
+  // Whether `other`, if it is idle, should also send the ranges that are in flight here.
+  bool is_outpaced_by(const OutboundFlow& other) const;
   std::uint64_t get_delivered_bytes() const { return delivered_bytes_; }  // Payload, by the link's reports.
 
   void handle_contact_state(ContactState state);
@@ -52,6 +54,9 @@ class OutboundFlow {
   void requeue_ranges(const TransferId& id, const IntervalSet& ranges);
   void resume_sending();
   void request_credit();
+  double estimate_delivery_rate() const;  // In bytes per second.
+  bool is_lagging() const;
+  void offer_lagging_entries();
 
   NodeContext& context_;
   LinkLayer& link_;
@@ -76,6 +81,7 @@ class OutboundFlow {
   std::map<std::uint64_t, SentFragment> blind_fragments_;
   std::set<TransferId> sent_ids_;  // In the current contact state.
   Timer resume_timer_{context_.loop, [this] { resume_sending(); }};
+  Timer lag_timer_{context_.loop, [this] { offer_lagging_entries(); }};
   Timer credit_timer_{context_.loop, [this] { request_credit(); }};
 };
 

@@ -80,6 +80,12 @@ SendQueue::ChunkMap::iterator SendQueue::discard_chunk(ChunkMap::iterator chunk)
   return chunks_.erase(chunk);
 }
 
+std::set<TransferId> SendQueue::list_read_ahead_ids() const {
+  std::set<TransferId> ids;
+  for (const auto& [key, chunk] : chunks_) ids.insert(key.id);
+  return ids;
+}
+
 void SendQueue::start_reads(std::uint64_t credit_bytes) {
   if (candidates_.empty() && fallback_candidates_.empty()) return;
   const LinkStatus link = link_.get_status(peer_);

@@ -29,6 +29,8 @@ class SendQueue {
   std::optional<std::uint64_t> find_backlog_bytes() const {
     return candidates_.empty() && fallback_candidates_.empty() ? std::optional(chunk_bytes_) : std::nullopt;
   }
+  std::uint64_t get_read_ahead_bytes() const { return chunk_bytes_; }
+  std::set<TransferId> list_read_ahead_ids() const;
   bool has_manifest_candidates() const { return !manifest_candidates_.empty(); }
 
   std::weak_ordering compare_next_rank();  // With that of the last fragment taken.

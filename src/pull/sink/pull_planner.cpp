@@ -9,6 +9,8 @@ constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kWindowTime = 600ms;
 constexpr int kWindowRoundTrips = 6;
 constexpr std::uint64_t kMinimumWindowBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+constexpr Duration kLagDuration = 2s;
+constexpr double kLaggingRateRatio = 0.25;  // Of the planned rate.
 constexpr std::size_t kMaximumRepeatedRequests = 128;
 constexpr std::size_t kMaximumHeldDigests = 48;
 constexpr std::uint64_t kLinkBytesPerDemandByte =
@@ -79,6 +81,7 @@ void PullPlanner::update_demands() {
     link_.set_beacon_payload(grant->first, {});
     grant = grants_.erase(grant);
   }
+  reassign_lagging_grants();
   const std::vector<CustodyEntry*> pulls = select_pulls(stations);
   next_update_time_ = context_.get_time() + kMinimumUpdateInterval;
   for (const NodeId station : stations) send_demand(station, compute_demand(station, pulls));
@@ -87,6 +90,20 @@ void PullPlanner::update_demands() {
   const bool can_progress = !std::ranges::all_of(stations, std::bind_front(&PullPlanner::is_stalled, this));
   if (reserver_.is_short_of_storage() || (!pulls.empty() && can_progress))
     update_timer_.arm_after(kRefreshInterval);
+}
+
+// An idle contact takes over the grant of one that has sent almost nothing for kLagDuration.
+void PullPlanner::reassign_lagging_grants() {
+  const double lagging_mbps = kLaggingRateRatio * estimate_planned_rate(context_, context_.self, Direction::kPull).to_mbps();
+  for (auto& [station, grant] : grants_) {
+    if (grant.ranges.empty() || !peers_.is_open(station) || link_.get_status(station).receive_rate.to_mbps() > lagging_mbps)
+      grant.progress_time = context_.get_time();
+  }
+  for (auto& [station, grant] : grants_) {
+    if (context_.get_time() - grant.progress_time < kLagDuration) continue;
+    const auto idle = std::ranges::find_if(grants_, [&](const auto& item) { return item.second.ranges.empty() && !lacks_gateway(item.first); });
+    if (idle != grants_.end()) std::swap(idle->second.ranges, grant.ranges);
+  }
 }
 
 // The next pulls that need data or a reply, in send order.

@@ -20,6 +20,7 @@ class PullPlanner {
     std::optional<MonotonicTime> send_time;
     std::map<TransferId, MonotonicTime> request_times;  // When each unanswered request was last sent.
     std::vector<DemandItem> sent_prefetch_items;
+    MonotonicTime progress_time;  // When the station last had no grant, or sent at a fair part of the planned rate.
     bool is_without_gateway = false;  // When `ranges` was computed.
   };
 
@@ -28,6 +29,7 @@ class PullPlanner {
   bool is_stalled(NodeId station) const;
   void schedule_update(bool is_urgent);
   void update_demands();
+  void reassign_lagging_grants();
   std::vector<CustodyEntry*> select_pulls(const std::set<NodeId>& stations);
   Demand compute_demand(NodeId station, const std::vector<CustodyEntry*>& pulls);
   std::uint64_t compute_window_bytes(NodeId station) const;

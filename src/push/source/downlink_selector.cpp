@@ -107,6 +107,7 @@ IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, 
   const bool is_merge_overdue = peers_.is_open(station) && peers_.get_state_age(station) >= kMergeTimeout;
   IntervalSet blind;
   IntervalSet cut_off;
+  IntervalSet lagging;
   IntervalSet eligible = ledger_.get_held_ranges(entry) - entry.get_progress(station).sent_in_blind_window;
   for (const auto& [peer, progress] : entry.peers) {
     // A station in contact answers an audit within one round trip.
@@ -115,10 +116,15 @@ IntervalSet DownlinkSelector::select_fallback_ranges(const CustodyEntry& entry, 
       resendable = is_merge_overdue ? progress.blind | progress.cut_off : progress.blind;
     blind |= progress.blind;
     cut_off |= progress.cut_off;
-    eligible -= progress.in_flight | progress.claim.ranges | (progress.unconfirmed - resendable);
+    if (!progress.in_flight.empty() && flows_.get_flow(peer).is_outpaced_by(flows_.get_flow(station))) {
+      lagging |= progress.in_flight;
+    } else {
+      eligible -= progress.in_flight;
+    }
+    eligible -= progress.claim.ranges | (progress.unconfirmed - resendable);
   }
   // Most blind ranges found no link, whereas half of those at a cutoff arrived.
-  const IntervalSet probably_missing = (blind - cut_off) & eligible;
+  const IntervalSet probably_missing = ((blind - cut_off) | lagging) & eligible;
   return probably_missing.empty() ? cut_off & eligible : probably_missing;
 }
 
