@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """Measures a station's backhaul through the kernel's tbf and nftables, for each ground protocol. Needs root.
 
-    benchmarks/ground_links.py [--jobs N] [--runs N] [CASE_PATTERN]
+    benchmarks/ground_links.py [--jobs N] [--runs N] [PATTERN]
+
+PATTERN selects runs by "CASE TRANSPORT".
 
 Each run has three network namespaces: station, router and archive. The station receives a file before the
 gateway starts, so only the backhaul is measured.
@@ -18,6 +20,7 @@ import json
 import os
 import re
 import select
+import shlex
 import struct
 import subprocess
 import sys
@@ -28,16 +31,18 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 OBT = os.environ.get("OBT_BINARY", str(Path(__file__).resolve().parents[1] / "build/obt"))
-# A name after the slash is TCP's congestion control, for obt and for the competing flow.
-TRANSPORTS = ("compact/cubic", "tcp/cubic", "compact/bbr", "tcp/bbr")
+# After the slash is the hosts' congestion control, for obt and for the competing flow. With "lock", the kernel
+# refuses any other.
+TRANSPORTS = ("compact/cubic", "tcp/cubic", "tcp/lock cubic", "compact/bbr", "tcp/bbr")
+# The limits of the TCP buffers: packaging/50-obt.conf, and Debian 12 without it.
+PACKAGE_BUFFER_BYTES = {"tcp_rmem": 32 << 20, "tcp_wmem": 32 << 20}
+DEFAULT_BUFFER_BYTES = {"tcp_rmem": 6 << 20, "tcp_wmem": 4 << 20}
 ADDRESSES = {"station": "198.18.1.2", "archive": "198.18.2.2"}
 NODES = {
     "sat-01": ("orbital", "station"),
     "gs-01": ("station", "station"),
     "archive-1": ("archive", "archive"),
 }
-WARM_UP_S = 4
-MEASUREMENT_S = 16
 NAT_LIFETIME_S = 4
 TUNSETIFF = 0x400454CA
 TUN_FLAGS = 0x1001  # IFF_TUN | IFF_NO_PI
@@ -52,13 +57,26 @@ class Case:
     has_competitor: bool = False
     has_nat: bool = False
     has_offload: bool = False
+    has_package_buffers: bool = True
+    warm_up_s: int = 4
+    measurement_s: int = 16
 
 
+LOSSY_150MS = Case(50, 150, 150, 1, warm_up_s=20, measurement_s=40)
+LOSSY_600MS = Case(50, 600, 600, 10, warm_up_s=20, measurement_s=40)
 CASES = {
     "alone": Case(),
     **{f"shared_{queue_ms}ms": Case(queue_ms=queue_ms, has_competitor=True) for queue_ms in (10, 30, 100)},
     "loss_0.1%": Case(loss_per_thousand=1),
     "loss_1%": Case(loss_per_thousand=10),
+    "shared_loss_0.1%": Case(queue_ms=30, loss_per_thousand=1, has_competitor=True),
+    **{
+        f"distant_shared_{queue_ms}ms": Case(50, queue_ms, 150, has_competitor=True, warm_up_s=20, measurement_s=40)
+        for queue_ms in (10, 100)
+    },
+    "lossy_150ms": LOSSY_150MS,
+    "lossy_600ms": LOSSY_600MS,
+    "lossy_600ms_small_buffers": dataclasses.replace(LOSSY_600MS, has_package_buffers=False),
     "delay_200ms": Case(round_trip_ms=200),
     "nat": Case(has_nat=True),
     "cpu_offload": Case(rate_mbps=1000, round_trip_ms=0, has_offload=True),
@@ -107,7 +125,7 @@ class Run(contextlib.ExitStack):
         return f"{self.directory.name}-{host}"
 
     def start_process(self, host: str, command: str) -> subprocess.Popen[str]:
-        arguments = ["ip", "netns", "exec", self.get_namespace(host), *command.split()]
+        arguments = ["ip", "netns", "exec", self.get_namespace(host), *shlex.split(command)]
         process = subprocess.Popen(
             arguments, cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
         )
@@ -155,6 +173,8 @@ class Run(contextlib.ExitStack):
                 f"ip address add {address}/24 dev wan noprefixroute",
                 f"ip route add 198.18.0.0/16 via {router} dev wan onlink congctl {self.congestion_control}",
             )
+            for name, size in (PACKAGE_BUFFER_BYTES if case.has_package_buffers else DEFAULT_BUFFER_BYTES).items():
+                self.run_commands(host, f"sysctl 'net.ipv4.{name}=4096 131072 {size}'")
         self.run_commands(
             "router",
             "sysctl net.ipv4.ip_forward=1",
@@ -190,7 +210,8 @@ class Run(contextlib.ExitStack):
         self.run_commands("station", f"{OBT} keygen --cluster cluster.toml")
 
     def start_obt(self, node: str, command: str) -> subprocess.Popen[str]:
-        return self.start_process(NODES[node][1], f"{OBT} {command} --cluster cluster.toml --node {node}")
+        without_capabilities = "setpriv --bounding-set=-all"  # As in the systemd unit.
+        return self.start_process(NODES[node][1], f"{without_capabilities} {OBT} {command} --cluster cluster.toml --node {node}")
 
     def read_stored_bytes(self, node: str) -> float:
         """Returns -1 if the node does not answer."""
@@ -204,7 +225,7 @@ class Run(contextlib.ExitStack):
 
     def start_nodes(self) -> list[int]:
         """Returns the process ids of the station and the gateway."""
-        size_bytes = self.case.rate_mbps * 125_000 * (WARM_UP_S + MEASUREMENT_S + 3)
+        size_bytes = self.case.rate_mbps * 125_000 * (self.case.warm_up_s + self.case.measurement_s + 3)
         self.run_commands("station", f"dd if=/dev/urandom of=file bs=125000 count={size_bytes // 125_000}")
         orbital_node, station = (self.start_obt(node, "serve") for node in ("sat-01", "gs-01"))
         wait_until(lambda: self.read_stored_bytes("sat-01") >= 0)
@@ -222,7 +243,7 @@ class Run(contextlib.ExitStack):
         process_ids = self.start_nodes()
         competitor = None
         if self.case.has_competitor:
-            options = f"--json --omit {WARM_UP_S} --time {MEASUREMENT_S}"
+            options = f"--json --omit {self.case.warm_up_s} --time {self.case.measurement_s}"
             competitor = self.start_process("station", f"iperf3 --client {ADDRESSES['archive']} {options}")
 
         def take_sample() -> list[float]:
@@ -232,9 +253,9 @@ class Run(contextlib.ExitStack):
                 *map(read_cpu_seconds, process_ids),
             ]
 
-        time.sleep(WARM_UP_S)
+        time.sleep(self.case.warm_up_s)
         first_sample = take_sample()
-        for _ in range(MEASUREMENT_S // NAT_LIFETIME_S):
+        for _ in range(self.case.measurement_s // NAT_LIFETIME_S):
             if self.case.has_nat:
                 self.run_commands("router", "conntrack --flush")
             time.sleep(NAT_LIFETIME_S)
@@ -242,6 +263,9 @@ class Run(contextlib.ExitStack):
             last - first for first, last in zip(first_sample, take_sample(), strict=True)
         )
         text = f"obt_mbps={size_bytes * 8e-6 / duration_s:.1f}"
+        text += f" warm_up_mbps={first_sample[0] * 8e-6 / self.case.warm_up_s:.1f}"
+        if "backhaul_limited" in self.start_obt("gs-01", "status --json").communicate()[0]:
+            text += " problem=backhaul_limited"
         if competitor:
             result = json.loads(competitor.communicate()[0])
             text += f" competitor_mbps={result['end']['sum_received']['bits_per_second'] / 1e6:.1f}"
@@ -270,7 +294,7 @@ def main() -> None:
     runs = [
         (name, transport)
         for name, _, transport in itertools.product(CASES, range(options.runs), TRANSPORTS)
-        if re.search(options.pattern, name) and (CASES[name].has_competitor or transport != "compact/bbr")
+        if re.search(options.pattern, f"{name} {transport}") and (CASES[name].has_competitor or transport != "compact/bbr")
     ]
     with ThreadPoolExecutor(options.jobs) as executor:
         for line in executor.map(lambda run: measure_case(*run), runs):

@@ -65,10 +65,11 @@ LinkProtocol ClusterConfig::get_link_protocol(NodeId first, NodeId second) const
     if (link && link->protocol) return *link->protocol;
   }
   if (get_node(first).role == Role::kOrbital || get_node(second).role == Role::kOrbital) return protocol;
-  // Another address is a modem or an emulator, which may carry only UDP. The API may have the TCP port.
+  // A link's own address is a modem or an emulator, which may carry only UDP. The API may have the TCP port.
   const auto is_reached_directly = [&](NodeId from, const NodeConfig& to) {
     const auto get_port = [](const std::string& address) { return address.substr(address.rfind(':') + 1); };
-    return get_peer_address(from, to.id) == to.listen && get_port(to.listen) != get_port(to.api);
+    const std::string& address = get_peer_address(from, to.id);
+    return (address == to.listen || address == to.ground_address) && get_port(to.listen) != get_port(to.api);
   };
   const bool is_direct =
       is_reached_directly(first, get_node(second)) && is_reached_directly(second, get_node(first));

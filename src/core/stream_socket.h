@@ -6,6 +6,21 @@
 
 namespace obt {
 
+enum class CongestionControl { kHostDefault, kBbr };
+
+// The kernel's view of a connection. Counts and buffer_limited_duration are totals.
+struct TransportSample {
+  Duration round_trip{};  // Smoothed.
+  Duration round_trip_deviation{};
+  Duration minimum_round_trip{};
+  Duration silence_duration{};         // Since the last segment arrived.
+  Duration buffer_limited_duration{};  // Waiting for the send buffer or for the peer's receive window.
+  std::uint64_t received_segment_count = 0;  // With data, in any order.
+  std::uint64_t retransmitted_segment_count = 0;
+  std::uint64_t unacknowledged_bytes = 0;
+  bool has_unsent_bytes = false;
+};
+
 // No method blocks. Destroying it closes the connection.
 class StreamSocket {
  public:
@@ -17,6 +32,8 @@ class StreamSocket {
   virtual std::size_t write_bytes(ByteView bytes) = 0;
   // Writes are short while about this much waits to be sent. Bytes in flight do not count.
   virtual void set_unsent_limit(std::size_t size_bytes) = 0;
+  virtual TransportSample sample_transport() const { return {}; }
+  virtual bool set_congestion_control(CongestionControl) { return true; }  // False if the host refuses it.
 };
 
 class StreamNetwork {

@@ -1,6 +1,7 @@
 #include "platform/tcp_socket.h"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <boost/endian/conversion.hpp>
@@ -40,6 +41,34 @@ std::size_t TcpSocket::write_bytes(ByteView bytes) {
 
 void TcpSocket::set_unsent_limit(std::size_t size_bytes) {
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size_bytes));
+}
+
+TransportSample TcpSocket::sample_transport() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {.round_trip = info.tcpi_rtt * 1us,
+          .round_trip_deviation = info.tcpi_rttvar * 1us,
+          .minimum_round_trip = info.tcpi_min_rtt * 1us,
+          .silence_duration = std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv) * 1ms,
+          .buffer_limited_duration = (info.tcpi_rwnd_limited + info.tcpi_sndbuf_limited) * 1us,
+          .received_segment_count = info.tcpi_data_segs_in,
+          .retransmitted_segment_count = info.tcpi_total_retrans,
+          .unacknowledged_bytes = std::uint64_t{info.tcpi_unacked} * info.tcpi_snd_mss,
+          .has_unsent_bytes = info.tcpi_notsent_bytes > 0};
+}
+
+bool TcpSocket::set_congestion_control(CongestionControl control) {
+  socklen_t size = default_congestion_control_.size() - 1;
+  if (default_congestion_control_.front() == 0)
+    getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, default_congestion_control_.data(), &size);
+  const std::string_view name = control == CongestionControl::kBbr ? "bbr" : default_congestion_control_.data();
+  return setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+bool TcpSocket::has_peer_closed() const {
+  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 void TcpSocket::set_receive_buffer(std::size_t size_bytes) {

@@ -34,7 +34,10 @@ class TcpSocket final : public StreamSocket {
   std::size_t read_bytes(MutableByteView bytes) override;
   std::size_t write_bytes(ByteView bytes) override;
   void set_unsent_limit(std::size_t size_bytes) override;
+  TransportSample sample_transport() const override;
+  bool set_congestion_control(CongestionControl control) override;
   void set_receive_buffer(std::size_t size_bytes);
+  bool has_peer_closed() const;  // Even if its data is still unread.
 
  private:
   std::size_t send_bytes(ByteView bytes, int flags);
@@ -42,6 +45,7 @@ class TcpSocket final : public StreamSocket {
   SocketPoller& poller_;
   FileDescriptor socket_;
   Bytes unsent_preface_;
+  std::array<char, 16> default_congestion_control_{};  // Its name, once it has been replaced.
 };
 
 // A connection starts with the id of the node that opened it, so that the listener can choose its thread.

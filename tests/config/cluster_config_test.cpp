@@ -46,6 +46,14 @@ TEST(ClusterConfigTest, ReadsValuesAndResolvesPaths) {
   EXPECT_EQ(config.get_link_protocol(101, 1), LinkProtocol::kPlainLtp);
 }
 
+TEST(ClusterConfigTest, GroundAddressKeepsTcp) {
+  ClusterConfig config = load_text(kCluster);
+  config.nodes.push_back(config.get_node(1));
+  config.nodes.back().id = 2;
+  config.nodes.back().ground_address = "192.0.2.1:4001";
+  EXPECT_EQ(config.get_link_protocol(1, 2), LinkProtocol::kTcp);
+}
+
 TEST(ClusterConfigTest, ReadsWhatItFormats) {
   ClusterConfig config = load_text(kCluster);
   config.nodes[0].name = "Troms\u00f8 \"1\"";

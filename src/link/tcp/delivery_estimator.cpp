@@ -26,7 +26,8 @@ void DeliveryEstimator::record_acknowledgment(MonotonicTime now, std::uint64_t o
       (std::max<Duration>(now - mark->time - hold_time, 0s) - round_trip_) / kRoundTripSmoothingDivisor;
 
   const Duration duration = now - sample_start_time_;
-  if (duration < kMinimumSampleDuration) return;
+  // A retransmission holds back the acknowledgments of a round trip, and then releases them at once.
+  if (duration < std::max(kMinimumSampleDuration, round_trip_)) return;
   const BitRate rate{
       static_cast<std::uint64_t>(8.0 * (offset - sample_start_offset_) / to_seconds(duration))};
   // A sender that was idle has measured only a lower bound.

@@ -31,7 +31,7 @@ class RecordStream {
   void append_record(RecordType type, ByteView content);
   bool flush_output();  // Returns whether the socket has taken all of it.
   std::size_t get_unflushed_bytes() const { return output_.get_size(); }
-  void set_unsent_limit(std::size_t size_bytes) { socket_->set_unsent_limit(size_bytes); }
+  StreamSocket& get_socket() { return *socket_; }  // For its options.
 
   std::optional<RecordHeader> receive_header();  // Of the next record, once all of that has arrived.
   void take_content(MutableByteView content);    // Consumes that record. `content` must have its size.

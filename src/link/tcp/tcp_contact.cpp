@@ -33,12 +33,12 @@ struct StatusRecord {
 }  // namespace
 
 TcpContact::TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status,
-                       std::unique_ptr<RecordStream> stream, DeliveryEstimator estimator)
+                       std::unique_ptr<RecordStream> stream, DeliveryEstimator estimator, TransportMonitor& transport)
     : loop_(loop),
       client_(client),
       status_(status),
       stream_(std::move(stream)),
-      estimator_(std::move(estimator)) {
+      estimator_(std::move(estimator)), transport_(transport) {
   update_rates();
 }
 
@@ -52,6 +52,7 @@ MonotonicTime TcpContact::exchange_records(MonotonicTime requested_until, bool i
   update_demand(requested_until, is_permanent);
   update_rates();
   const MonotonicTime now = loop_.get_time();
+  transport_.poll_socket(now, stream_->get_socket());
   if (demand_ == ContactDemand{} && peer_demand_ == ContactDemand{})
     throw Error(ErrorCode::kUnavailable, "the contact is unused");
   if (now >= get_timeout_time()) throw Error(ErrorCode::kUnavailable, "the peer is silent");
@@ -186,8 +187,8 @@ MonotonicTime TcpContact::get_status_time() const {
 }
 
 MonotonicTime TcpContact::get_timeout_time() const {
-  return std::max(stream_->get_heard_time(), silence_start_time_) + get_status_interval() + kSilenceMargin +
-         std::min(2 * estimator_.get_round_trip(), kMaximumRoundTripMargin);
+  return std::max({stream_->get_heard_time(), transport_.get_segment_arrival_time(), silence_start_time_}) + get_status_interval() + kSilenceMargin +
+         std::min(2 * status_.round_trip_time, kMaximumRoundTripMargin);
 }
 
 void TcpContact::append_status() {
@@ -201,12 +202,12 @@ void TcpContact::append_status() {
 
 void TcpContact::update_rates() {
   status_.send_rate = estimator_.get_rate();
-  status_.round_trip_time = estimator_.get_round_trip();
+  status_.round_trip_time = std::max(estimator_.get_round_trip(), transport_.get_round_trip());
   status_.preferred_fragment_bytes =
       std::min(compute_capacity_bytes(status_.send_rate, kBundleDuration), kMaximumFragmentBytes);
   const std::size_t limit_bytes = std::bit_floor(std::clamp<std::size_t>(
       compute_capacity_bytes(status_.send_rate, kUnsentDuration), kMinimumUnsentBytes, kMaximumUnsentBytes));
-  if (std::exchange(unsent_limit_bytes_, limit_bytes) != limit_bytes) stream_->set_unsent_limit(limit_bytes);
+  if (std::exchange(unsent_limit_bytes_, limit_bytes) != limit_bytes) stream_->get_socket().set_unsent_limit(limit_bytes);
 
   const Duration duration = loop_.get_time() - rate_start_time_;
   if (duration < kReceiveRateInterval) return;

@@ -3,6 +3,7 @@
 
 #include "link/tcp/delivery_estimator.h"
 #include "link/tcp/record_stream.h"
+#include "link/tcp/transport_monitor.h"
 
 namespace obt {
 
@@ -20,7 +21,7 @@ struct ContactDemand {
 class TcpContact {
  public:
   TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status, std::unique_ptr<RecordStream> stream,
-             DeliveryEstimator estimator);
+             DeliveryEstimator estimator, TransportMonitor& transport);
 
   void notify_bundle_ready() { may_have_bundle_ = true; }
   void add_control_message(ByteView message);
@@ -57,6 +58,7 @@ class TcpContact {
   LinkStatus& status_;
   const std::unique_ptr<RecordStream> stream_;
   DeliveryEstimator estimator_;
+  TransportMonitor& transport_;
   std::size_t unsent_limit_bytes_ = 0;
 
   ContactDemand demand_;

@@ -7,12 +7,15 @@ namespace obt {
 namespace {
 
 constexpr ProblemKind kConnectFailed{"tcp_connect_failed", Severity::kWarning};
+constexpr ProblemKind kBackhaulLimited{"backhaul_limited", Severity::kWarning};
 constexpr Duration kProblemDelay = 10s;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr std::size_t kMaximumHandshakeCount = 32;
 // Attempts overlap, because the kernel repeats a lost SYN only after a second, and then ever more rarely.
 constexpr Duration kMinimumConnectInterval = 20ms;
 constexpr Duration kMaximumConnectInterval = 400ms;
+// A station that is cut off searches all other stations at once, so it holds only two sockets for each.
+constexpr Duration kStationOverlapInterval = kHandshakeTimeout / 2;
 constexpr int kSearchTimePerConnectInterval = 10;
 
 }  // namespace
@@ -65,6 +68,7 @@ void TcpLink::poll_link() {
   if (contact_) poll_contact();
   poll_handshakes();
   if (!contact_) connect_if_due();
+  report_transport_limit(contact_ ? transport_.get_limit(loop_.get_time()) : TransportLimit::kNone);
   client_.handle_status_change(status_.peer);
 }
 
@@ -86,10 +90,13 @@ void TcpLink::poll_contact() {
 void TcpLink::connect_if_due() {
   const MonotonicTime now = loop_.get_time();
   if (!is_maintained() && now > requested_until_) return;
+  const ClusterConfig& cluster = environment_.cluster;
+  const bool is_station_pair = cluster.get_node(environment_.self).role == Role::kStation && cluster.get_node(status_.peer).role == Role::kStation;
+  const Duration overlap_interval = is_station_pair ? kStationOverlapInterval : kMaximumConnectInterval;
   const Duration interval = handshakes_.empty()
                                 ? std::clamp((now - search_start_time_) / kSearchTimePerConnectInterval,
                                              kMinimumConnectInterval, kMaximumConnectInterval)
-                                : kMaximumConnectInterval;
+                                : overlap_interval;
   if (now < connect_time_ + interval) return timer_.arm_at(connect_time_ + interval);
 
   if (is_permanent_ && !status_.mismatch && now >= search_start_time_ + kProblemDelay) report_failure();
@@ -111,6 +118,22 @@ void TcpLink::report_failure() {
        fmt::format("{} cannot connect to {} at TCP address {}: {}", cluster.get_node(environment_.self).name,
                    name, cluster.get_peer_address(environment_.self, status_.peer), failure_cause_),
        "Check that the node is running, and that firewalls allow TCP to that address."});
+}
+
+void TcpLink::report_transport_limit(TransportLimit limit) {
+  if (std::exchange(reported_limit_, limit) == limit) return;
+  const std::string& own_name = environment_.cluster.get_node(environment_.self).name;
+  const std::string& name = environment_.cluster.get_node(status_.peer).name;
+  if (limit == TransportLimit::kNone) return environment_.problems.clear_problem(kBackhaulLimited, name);
+  Problem problem{name, status_.peer, fmt::format("TCP limits the backhaul from {} to {} at a round trip of {} ms: ", own_name, name, transport_.get_round_trip() / 1ms)};
+  if (limit == TransportLimit::kCongestionControl) {
+    problem.message += "the path loses packets without congestion, and the kernel refuses the congestion control bbr";
+    problem.remedy = fmt::format("Run `sudo modprobe tcp_bbr` on {}, and check that net.ipv4.tcp_allowed_congestion_control lists bbr.", own_name);
+  } else {
+    problem.message += "the socket buffers are too small";
+    problem.remedy = fmt::format("Install obt's 50-obt.conf in /etc/sysctl.d on {} and {}, or raise tcp_rmem and tcp_wmem in it. Then run `sudo sysctl --system`.", own_name, name);
+  }
+  environment_.problems.report_problem(kBackhaulLimited, std::move(problem));
 }
 
 void TcpLink::poll_handshakes() {
@@ -195,9 +218,10 @@ void TcpLink::open_contact(Handshake handshake, const Confirmation& confirmation
     environment_.problems.clear_problem(kind, peer.name);
 
   status_.expected_send_rate = build_ground_expectation(cluster.get_node(environment_.self), peer).send_rate;
+  transport_.start_connection();
   contact_.emplace(loop_, client_, status_, std::move(handshake.stream),
                    DeliveryEstimator(loop_.get_time(), measured_rate_.value_or(status_.expected_send_rate),
-                                     *handshake.hello_delay));
+                                     *handshake.hello_delay), transport_);
   checked_key_generation_.reset();
   peer_contact_number_ = confirmation.contact_number;
   status_.peer_boot_id = confirmation.boot_id;

@@ -45,6 +45,7 @@ class TcpLink {
   void poll_contact();
   void connect_if_due();
   void report_failure();
+  void report_transport_limit(TransportLimit limit);
   void poll_handshakes();
   std::optional<Confirmation> advance_handshake(Handshake& handshake);
   void send_confirmation(RecordStream& stream, bool is_rejection);
@@ -62,6 +63,8 @@ class TcpLink {
   Timer timer_{loop_, [this] { poll_link(); }};
 
   std::list<Handshake> handshakes_;  // Oldest first.
+  TransportMonitor transport_;
+  TransportLimit reported_limit_ = TransportLimit::kNone;
   std::optional<TcpContact> contact_;
   std::uint64_t peer_contact_number_ = 0;
   std::optional<std::uint64_t> checked_key_generation_;
