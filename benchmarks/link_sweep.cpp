@@ -99,7 +99,7 @@ void add_limiter_cases(std::vector<SweepCase>& cases, double mbps, RateLimiter l
       .end = 21s, .downlink_mbps = mbps, .downlink_limiter = limiter, .uplink_limiter = limiter};
   const std::string name = fmt::format(
       "modem {} {}ms {}", kLimiterKindNames.at(static_cast<int>(limiter.kind)), limiter.depth / 1ms, mbps);
-  for (const double factor : {1.0, 0.3, 2.0}) {
+  for (const double factor : {1.0, 0.3, 2.0, 5.0}) {
     const TestPass planned_pass{pass.start, pass.end, mbps * factor, pass.uplink_mbps * factor};
     cases.push_back({fmt::format("{} plan={}x", name, factor), {pass}, {{planned_pass}}, true});
   }

@@ -69,8 +69,13 @@ bool Channel::is_limiter_full(Duration backlog, std::size_t packet_bytes) const 
   const std::size_t minimum_packet_count =
       window.limiter.depth < kDefaultLimiterDepth ? kMinimumShallowQueuePackets : kMinimumQueuePackets;
   const std::size_t full_packet_bytes = std::max(packet_bytes, std::min(mtu_, kDefaultMtu));
-  return backlog >= window.limiter.depth &&
-         compute_capacity_bytes(window.rate, backlog) >= minimum_packet_count * full_packet_bytes;
+  if (backlog < window.limiter.depth) return false;
+  std::uint64_t queued_bytes = 0;
+  for (std::size_t index = window_index_; index < windows_.size() && windows_[index].start < busy_until_; ++index) {
+    const ChannelWindow& part = windows_[index];
+    queued_bytes += compute_capacity_bytes(part.rate, std::min(part.end, busy_until_) - std::max(part.start, busy_until_ - backlog));
+  }
+  return queued_bytes >= minimum_packet_count * full_packet_bytes;
 }
 
 const ChannelWindow* Channel::serialize_packet(std::size_t packet_bytes) {

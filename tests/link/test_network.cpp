@@ -204,9 +204,10 @@ void TestNetwork::Node::send_datagrams(NodeId peer, ByteView batch, std::size_t 
     CapturedDatagram datagram{id, peer, Bytes(bytes.begin(), bytes.end())};
     if ((network.filter_datagram && !network.filter_datagram(datagram)) || channel == network.channels.end())
       continue;
-    const std::optional<Duration> arrival_time =
+    std::optional<Duration> arrival_time =
         channel->second->transmit_datagram(network.scheduler.get_elapsed_time(), bytes.size());
     if (!arrival_time) continue;
+    if (network.delay_datagram) arrival_time = network.delay_datagram(id, *arrival_time);
     network.scheduler.schedule_at(*arrival_time,
                                   [target = &network, datagram = std::move(datagram)]() mutable {
                                     target->deliver_datagram(std::move(datagram));

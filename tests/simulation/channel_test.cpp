@@ -36,6 +36,12 @@ TEST(ChannelTest, PacketContinuesAtTheRateOfAnAdjacentWindow) {
   EXPECT_EQ(channel.transmit_datagram(999500us, kFullPayloadBytes), 1003ms);
 }
 
+TEST(ChannelTest, QueueKeepsItsLimitJustBeforeTheRateRises) {
+  Channel channel({{.end = 1s, .rate = BitRate{6'000}}, {.start = 1s, .rate = kPacketPerMillisecond}}, 1500, 1);
+  for (int index = 0; index < 1000; ++index) channel.transmit_datagram(900ms, kFullPayloadBytes);
+  EXPECT_LE(channel.get_counters().delivered_packets, 9);
+}
+
 TEST(ChannelTest, ShallowQueueDelaysAndPolicerPassesTheSameBurst) {
   for (const auto& [kind, last_arrival] :
        {std::pair(LimiterKind::kQueue, 3ms), {LimiterKind::kPolicer, 0ms}}) {

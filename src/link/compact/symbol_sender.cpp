@@ -57,16 +57,16 @@ std::size_t SymbolSender::write_segment(MonotonicTime now, std::uint64_t packet_
 std::size_t SymbolSender::write_source_symbol(MonotonicTime now, std::uint64_t packet_number,
                                               MutableByteView segment) {
   const MutableByteView payload = segment.subspan(kSegmentHeaderBytes);
-  while (!lost_symbols_.empty() && !stream_.is_symbol_outstanding(lost_symbols_.front()))
-    lost_symbols_.pop_front();
+  while (!lost_symbols_.empty() && !stream_.is_symbol_outstanding(lost_symbols_.top()))
+    lost_symbols_.pop();
   std::optional<std::uint64_t> index;
   if (lost_symbols_.empty()) {
     index = stream_.write_new_symbol(payload);
     if (!index) return 0;
     new_symbol_time_ = now;
   } else {
-    index = lost_symbols_.front();
-    lost_symbols_.pop_front();
+    index = lost_symbols_.top();
+    lost_symbols_.pop();
     stream_.rewrite_symbol(*index, payload);
   }
   write_segment_header(stream_.get_symbol_kind(*index), *index, segment);
@@ -195,12 +195,12 @@ void SymbolSender::handle_report(MonotonicTime now, const ReceptionReport& repor
 }
 
 void SymbolSender::queue_retransmission(std::uint64_t index, std::uint64_t lost_run_length) {
-  lost_symbols_.push_back(index);
+  lost_symbols_.push(index);
   if (lost_run_length > kMaximumDetachedRunLength) return;
   stream_.detach_symbol(index);
   // An old symbol would soon stop the stream at kMaximumSymbolSpan, so each further loss doubles its copies.
   if (uses_erasure_coding_ && stream_.get_end_symbol_index() - index > kDuplicationDistance)
-    lost_symbols_.push_back(index);
+    lost_symbols_.push(index);
 }
 
 void SymbolSender::append_records(MonotonicTime now, bool is_packet_shared, MutableByteView segment,

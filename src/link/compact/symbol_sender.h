@@ -4,6 +4,8 @@
 // reports do not fit, or capacity is free. See journal/loss-repair.md.
 #pragma once
 
+#include <queue>
+
 #include "link/compact/reception_report.h"
 #include "link/compact/repair_encoder.h"
 
@@ -56,7 +58,8 @@ class SymbolSender {
   PacketQueue<Transmission> transmissions_;  // From the oldest that is not reported.
   std::size_t uncoded_count_ = 0;            // The newest transmissions, which no repair block covers.
   bool is_coding_ = false;                   // Continuously, although there are reports.
-  std::deque<std::uint64_t> lost_symbols_;
+  // The lowest index goes first, so that bundles complete one by one after a long run of losses.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> lost_symbols_;
   std::uint64_t reported_end_ = 0;
   IntervalSet unreported_packets_;             // Below reported_end_: their reports were lost.
   std::optional<MonotonicTime> request_time_;  // For unreported_packets_.

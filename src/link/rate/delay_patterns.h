@@ -1,4 +1,4 @@
-// Detects two patterns of delay that a regulated queue does not explain.
+// Detects patterns of delay that a regulated queue does not explain.
 #pragma once
 
 #include "link/rate/queue_estimator.h"
@@ -31,6 +31,24 @@ class BacklogDetector {
 
  private:
   std::vector<PathSample> samples_;  // The delay grew that fast between each two of them.
+};
+
+// The last of several packets that leave together waits for the others at the bottleneck. Its delay therefore
+// bounds the capacity from below, even on a link that carries too little for a PathMeasurement.
+class TrainDetector {
+ public:
+  // The delay of an empty queue includes the transmission of one report, of at most this size.
+  static constexpr double kReportPacketBytes = 100;
+
+  // If `sample` shows at least twice `capacity`, returns the highest capacity that it permits, which may be
+  // infinite. Both are in bytes per second.
+  std::optional<double> detect_higher_capacity(const PathSample& sample, double capacity);
+  std::uint64_t get_loss_free_packet_count() const { return loss_free_packet_count_; }
+
+ private:
+  std::optional<PathSample> previous_sample_;
+  Duration empty_queue_delay_{};
+  std::uint64_t loss_free_packet_count_ = 0;
 };
 
 }  // namespace obt

@@ -14,6 +14,10 @@ constexpr int kHoldingPhasesPerProbe = 3;
 constexpr Duration kMinimumPhaseDuration = 50ms;
 constexpr Duration kMaximumPhaseDuration = 500ms;
 constexpr std::uint64_t kPhasePacketCount = 400;
+// Far below the plausible capacity, probes are larger and more frequent.
+constexpr double kFadedCapacityRatio = 0.35;
+constexpr double kFadedProbeIncrease = 2;
+constexpr Duration kMaximumFadedPhaseDuration = 200ms;
 
 // What the path would have delivered if the sender had used all of its pacer's credit.
 double compute_full_delivery_rate(const PathMeasurement& measurement) {
@@ -22,11 +26,10 @@ double compute_full_delivery_rate(const PathMeasurement& measurement) {
 
 }  // namespace
 
-DeliveryTracker::DeliveryTracker(MonotonicTime now, const PathMeasurement& overflowing, double planned_rate,
-                                 double random_loss_fraction)
+DeliveryTracker::DeliveryTracker(MonotonicTime now, const PathMeasurement& overflowing, double planned_rate)
     : delivery_rate_(
           std::max(compute_full_delivery_rate(overflowing), planned_rate * (1 - kAssumedLossFraction))),
-      random_loss_fraction_(std::max(random_loss_fraction, kAssumedLossFraction)),
+      random_loss_fraction_(kAssumedLossFraction),
       phase_start_time_(now) {}
 
 // The rate falls below the plan only if far too little arrives for the plan to be right.
@@ -35,12 +38,14 @@ double DeliveryTracker::get_rate(double planned_rate) const {
   return std::max(get_capacity(), lowest_rate) * (1 + kExcessRateFraction) * (1 + probe_increase_);
 }
 
-void DeliveryTracker::add_sample(MonotonicTime now, const PathSample& sample) {
+void DeliveryTracker::add_sample(MonotonicTime now, const PathSample& sample, double plausible_capacity) {
+  plausible_capacity_ = plausible_capacity;
   if (sample.send_time <= phase_start_time_) return;
   if (!first_sample_) first_sample_ = sample;
   const Duration duration = sample.send_time - first_sample_->send_time;
   const bool has_enough_packets = sample.sent_count - first_sample_->sent_count >= kPhasePacketCount;
-  if (duration < (has_enough_packets ? kMinimumPhaseDuration : kMaximumPhaseDuration)) return;
+  const Duration maximum_duration = is_faded() ? kMaximumFadedPhaseDuration : kMaximumPhaseDuration;
+  if (duration < (has_enough_packets ? kMinimumPhaseDuration : maximum_duration)) return;
 
   const PathMeasurement measurement = measure_path(*std::exchange(first_sample_, std::nullopt), sample);
   phase_start_time_ = now;
@@ -61,15 +66,24 @@ double DeliveryTracker::update_delivery_rate(const PathMeasurement& measurement)
   return std::exchange(delivery_rate_, std::max(delivery_rate_ / 2, compute_full_delivery_rate(measurement)));
 }
 
+bool DeliveryTracker::is_faded() const { return get_capacity() < kFadedCapacityRatio * plausible_capacity_; }
+
+// A path that delivers more again has probably left a fade, so the next probe covers its earlier rate.
+double DeliveryTracker::compute_repeated_increase() const {
+  return std::max(kRepeatedProbeIncrease, plausible_capacity_ / get_capacity() - 1);
+}
+
 void DeliveryTracker::finish_holding_phase(const PathMeasurement& measurement) {
   const double previous_rate = update_delivery_rate(measurement);
   // A probe shows whether the capacity has fallen or the random loss has risen.
   const bool has_fallen = delivery_rate_ < kSignificantRateRatio * previous_rate;
   random_loss_fraction_ =
       std::min(random_loss_fraction_, measurement.loss_fraction + measurement.get_loss_uncertainty());
-  if (--remaining_holding_count_ > 0 && !has_fallen) return;
+  const bool has_risen = kSignificantRateRatio * delivery_rate_ > previous_rate;
+  if (--remaining_holding_count_ > 0 && !has_fallen && !has_risen && !is_faded()) return;
   remaining_holding_count_ = kHoldingPhasesPerProbe;
-  probe_increase_ = kFirstProbeIncrease;
+  probe_increase_ = is_faded() ? kFadedProbeIncrease : kFirstProbeIncrease;
+  if (has_risen) probe_increase_ = compute_repeated_increase();
 }
 
 // If a higher rate delivered more, the previous phase had not filled the link, so all of its loss was random.
@@ -78,7 +92,13 @@ void DeliveryTracker::finish_probing_phase(const PathMeasurement& measurement) {
   const double uncertainty = measurement.get_loss_uncertainty() + previous_phase_.get_loss_uncertainty();
   const bool has_gained = delivery_rate_ > previous_rate * (1 + std::min(uncertainty, probe_increase_ / 2));
   if (has_gained) random_loss_fraction_ = std::min(previous_phase_.loss_fraction, kMaximumRandomLossFraction);
-  probe_increase_ = has_gained ? kRepeatedProbeIncrease : 0;
+  // Without a gain, nothing confirms that a high loss is still random.
+  if (!has_gained && random_loss_fraction_ > kAssumedLossFraction)
+    random_loss_fraction_ = std::max(kAssumedLossFraction, 1 - (1 - random_loss_fraction_) * (1 + kExcessRateFraction));
+  // A gain beyond the probe means that the path has changed, so the previous phase says nothing about it.
+  if (kSignificantRateRatio * delivery_rate_ > previous_rate * (1 + probe_increase_ + uncertainty))
+    random_loss_fraction_ = kAssumedLossFraction;
+  probe_increase_ = has_gained ? compute_repeated_increase() : 0;
 }
 
 }  // namespace obt

@@ -11,7 +11,9 @@ namespace obt {
 struct PathSample {
   MonotonicTime send_time;
   Duration one_way_delay{};  // Includes the constant offset between the two monotonic clocks.
+  Duration round_trip_time{};
   std::uint64_t sent_bytes = 0;
+  std::uint64_t train_bytes = 0;  // The part of sent_bytes that left at send_time.
   double unused_bytes = 0;  // See Pacer::get_unused_bytes().
   std::uint64_t sent_count = 0;
   std::uint64_t received_count = 0;
@@ -39,10 +41,11 @@ class PathMonitor {
     MonotonicTime time;
     std::size_t packet_bytes = 0;
     std::uint64_t preceding_bytes = 0;
+    std::uint64_t train_start_bytes = 0;  // Sent before `time`.
     double unused_bytes = 0;
   };
 
-  Duration compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick) const;
+  Duration compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick, Duration round_trip_time) const;
   void update_loss_fraction(const PathSample& previous, const PathSample& sample);
 
   std::deque<SentBurst> bursts_;

@@ -37,6 +37,8 @@ bool QueueEstimator::add_sample(const PathSample& sample) {
   period_minimum_delays_[0] = std::min(period_minimum_delays_[0], sample.one_way_delay);
   base_delay_ = kind_ == LinkKind::kGround ? std::ranges::min(period_minimum_delays_)
                                            : std::min(base_delay_, sample.one_way_delay);
+  // No packet waits longer than its round trip.
+  base_delay_ = std::max(base_delay_, sample.one_way_delay - sample.round_trip_time);
   delay_ = to_seconds(sample.one_way_delay - base_delay_);
   return true;
 }

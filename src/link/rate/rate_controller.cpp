@@ -44,12 +44,20 @@ constexpr double kMaximumBiasStep = 0.1;
 constexpr double kMaximumRestoredCapacityRatio = 1.6;
 constexpr double kCollapsedCapacityRatio = 0.25;
 
+// A capacity far below the plausible one.
+constexpr double kDoubtfulCapacityRatio = 0.5;
+constexpr BitRate kHighestPaddedCapacity = BitRate::from_mbps(1);
+constexpr Duration kPaddingInterval = 400ms;
+constexpr double kPaddingDuration = 0.02;
+constexpr std::uint64_t kUncongestedPacketCount = 8;  // On the ground, these must arrive in succession.
+
 // kBackingOff.
 constexpr double kLowestBackOffRatio = 0.6;
 constexpr double kBackOffCapacityShare = 0.95;
 constexpr double kBackOffProbeIncrease = 0.1;
 
 // kShallowBuffer.
+constexpr double kLostProbeRatio = 2;  // Of the plausible capacity.
 constexpr double kHiddenQueueDrainRatio = 2;  // Of the target.
 
 // Ground links pause at whole seconds of wall time, so flows that share a bottleneck drain it together.
@@ -98,6 +106,7 @@ PacingPolicy RateController::get_pacing_policy() const {
 void RateController::set_expected_rate(MonotonicTime now, BitRate expected_rate) {
   const double previous_rate = std::exchange(expected_rate_, clamp_rate(to_bytes_per_second(expected_rate)));
   update_batch_interval();
+  peak_delivery_rate_ = 0;
   if (state_ == RateState::kBlind) {
     rate_ = capacity_ = expected_rate_;
     return;
@@ -120,7 +129,9 @@ void RateController::start_probing(MonotonicTime now) {
 }
 
 void RateController::handle_sample(MonotonicTime now, const PathSample& sample, Duration report_interval) {
-  if (sample.send_time < capacity_change_time_ || correct_capacity(now, sample) ||
+  if (sample.send_time < capacity_change_time_) return;
+  backlog_end_time_ = {};  // This packet was behind the backlog.
+  if (correct_high_capacity(now, sample) || correct_low_capacity(now, sample) ||
       !update_measurements(sample))
     return;
   if (state_ == RateState::kShallowBuffer) return track_delivery(now, sample);
@@ -141,8 +152,12 @@ void RateController::handle_sample(MonotonicTime now, const PathSample& sample, 
 }
 
 bool RateController::detect_hidden_overflow(const PathSample& sample) {
-  if (!queue_.may_overflow())
-    return fast_overflow_.detect_overflow(sample) || slow_overflow_.detect_overflow(sample);
+  if (!queue_.may_overflow()) {
+    // The detectors compare delivery rates, which are mostly noise once almost nothing arrives.
+    const bool is_probe_lost = sustained_.send_rate > kLostProbeRatio * get_plausible_capacity() &&
+        sustained_.loss_fraction > kMaximumRandomLossFraction;
+    return is_probe_lost || fast_overflow_.detect_overflow(sample) || slow_overflow_.detect_overflow(sample);
+  }
   fast_overflow_.clear_samples();
   slow_overflow_.clear_samples();
   return false;
@@ -164,6 +179,13 @@ Duration RateController::take_drain_duration(WallTime wall_time) {
   return from_seconds(kGroundDrainMargin * std::min(queue_.get_delay(), 2 * queue_.get_target_delay()));
 }
 
+std::size_t RateController::take_probe_bytes(MonotonicTime now) {
+  if (now < next_padding_time_ || state_ == RateState::kShallowBuffer || capacity_ > std::min(kDoubtfulCapacityRatio * get_plausible_capacity(), to_bytes_per_second(kHighestPaddedCapacity)))
+    return 0;
+  next_padding_time_ = now + kPaddingInterval;
+  return static_cast<std::size_t>(TrainDetector::kReportPacketBytes / 2 + kPaddingDuration * capacity_);
+}
+
 bool RateController::update_measurements(const PathSample& sample) {
   if (!queue_.add_sample(sample)) return false;
   const std::optional<PathMeasurement> recent = delay_window_.add_sample(sample);
@@ -171,6 +193,7 @@ bool RateController::update_measurements(const PathSample& sample) {
   if (!recent || !sustained) return false;
   recent_ = *recent;
   sustained_ = *sustained;
+  peak_delivery_rate_ = std::max(peak_delivery_rate_, std::min(sustained_.get_delivery_rate(), capacity_));
   return true;
 }
 
@@ -184,12 +207,26 @@ void RateController::discard_measurements(MonotonicTime now) {
   slow_overflow_.clear_samples();
 }
 
-bool RateController::correct_capacity(MonotonicTime now, const PathSample& sample) {
+bool RateController::correct_high_capacity(MonotonicTime now, const PathSample& sample) {
   const std::optional<double> capacity = is_space_link() ? backlog_.detect_capacity(sample) : std::nullopt;
   if (!capacity || *capacity > kCollapsedCapacityRatio * capacity_) return false;
   state_ = RateState::kRegulating;
   uncongested_capacity_ = capacity_ = clamp_rate(*capacity);
-  drain_duration_ = from_seconds(sample.later_bytes / capacity_);
+  backlog_end_time_ = now + from_seconds(sample.later_bytes / capacity_);
+  step_rate(now, capacity_);
+  discard_measurements(now);
+  return true;
+}
+
+bool RateController::correct_low_capacity(MonotonicTime now, const PathSample& sample) {
+  const std::optional<double> capacity = train_.detect_higher_capacity(sample, capacity_);
+  // A policer passes a train without delay.
+  const bool may_be_policed = is_space_link() ? state_ == RateState::kShallowBuffer
+                                              : train_.get_loss_free_packet_count() < kUncongestedPacketCount;
+  if (!capacity || may_be_policed || capacity_ > kDoubtfulCapacityRatio * get_plausible_capacity()) return false;
+  state_ = RateState::kProbing;
+  uncongested_capacity_ = capacity_ = std::min(*capacity, get_plausible_capacity());
+  probe_increase_ = parameters_.first_probe_increase;
   step_rate(now, capacity_);
   discard_measurements(now);
   return true;
@@ -258,7 +295,7 @@ void RateController::back_off(MonotonicTime now) {
 
 void RateController::enter_shallow_buffer(MonotonicTime now) {
   state_ = RateState::kShallowBuffer;
-  delivery_.emplace(now, sustained_, expected_rate_, loss_.get_random_loss_fraction());
+  delivery_.emplace(now, sustained_, expected_rate_);
   capacity_ = clamp_rate(delivery_->get_capacity());
   step_rate(now, delivery_->get_rate(expected_rate_));
   // A deep queue that was already full at the first sample also shows no delay, until it has drained once.
@@ -267,7 +304,7 @@ void RateController::enter_shallow_buffer(MonotonicTime now) {
 }
 
 void RateController::track_delivery(MonotonicTime now, const PathSample& sample) {
-  delivery_->add_sample(now, sample);
+  delivery_->add_sample(now, sample, get_plausible_capacity());
   capacity_ = clamp_rate(delivery_->get_capacity());
   rate_ = clamp_rate(delivery_->get_rate(expected_rate_));
   if (!queue_.may_overflow() || !queue_.is_queue_persistent(recent_)) return;

@@ -35,15 +35,22 @@ class RateController {
   void record_send_lateness(Duration lateness) { queue_.record_send_lateness(lateness); }
   // Returns how long to pause so that the queue drains; mostly 0.
   Duration take_drain_duration(WallTime wall_time);
+  // Until then only feedback is sent, because a deep buffer is full.
+  MonotonicTime get_backlog_end_time() const { return backlog_end_time_; }
+  // Returns the size of a padding packet to send before the next report, which tests a low capacity; mostly 0.
+  std::size_t take_probe_bytes(MonotonicTime now);
 
  private:
   bool is_space_link() const { return parameters_.kind == LinkKind::kSpace; }
+  // A capacity far below this must be confirmed continually. Other flows pay for a ground link's excess.
+  double get_plausible_capacity() const { return is_space_link() ? std::max(expected_rate_, peak_delivery_rate_) : peak_delivery_rate_; }
   void update_batch_interval();
   bool update_measurements(const PathSample& sample);  // Returns whether they are new.
   void discard_measurements(MonotonicTime now);
 
   // Each corrects an estimate that was wrong, and then sets the rate and returns true.
-  bool correct_capacity(MonotonicTime now, const PathSample& sample);
+  bool correct_high_capacity(MonotonicTime now, const PathSample& sample);
+  bool correct_low_capacity(MonotonicTime now, const PathSample& sample);
   bool correct_random_loss(MonotonicTime now);
   bool correct_base_delay(MonotonicTime now);
 
@@ -67,6 +74,7 @@ class RateController {
   double rate_;
   double capacity_;
   double uncongested_capacity_ = 0;  // capacity_ when the queue was last below its target.
+  double peak_delivery_rate_ = 0;  // Since expected_rate_ last changed.
   double probe_increase_;
   double target_bias_ = 0;
   bool is_plan_accurate_ = true;
@@ -75,6 +83,8 @@ class RateController {
   bool is_batch_buffered_ = false;  // The bottleneck has been seen to hold a whole batch.
   MonotonicTime step_time_;         // Packets sent earlier do not show the effect of the last step_rate().
   MonotonicTime capacity_change_time_;  // Packets sent earlier are not measured.
+  MonotonicTime backlog_end_time_;
+  MonotonicTime next_padding_time_;
   Duration drain_duration_{};
   std::int64_t drain_period_index_ = 0;
 
@@ -88,6 +98,7 @@ class RateController {
   OverflowDetector slow_overflow_;  // Of a rate that drifts upward, because the target exceeds the buffer.
   PlateauDetector plateau_;
   BacklogDetector backlog_;
+  TrainDetector train_;
   std::optional<DeliveryTracker> delivery_;  // In kShallowBuffer.
 };
 

@@ -1,5 +1,6 @@
 #include "link/session/connection.h"
 
+#include "core/rounding.h"
 #include "link/compact/compact_layer.h"
 #include "link/ltp/ltp_layer.h"
 
@@ -232,6 +233,7 @@ void Connection::schedule_measurements(MonotonicTime now) {
   if (std::exchange(measured_step_time_, rate_controller_.get_step_time()) !=
       rate_controller_.get_step_time()) {
     schedule_.schedule_measurement(now);
+    if (next_batch_time_) next_batch_time_ = std::min(*next_batch_time_, pacer_.get_next_batch_time());
   }
   if (const Duration pause = rate_controller_.take_drain_duration(loop_.get_wall_time()); pause > 0s) {
     pacer_.consume_credit(compute_capacity_bytes(path_.send_rate, pause));
@@ -259,7 +261,10 @@ MonotonicTime Connection::get_frames_time() const {
 
 void Connection::send_frames(MonotonicTime now) {
   LinkFrames frames{.needs_contact = is_permanent_ || now <= needed_until_};
-  if (schedule_.should_add_report(now)) add_report(now, frames);
+  if (schedule_.should_add_report(now)) {
+    add_report(now, frames);
+    frames.requests_report |= send_capacity_probe(now);
+  }
   const MutableByteView content = session_.get_content_buffer().first(path_.preferred_segment_bytes);
   const std::size_t reserved_bytes =
       std::min(content.size(), encode_frames(frames).size() + kControlChunkHeaderBytes);
@@ -280,6 +285,21 @@ std::size_t Connection::write_frames(const LinkFrames& frames) {
   const Bytes encoded = encode_frames(frames);
   std::ranges::copy(encoded, session_.get_content_buffer().begin());
   return encoded.size();
+}
+
+void Connection::write_padding(std::size_t content_size) {
+  std::ranges::fill(session_.get_content_buffer().first(content_size), 0);
+  write_frames({.is_padded = true});
+}
+
+bool Connection::send_capacity_probe(MonotonicTime now) {
+  const std::size_t packet_bytes = rate_controller_.take_probe_bytes(now);
+  if (packet_bytes == 0) return false;
+  const std::size_t content_size = std::clamp<std::size_t>(
+      subtract_saturating(packet_bytes, options_.header_bytes + kPacketOverheadBytes), 1, path_.preferred_segment_bytes);
+  write_padding(content_size);
+  send_feedback_packet(now, PacketKind::kFrames, content_size);
+  return true;
 }
 
 void Connection::add_report(MonotonicTime now, LinkFrames& frames) {
@@ -310,8 +330,7 @@ void Connection::finish_bundles() {
 void Connection::send_mtu_probes(MonotonicTime now) {
   while (const std::optional<std::size_t> size = mtu_.take_probe(session_.get_next_packet_number())) {
     const std::size_t content_size = *size - kPacketOverheadBytes;
-    std::ranges::fill(session_.get_content_buffer().first(content_size), 0);
-    write_frames({.is_padded = true});
+    write_padding(content_size);
     monitor_.record_sent_packet(now, session_.get_next_packet_number(), 0, pacer_.get_unused_bytes());
     status_.sent_bytes += session_.send_packet(PacketKind::kFrames, content_size) + options_.header_bytes;
     schedule_.request_immediate_report();  // A small packet after the probes lets the peer report on them.
@@ -332,7 +351,7 @@ void Connection::send_data_segments(MonotonicTime now) {
   rate_controller_.record_send_lateness(now - std::exchange(next_batch_time_, std::nullopt).value_or(now));
   const bool is_ground = options_.kind == LinkKind::kGround;
   if (is_ground && is_peer_overdue()) return;  // The peer has stalled, and its socket buffer is full.
-  if (is_muted_) return;
+  if (is_muted_ || now < rate_controller_.get_backlog_end_time()) return;
   while (pacer_.has_credit()) {
     const std::size_t size =
         layer_->write_data_segment(now, session_.get_content_buffer().first(path_.maximum_segment_bytes));

@@ -81,6 +81,8 @@ class Connection {
   bool repeats_control_messages() const;
   void send_frames(MonotonicTime now);
   std::size_t write_frames(const LinkFrames& frames);
+  void write_padding(std::size_t content_size);
+  bool send_capacity_probe(MonotonicTime now);  // Returns whether one was due.
   void add_report(MonotonicTime now, LinkFrames& frames);
   void send_mtu_probes(MonotonicTime now);
   void send_feedback_segments(MonotonicTime now);
