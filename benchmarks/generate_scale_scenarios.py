@@ -62,9 +62,15 @@ def add_ground_faults(directory: Path, ground_protocol: str) -> None:
     generator = random.Random(1)
     settings = directory / "scenario.toml"
     text = re.sub(r"backhaul_delay_ms = .*\n", "", settings.read_text())
-    text = re.sub('role = "station"', lambda match: f"{match[0]}\nbackhaul_delay_ms = {generator.randint(10, 130)}", text)
+    text = re.sub(
+        'role = "station"',
+        lambda match: f"{match[0]}\nbackhaul_delay_ms = {generator.randint(10, 130)}",
+        text,
+    )
     write_lines(settings, [f'ground_protocol = "{ground_protocol}"', text])
-    stations, gateways = (re.findall(f'name = "(.*)"\nrole = "{role}"', text) for role in ("station", "archive"))
+    stations, gateways = (
+        re.findall(f'name = "(.*)"\nrole = "{role}"', text) for role in ("station", "archive")
+    )
     generator.shuffle(stations)
     events = [(10.0, f"partition,{name},12") for name in stations[-16:]]
     for names in (stations, gateways):

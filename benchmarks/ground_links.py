@@ -71,7 +71,9 @@ CASES = {
     "loss_1%": Case(loss_per_thousand=10),
     "shared_loss_0.1%": Case(queue_ms=30, loss_per_thousand=1, has_competitor=True),
     **{
-        f"distant_shared_{queue_ms}ms": Case(50, queue_ms, 150, has_competitor=True, warm_up_s=20, measurement_s=40)
+        f"distant_shared_{queue_ms}ms": Case(
+            50, queue_ms, 150, has_competitor=True, warm_up_s=20, measurement_s=40
+        )
         for queue_ms in (10, 100)
     },
     "lossy_150ms": LOSSY_150MS,
@@ -173,7 +175,9 @@ class Run(contextlib.ExitStack):
                 f"ip address add {address}/24 dev wan noprefixroute",
                 f"ip route add 198.18.0.0/16 via {router} dev wan onlink congctl {self.congestion_control}",
             )
-            for name, size in (PACKAGE_BUFFER_BYTES if case.has_package_buffers else DEFAULT_BUFFER_BYTES).items():
+            for name, size in (
+                PACKAGE_BUFFER_BYTES if case.has_package_buffers else DEFAULT_BUFFER_BYTES
+            ).items():
                 self.run_commands(host, f"sysctl 'net.ipv4.{name}=4096 131072 {size}'")
         self.run_commands(
             "router",
@@ -211,7 +215,9 @@ class Run(contextlib.ExitStack):
 
     def start_obt(self, node: str, command: str) -> subprocess.Popen[str]:
         without_capabilities = "setpriv --bounding-set=-all"  # As in the systemd unit.
-        return self.start_process(NODES[node][1], f"{without_capabilities} {OBT} {command} --cluster cluster.toml --node {node}")
+        return self.start_process(
+            NODES[node][1], f"{without_capabilities} {OBT} {command} --cluster cluster.toml --node {node}"
+        )
 
     def read_stored_bytes(self, node: str) -> float:
         """Returns -1 if the node does not answer."""
@@ -294,7 +300,8 @@ def main() -> None:
     runs = [
         (name, transport)
         for name, _, transport in itertools.product(CASES, range(options.runs), TRANSPORTS)
-        if re.search(options.pattern, f"{name} {transport}") and (CASES[name].has_competitor or transport != "compact/bbr")
+        if re.search(options.pattern, f"{name} {transport}")
+        and (CASES[name].has_competitor or transport != "compact/bbr")
     ]
     with ThreadPoolExecutor(options.jobs) as executor:
         for line in executor.map(lambda run: measure_case(*run), runs):

@@ -119,6 +119,18 @@ void add_modem_cases(std::vector<SweepCase>& cases) {
            .mtu = mtu});
     }
   }
+  for (const double mbps : {300, 1200}) {
+    for (const Duration duration : {20s, 80s}) {
+      const TestPass late_part{.start = 1s + duration / 8,
+                               .end = 1s + duration,
+                               .downlink_mbps = mbps,
+                               .uplink_mbps = 0.0096,
+                               .uplink_limiter = {1min}};
+      cases.push_back({fmt::format("modem late_slow_uplink {} {}s", mbps, duration / 1s),
+                       {{1s, late_part.start, mbps, 0}, late_part},
+                       {{{1s, late_part.end, mbps, late_part.uplink_mbps}}}});
+    }
+  }
   const TestPass blind_pass{1s, 21s, 300, 0};
   cases.push_back({.name = "modem no_uplink", .passes = {blind_pass}});
   cases.push_back({.name = "modem no_uplink mtu=1400", .passes = {blind_pass}, .mtu = 1400});

@@ -18,7 +18,13 @@ Our test hosts default to BBR, which hid it. The default must also be fair to ot
 | 50 Mbit/s, 150 ms, shared queue of 10 ms | 28 (17) | | 25 (17) |
 | 100 ms | 32 (16) | | 36 (12) |
 
-OPTIONS
+Two simpler options, with iperf3 (`experiments/tcp-options/measure.py`, one run on a loaded machine):
+
+| Option | 150 ms, 0.1% | 600 ms, 1% | Shared queue of 10 ms |
+|---|---|---|---|
+| Always BBR | 44.8 | 42.2 | 90 (3) |
+| Eight CUBIC connections | 28.0 | 4.2 | 84 (10) |
+
 The UDP protocol would need a loss response and NAT traversal, and both ends of a pair must change to it together. A socket's
 congestion control is the sender's own choice, so it needs no wire change.
 

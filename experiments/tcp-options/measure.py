@@ -22,8 +22,12 @@ def measure_option(case_name: str, option: str) -> str:
         for port in flow_options:
             run.start_process("archive", f"iperf3 --server --port {port} --logfile /dev/null")
         time.sleep(1)
-        command = f"iperf3 -c {ADDRESSES['archive']} -J -i 0 -O {case.warm_up_s} -t {case.measurement_s} -C cubic"
-        clients = [run.start_process("station", f"{command} -p {port} {text}") for port, text in flow_options.items()]
+        command = (
+            f"iperf3 -c {ADDRESSES['archive']} -J -i 0 -O {case.warm_up_s} -t {case.measurement_s} -C cubic"
+        )
+        clients = [
+            run.start_process("station", f"{command} -p {port} {text}") for port, text in flow_options.items()
+        ]
         totals = [json.loads(client.communicate()[0])["end"]["sum_received"] for client in clients]
     return f"{case_name} {option} mbps={[round(total['bits_per_second'] / 1e6, 1) for total in totals]}"
 

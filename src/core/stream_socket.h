@@ -13,8 +13,8 @@ struct TransportSample {
   Duration round_trip{};  // Smoothed.
   Duration round_trip_deviation{};
   Duration minimum_round_trip{};
-  Duration silence_duration{};         // Since the last segment arrived.
-  Duration buffer_limited_duration{};  // Waiting for the send buffer or for the peer's receive window.
+  Duration silence_duration{};               // Since the last segment arrived.
+  Duration buffer_limited_duration{};        // Waiting for the send buffer or for the peer's receive window.
   std::uint64_t received_segment_count = 0;  // With data, in any order.
   std::uint64_t retransmitted_segment_count = 0;
   std::uint64_t unacknowledged_bytes = 0;

@@ -88,8 +88,8 @@ double OutboundFlow::estimate_delivery_rate() const {
 }
 
 bool OutboundFlow::is_lagging() const {
-  return state_ == ContactState::kOpen &&
-         outstanding_bytes_ + queue_.get_read_ahead_bytes() > estimate_delivery_rate() * to_seconds(kLagDuration);
+  return state_ == ContactState::kOpen && outstanding_bytes_ + queue_.get_read_ahead_bytes() >
+                                              estimate_delivery_rate() * to_seconds(kLagDuration);
 }
 
 bool OutboundFlow::is_outpaced_by(const OutboundFlow& other) const {
@@ -102,7 +102,8 @@ void OutboundFlow::offer_lagging_entries() {
   std::set<TransferId> ids = queue_.list_read_ahead_ids();
   for (const auto& [token, sent] : outstanding_fragments_) ids.insert(sent.id);
   for (const TransferId& id : ids) {
-    if (const CustodyEntry* entry = ledger_.find_entry(id)) ledger_.raise_event(*entry, EntryEvent::kSendAborted);
+    if (const CustodyEntry* entry = ledger_.find_entry(id))
+      ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
 }
 

@@ -62,7 +62,8 @@ bool TcpSocket::set_congestion_control(CongestionControl control) {
   socklen_t size = default_congestion_control_.size() - 1;
   if (default_congestion_control_.front() == 0)
     getsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, default_congestion_control_.data(), &size);
-  const std::string_view name = control == CongestionControl::kBbr ? "bbr" : default_congestion_control_.data();
+  const std::string_view name =
+      control == CongestionControl::kBbr ? "bbr" : default_congestion_control_.data();
   return setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 

@@ -71,9 +71,11 @@ bool Channel::is_limiter_full(Duration backlog, std::size_t packet_bytes) const 
   const std::size_t full_packet_bytes = std::max(packet_bytes, std::min(mtu_, kDefaultMtu));
   if (backlog < window.limiter.depth) return false;
   std::uint64_t queued_bytes = 0;
-  for (std::size_t index = window_index_; index < windows_.size() && windows_[index].start < busy_until_; ++index) {
+  for (std::size_t index = window_index_; index < windows_.size() && windows_[index].start < busy_until_;
+       ++index) {
     const ChannelWindow& part = windows_[index];
-    queued_bytes += compute_capacity_bytes(part.rate, std::min(part.end, busy_until_) - std::max(part.start, busy_until_ - backlog));
+    queued_bytes += compute_capacity_bytes(
+        part.rate, std::min(part.end, busy_until_) - std::max(part.start, busy_until_ - backlog));
   }
   return queued_bytes >= minimum_packet_count * full_packet_bytes;
 }

@@ -51,8 +51,8 @@ RecoveryCase draw_case(std::uint64_t seed) {
                     .loss_fraction = random.draw_real(0, is_ground ? 0.01 : 0.08),
                     .delay = random.draw_duration(is_ground ? 2ms : 20ms, 40ms)};
   if (!is_ground) {
-    result.forward.limiter =
-        random.draw_element(std::vector<RateLimiter>{{}, {}, {}, {500ms}, {5ms}, {2ms, LimiterKind::kPolicer}});
+    result.forward.limiter = random.draw_element(
+        std::vector<RateLimiter>{{}, {}, {}, {500ms}, {5ms}, {2ms, LimiterKind::kPolicer}});
   }
   result.reverse_rate = is_ground ? result.forward.rate : BitRate::from_mbps(draw_logarithmic(1, 20));
   result.plan_ratio = random.draw_element(std::vector{1.0, 1.0, 0.5, 2.0});
@@ -110,15 +110,17 @@ class RecoveryRun {
     network_.run_to(case_.is_idle ? end_time_ : 1s);
     network_.offer_bundles(case_.sender, case_.receiver);
     network_.run_to(end_time_ + kRecoveryDuration);
-    const auto count_packet_bytes = [&] { return network_.get_status(case_.receiver, case_.sender).received_bytes; };
+    const auto count_packet_bytes = [&] {
+      return network_.get_status(case_.receiver, case_.sender).received_bytes;
+    };
     const std::uint64_t earlier_bytes = count_packet_bytes();
     PeerRecord& record = network_.get_record(case_.receiver, case_.sender);
     record.received_payload_bytes = 0;
     network_.scheduler.run_for(kMeasurementDuration);
-    const double capacity_bytes = compute_capacity_bytes(case_.forward.rate, kMeasurementDuration) * (1 - case_.forward.loss_fraction);
+    const double capacity_bytes =
+        compute_capacity_bytes(case_.forward.rate, kMeasurementDuration) * (1 - case_.forward.loss_fraction);
     const double utilization = (count_packet_bytes() - earlier_bytes) / capacity_bytes;
-    const double efficiency =
-        record.received_payload_bytes / capacity_bytes;
+    const double efficiency = record.received_payload_bytes / capacity_bytes;
     if (utilization >= kMinimumUtilization && efficiency >= kMinimumEfficiency) return "";
     return fmt::format("utilization={:.3f} efficiency={:.3f} {}\n", utilization, efficiency,
                        describe_case(case_));

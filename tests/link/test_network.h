@@ -126,7 +126,7 @@ class TestNetwork {
   std::map<NodeId, ClusterConfig> cluster_overrides;
   std::size_t header_bytes = kIpv4UdpHeaderBytes;
   std::map<std::pair<NodeId, NodeId>, std::shared_ptr<Channel>> channels;
-  std::function<bool(const CapturedDatagram&)> filter_datagram;  // Returns false to drop it.
+  std::function<bool(const CapturedDatagram&)> filter_datagram;                  // Returns false to drop it.
   std::function<Duration(NodeId sender, Duration arrival_time)> delay_datagram;  // Returns a later time.
 
  private:

@@ -37,7 +37,8 @@ TEST(ChannelTest, PacketContinuesAtTheRateOfAnAdjacentWindow) {
 }
 
 TEST(ChannelTest, QueueKeepsItsLimitJustBeforeTheRateRises) {
-  Channel channel({{.end = 1s, .rate = BitRate{6'000}}, {.start = 1s, .rate = kPacketPerMillisecond}}, 1500, 1);
+  Channel channel({{.end = 1s, .rate = BitRate{6'000}}, {.start = 1s, .rate = kPacketPerMillisecond}}, 1500,
+                  1);
   for (int index = 0; index < 1000; ++index) channel.transmit_datagram(900ms, kFullPayloadBytes);
   EXPECT_LE(channel.get_counters().delivered_packets, 9);
 }

@@ -27,7 +27,8 @@ struct EmulatorConfig {
   bool uses_ipv6 = false;
 };
 
-// For the calling thread, because a real link does not slow down when its nodes are busy. It has no effect without CAP_SYS_NICE.
+// For the calling thread, because a real link does not slow down when its nodes are busy. It has no effect
+// without CAP_SYS_NICE.
 void raise_emulator_priority();
 
 class Emulator {

@@ -82,7 +82,11 @@ class StreamEmulator::Relay {
  public:
   Relay(StreamEmulator& emulator, EventLoop& loop, SocketPoller& poller, NodePair pair, FileDescriptor client,
         const SocketAddress& target)
-      : emulator_(emulator), loop_(loop), poller_(poller), pair_(pair), target_(target),
+      : emulator_(emulator),
+        loop_(loop),
+        poller_(poller),
+        pair_(pair),
+        target_(target),
         client_(adopt_tcp_socket(poller, std::move(client))) {
     configure_socket(*client_);
   }
@@ -107,7 +111,8 @@ class StreamEmulator::Relay {
     const MonotonicTime now = loop_.get_time();
     if (emulator_.is_partitioned(pair_, now)) {
       // A SYN does not cross a partition, so the target never sees an attempt that the client gives up.
-      if (now >= forward_time_ + kPartitionedLifetime || (!server_ && client_->has_peer_closed())) return close_sockets();
+      if (now >= forward_time_ + kPartitionedLifetime || (!server_ && client_->has_peer_closed()))
+        return close_sockets();
       return timer_.arm_after(server_ ? kPartitionPollInterval : kSynInterval);
     }
     forward_time_ = now;

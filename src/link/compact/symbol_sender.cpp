@@ -57,8 +57,7 @@ std::size_t SymbolSender::write_segment(MonotonicTime now, std::uint64_t packet_
 std::size_t SymbolSender::write_source_symbol(MonotonicTime now, std::uint64_t packet_number,
                                               MutableByteView segment) {
   const MutableByteView payload = segment.subspan(kSegmentHeaderBytes);
-  while (!lost_symbols_.empty() && !stream_.is_symbol_outstanding(lost_symbols_.top()))
-    lost_symbols_.pop();
+  while (!lost_symbols_.empty() && !stream_.is_symbol_outstanding(lost_symbols_.top())) lost_symbols_.pop();
   std::optional<std::uint64_t> index;
   if (lost_symbols_.empty()) {
     index = stream_.write_new_symbol(payload);

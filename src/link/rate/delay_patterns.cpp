@@ -52,10 +52,11 @@ std::optional<double> TrainDetector::detect_higher_capacity(const PathSample& sa
 
   const double extra_delay = to_seconds(sample.one_way_delay - empty_queue_delay_);
   const double extra_bytes = sample.train_bytes - kReportPacketBytes;
-  const bool is_queue_empty =
-      latest.send_rate < kQueueFreeUtilization * capacity && std::abs(latest.delay_growth) < kDelayUncertainty && extra_bytes <= 0;
+  const bool is_queue_empty = latest.send_rate < kQueueFreeUtilization * capacity &&
+                              std::abs(latest.delay_growth) < kDelayUncertainty && extra_bytes <= 0;
   if (extra_delay < 0 || is_queue_empty) empty_queue_delay_ = sample.one_way_delay;
-  if (extra_bytes <= kRefutingCapacityRatio * capacity * (std::abs(extra_delay) + kDelayUncertainty)) return std::nullopt;
+  if (extra_bytes <= kRefutingCapacityRatio * capacity * (std::abs(extra_delay) + kDelayUncertainty))
+    return std::nullopt;
   return extra_delay > kDelayUncertainty ? extra_bytes / (extra_delay - kDelayUncertainty) : INFINITY;
 }
 

@@ -94,7 +94,8 @@ void DeliveryTracker::finish_probing_phase(const PathMeasurement& measurement) {
   if (has_gained) random_loss_fraction_ = std::min(previous_phase_.loss_fraction, kMaximumRandomLossFraction);
   // Without a gain, nothing confirms that a high loss is still random.
   if (!has_gained && random_loss_fraction_ > kAssumedLossFraction)
-    random_loss_fraction_ = std::max(kAssumedLossFraction, 1 - (1 - random_loss_fraction_) * (1 + kExcessRateFraction));
+    random_loss_fraction_ =
+        std::max(kAssumedLossFraction, 1 - (1 - random_loss_fraction_) * (1 + kExcessRateFraction));
   // A gain beyond the probe means that the path has changed, so the previous phase says nothing about it.
   if (kSignificantRateRatio * delivery_rate_ > previous_rate * (1 + probe_increase_ + uncertainty))
     random_loss_fraction_ = kAssumedLossFraction;

@@ -21,8 +21,12 @@ void PathMonitor::record_sent_packet(MonotonicTime now, std::uint64_t packet_num
                                      double unused_bytes) {
   if (bursts_.empty() || bursts_.back().time != now || bursts_.back().packet_bytes != size_bytes) {
     const bool continues_train = !bursts_.empty() && bursts_.back().time == now;
-    bursts_.push_back({{packet_number, packet_number}, now, size_bytes, sent_bytes_,
-       continues_train ? bursts_.back().train_start_bytes : sent_bytes_, unused_bytes});
+    bursts_.push_back({{packet_number, packet_number},
+                       now,
+                       size_bytes,
+                       sent_bytes_,
+                       continues_train ? bursts_.back().train_start_bytes : sent_bytes_,
+                       unused_bytes});
     while (bursts_.front().time + kHistoryDuration < now) bursts_.pop_front();
   }
   ++bursts_.back().packet_numbers.end;
@@ -40,15 +44,16 @@ std::optional<PathSample> PathMonitor::handle_report(MonotonicTime now, const Pa
       burst.preceding_bytes + (sent_count - burst.packet_numbers.begin) * burst.packet_bytes;
   const Duration round_trip_time =
       std::max(kMinimumRoundTripTime, now - burst.time - report.hold_ticks * kReportTick);
-  const PathSample sample{.send_time = burst.time,
-                          .one_way_delay = compute_one_way_delay(burst.time, report.arrival_tick, round_trip_time),
- .round_trip_time = round_trip_time,
-                          .sent_bytes = sent_bytes,
- .train_bytes = sent_bytes - burst.train_start_bytes,
-                          .unused_bytes = burst.unused_bytes,
-                          .sent_count = sent_count,
-                          .received_count = std::min(report.received_count, sent_count),
-                          .later_bytes = sent_bytes_ - sent_bytes};
+  const PathSample sample{
+      .send_time = burst.time,
+      .one_way_delay = compute_one_way_delay(burst.time, report.arrival_tick, round_trip_time),
+      .round_trip_time = round_trip_time,
+      .sent_bytes = sent_bytes,
+      .train_bytes = sent_bytes - burst.train_start_bytes,
+      .unused_bytes = burst.unused_bytes,
+      .sent_count = sent_count,
+      .received_count = std::min(report.received_count, sent_count),
+      .later_bytes = sent_bytes_ - sent_bytes};
 
   round_trip_time_ += (round_trip_time - round_trip_time_) / (previous_sample_ ? 8 : 1);
   minimum_round_trip_time_ =
@@ -59,10 +64,12 @@ std::optional<PathSample> PathMonitor::handle_report(MonotonicTime now, const Pa
 }
 
 // arrival_tick wraps every 4.2 s, so a large change of the delay is resolved by that of the round trip.
-Duration PathMonitor::compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick, Duration round_trip_time) const {
+Duration PathMonitor::compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick,
+                                            Duration round_trip_time) const {
   Duration expected_delay{};
   if (previous_sample_) {
-    expected_delay = previous_sample_->one_way_delay +
+    expected_delay =
+        previous_sample_->one_way_delay +
         std::chrono::round<std::chrono::seconds>((round_trip_time - previous_sample_->round_trip_time) / 2);
   }
   const auto expected_tick = (send_time.time_since_epoch() + expected_delay) / kReportTick;

@@ -14,7 +14,7 @@ struct PathSample {
   Duration round_trip_time{};
   std::uint64_t sent_bytes = 0;
   std::uint64_t train_bytes = 0;  // The part of sent_bytes that left at send_time.
-  double unused_bytes = 0;  // See Pacer::get_unused_bytes().
+  double unused_bytes = 0;        // See Pacer::get_unused_bytes().
   std::uint64_t sent_count = 0;
   std::uint64_t received_count = 0;
   std::uint64_t later_bytes = 0;  // Sent between that packet and the arrival of its report.
@@ -45,7 +45,8 @@ class PathMonitor {
     double unused_bytes = 0;
   };
 
-  Duration compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick, Duration round_trip_time) const;
+  Duration compute_one_way_delay(MonotonicTime send_time, std::uint16_t arrival_tick,
+                                 Duration round_trip_time) const;
   void update_loss_fraction(const PathSample& previous, const PathSample& sample);
 
   std::deque<SentBurst> bursts_;

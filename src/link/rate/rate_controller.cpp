@@ -57,7 +57,7 @@ constexpr double kBackOffCapacityShare = 0.95;
 constexpr double kBackOffProbeIncrease = 0.1;
 
 // kShallowBuffer.
-constexpr double kLostProbeRatio = 2;  // Of the plausible capacity.
+constexpr double kLostProbeRatio = 2;         // Of the plausible capacity.
 constexpr double kHiddenQueueDrainRatio = 2;  // Of the target.
 
 // Ground links pause at whole seconds of wall time, so flows that share a bottleneck drain it together.
@@ -131,8 +131,7 @@ void RateController::start_probing(MonotonicTime now) {
 void RateController::handle_sample(MonotonicTime now, const PathSample& sample, Duration report_interval) {
   if (sample.send_time < capacity_change_time_) return;
   backlog_end_time_ = {};  // This packet was behind the backlog.
-  if (correct_high_capacity(now, sample) || correct_low_capacity(now, sample) ||
-      !update_measurements(sample))
+  if (correct_high_capacity(now, sample) || correct_low_capacity(now, sample) || !update_measurements(sample))
     return;
   if (state_ == RateState::kShallowBuffer) return track_delivery(now, sample);
   if (detect_hidden_overflow(sample)) return enter_shallow_buffer(now);
@@ -155,7 +154,7 @@ bool RateController::detect_hidden_overflow(const PathSample& sample) {
   if (!queue_.may_overflow()) {
     // The detectors compare delivery rates, which are mostly noise once almost nothing arrives.
     const bool is_probe_lost = sustained_.send_rate > kLostProbeRatio * get_plausible_capacity() &&
-        sustained_.loss_fraction > kMaximumRandomLossFraction;
+                               sustained_.loss_fraction > kMaximumRandomLossFraction;
     return is_probe_lost || fast_overflow_.detect_overflow(sample) || slow_overflow_.detect_overflow(sample);
   }
   fast_overflow_.clear_samples();
@@ -180,7 +179,9 @@ Duration RateController::take_drain_duration(WallTime wall_time) {
 }
 
 std::size_t RateController::take_probe_bytes(MonotonicTime now) {
-  if (now < next_padding_time_ || state_ == RateState::kShallowBuffer || capacity_ > std::min(kDoubtfulCapacityRatio * get_plausible_capacity(), to_bytes_per_second(kHighestPaddedCapacity)))
+  if (now < next_padding_time_ || state_ == RateState::kShallowBuffer ||
+      capacity_ > std::min(kDoubtfulCapacityRatio * get_plausible_capacity(),
+                           to_bytes_per_second(kHighestPaddedCapacity)))
     return 0;
   next_padding_time_ = now + kPaddingInterval;
   return static_cast<std::size_t>(TrainDetector::kReportPacketBytes / 2 + kPaddingDuration * capacity_);
@@ -223,7 +224,8 @@ bool RateController::correct_low_capacity(MonotonicTime now, const PathSample& s
   // A policer passes a train without delay.
   const bool may_be_policed = is_space_link() ? state_ == RateState::kShallowBuffer
                                               : train_.get_loss_free_packet_count() < kUncongestedPacketCount;
-  if (!capacity || may_be_policed || capacity_ > kDoubtfulCapacityRatio * get_plausible_capacity()) return false;
+  if (!capacity || may_be_policed || capacity_ > kDoubtfulCapacityRatio * get_plausible_capacity())
+    return false;
   state_ = RateState::kProbing;
   uncongested_capacity_ = capacity_ = std::min(*capacity, get_plausible_capacity());
   probe_increase_ = parameters_.first_probe_increase;

@@ -37,13 +37,16 @@ class RateController {
   Duration take_drain_duration(WallTime wall_time);
   // Until then only feedback is sent, because a deep buffer is full.
   MonotonicTime get_backlog_end_time() const { return backlog_end_time_; }
-  // Returns the size of a padding packet to send before the next report, which tests a low capacity; mostly 0.
+  // Returns the size of a padding packet to send before the next report, which tests a low capacity; mostly
+  // 0.
   std::size_t take_probe_bytes(MonotonicTime now);
 
  private:
   bool is_space_link() const { return parameters_.kind == LinkKind::kSpace; }
   // A capacity far below this must be confirmed continually. Other flows pay for a ground link's excess.
-  double get_plausible_capacity() const { return is_space_link() ? std::max(expected_rate_, peak_delivery_rate_) : peak_delivery_rate_; }
+  double get_plausible_capacity() const {
+    return is_space_link() ? std::max(expected_rate_, peak_delivery_rate_) : peak_delivery_rate_;
+  }
   void update_batch_interval();
   bool update_measurements(const PathSample& sample);  // Returns whether they are new.
   void discard_measurements(MonotonicTime now);
@@ -74,7 +77,7 @@ class RateController {
   double rate_;
   double capacity_;
   double uncongested_capacity_ = 0;  // capacity_ when the queue was last below its target.
-  double peak_delivery_rate_ = 0;  // Since expected_rate_ last changed.
+  double peak_delivery_rate_ = 0;    // Since expected_rate_ last changed.
   double probe_increase_;
   double target_bias_ = 0;
   bool is_plan_accurate_ = true;

@@ -295,8 +295,9 @@ void Connection::write_padding(std::size_t content_size) {
 bool Connection::send_capacity_probe(MonotonicTime now) {
   const std::size_t packet_bytes = rate_controller_.take_probe_bytes(now);
   if (packet_bytes == 0) return false;
-  const std::size_t content_size = std::clamp<std::size_t>(
-      subtract_saturating(packet_bytes, options_.header_bytes + kPacketOverheadBytes), 1, path_.preferred_segment_bytes);
+  const std::size_t content_size =
+      std::clamp<std::size_t>(subtract_saturating(packet_bytes, options_.header_bytes + kPacketOverheadBytes),
+                              1, path_.preferred_segment_bytes);
   write_padding(content_size);
   send_feedback_packet(now, PacketKind::kFrames, content_size);
   return true;

@@ -33,12 +33,14 @@ struct StatusRecord {
 }  // namespace
 
 TcpContact::TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status,
-                       std::unique_ptr<RecordStream> stream, DeliveryEstimator estimator, TransportMonitor& transport)
+                       std::unique_ptr<RecordStream> stream, DeliveryEstimator estimator,
+                       TransportMonitor& transport)
     : loop_(loop),
       client_(client),
       status_(status),
       stream_(std::move(stream)),
-      estimator_(std::move(estimator)), transport_(transport) {
+      estimator_(std::move(estimator)),
+      transport_(transport) {
   update_rates();
 }
 
@@ -187,7 +189,8 @@ MonotonicTime TcpContact::get_status_time() const {
 }
 
 MonotonicTime TcpContact::get_timeout_time() const {
-  return std::max({stream_->get_heard_time(), transport_.get_segment_arrival_time(), silence_start_time_}) + get_status_interval() + kSilenceMargin +
+  return std::max({stream_->get_heard_time(), transport_.get_segment_arrival_time(), silence_start_time_}) +
+         get_status_interval() + kSilenceMargin +
          std::min(2 * status_.round_trip_time, kMaximumRoundTripMargin);
 }
 
@@ -207,7 +210,8 @@ void TcpContact::update_rates() {
       std::min(compute_capacity_bytes(status_.send_rate, kBundleDuration), kMaximumFragmentBytes);
   const std::size_t limit_bytes = std::bit_floor(std::clamp<std::size_t>(
       compute_capacity_bytes(status_.send_rate, kUnsentDuration), kMinimumUnsentBytes, kMaximumUnsentBytes));
-  if (std::exchange(unsent_limit_bytes_, limit_bytes) != limit_bytes) stream_->get_socket().set_unsent_limit(limit_bytes);
+  if (std::exchange(unsent_limit_bytes_, limit_bytes) != limit_bytes)
+    stream_->get_socket().set_unsent_limit(limit_bytes);
 
   const Duration duration = loop_.get_time() - rate_start_time_;
   if (duration < kReceiveRateInterval) return;

@@ -91,7 +91,8 @@ void TcpLink::connect_if_due() {
   const MonotonicTime now = loop_.get_time();
   if (!is_maintained() && now > requested_until_) return;
   const ClusterConfig& cluster = environment_.cluster;
-  const bool is_station_pair = cluster.get_node(environment_.self).role == Role::kStation && cluster.get_node(status_.peer).role == Role::kStation;
+  const bool is_station_pair = cluster.get_node(environment_.self).role == Role::kStation &&
+                               cluster.get_node(status_.peer).role == Role::kStation;
   const Duration overlap_interval = is_station_pair ? kStationOverlapInterval : kMaximumConnectInterval;
   const Duration interval = handshakes_.empty()
                                 ? std::clamp((now - search_start_time_) / kSearchTimePerConnectInterval,
@@ -125,13 +126,22 @@ void TcpLink::report_transport_limit(TransportLimit limit) {
   const std::string& own_name = environment_.cluster.get_node(environment_.self).name;
   const std::string& name = environment_.cluster.get_node(status_.peer).name;
   if (limit == TransportLimit::kNone) return environment_.problems.clear_problem(kBackhaulLimited, name);
-  Problem problem{name, status_.peer, fmt::format("TCP limits the backhaul from {} to {} at a round trip of {} ms: ", own_name, name, transport_.get_round_trip() / 1ms)};
+  Problem problem{name, status_.peer,
+                  fmt::format("TCP limits the backhaul from {} to {} at a round trip of {} ms: ", own_name,
+                              name, transport_.get_round_trip() / 1ms)};
   if (limit == TransportLimit::kCongestionControl) {
-    problem.message += "the path loses packets without congestion, and the kernel refuses the congestion control bbr";
-    problem.remedy = fmt::format("Run `sudo modprobe tcp_bbr` on {}, and check that net.ipv4.tcp_allowed_congestion_control lists bbr.", own_name);
+    problem.message +=
+        "the path loses packets without congestion, and the kernel refuses the congestion control bbr";
+    problem.remedy = fmt::format(
+        "Run `sudo modprobe tcp_bbr` on {}, and check that net.ipv4.tcp_allowed_congestion_control lists "
+        "bbr.",
+        own_name);
   } else {
     problem.message += "the socket buffers are too small";
-    problem.remedy = fmt::format("Install obt's 50-obt.conf in /etc/sysctl.d on {} and {}, or raise tcp_rmem and tcp_wmem in it. Then run `sudo sysctl --system`.", own_name, name);
+    problem.remedy = fmt::format(
+        "Install obt's 50-obt.conf in /etc/sysctl.d on {} and {}, or raise tcp_rmem and tcp_wmem in it. Then "
+        "run `sudo sysctl --system`.",
+        own_name, name);
   }
   environment_.problems.report_problem(kBackhaulLimited, std::move(problem));
 }
@@ -221,7 +231,8 @@ void TcpLink::open_contact(Handshake handshake, const Confirmation& confirmation
   transport_.start_connection();
   contact_.emplace(loop_, client_, status_, std::move(handshake.stream),
                    DeliveryEstimator(loop_.get_time(), measured_rate_.value_or(status_.expected_send_rate),
-                                     *handshake.hello_delay), transport_);
+                                     *handshake.hello_delay),
+                   transport_);
   checked_key_generation_.reset();
   peer_contact_number_ = confirmation.contact_number;
   status_.peer_boot_id = confirmation.boot_id;

@@ -12,8 +12,8 @@ constexpr Duration kMinimumRoundTrip = 5ms;  // Below it, any congestion control
 constexpr Duration kMinimumCongestionDelay = 4ms;
 constexpr int kRoundTripsPerCongestionDelay = 40;  // On a long path, the flow's own bursts queue this long.
 constexpr int kRandomEpisodeCount = 3;
-// BBR causes losses itself, so only the host's congestion control can show whether they are still random. That
-// takes a few round trips.
+// BBR causes losses itself, so only the host's congestion control can show whether they are still random.
+// That takes a few round trips.
 constexpr int kBbrRoundTripCount = 400;
 constexpr Duration kMinimumBbrDuration = 10s;
 

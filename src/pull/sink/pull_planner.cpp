@@ -94,14 +94,17 @@ void PullPlanner::update_demands() {
 
 // An idle contact takes over the grant of one that has sent almost nothing for kLagDuration.
 void PullPlanner::reassign_lagging_grants() {
-  const double lagging_mbps = kLaggingRateRatio * estimate_planned_rate(context_, context_.self, Direction::kPull).to_mbps();
+  const double lagging_mbps =
+      kLaggingRateRatio * estimate_planned_rate(context_, context_.self, Direction::kPull).to_mbps();
   for (auto& [station, grant] : grants_) {
-    if (grant.ranges.empty() || !peers_.is_open(station) || link_.get_status(station).receive_rate.to_mbps() > lagging_mbps)
+    if (grant.ranges.empty() || !peers_.is_open(station) ||
+        link_.get_status(station).receive_rate.to_mbps() > lagging_mbps)
       grant.progress_time = context_.get_time();
   }
   for (auto& [station, grant] : grants_) {
     if (context_.get_time() - grant.progress_time < kLagDuration) continue;
-    const auto idle = std::ranges::find_if(grants_, [&](const auto& item) { return item.second.ranges.empty() && !lacks_gateway(item.first); });
+    const auto idle = std::ranges::find_if(
+        grants_, [&](const auto& item) { return item.second.ranges.empty() && !lacks_gateway(item.first); });
     if (idle != grants_.end()) std::swap(idle->second.ranges, grant.ranges);
   }
 }

@@ -20,7 +20,8 @@ class PullPlanner {
     std::optional<MonotonicTime> send_time;
     std::map<TransferId, MonotonicTime> request_times;  // When each unanswered request was last sent.
     std::vector<DemandItem> sent_prefetch_items;
-    MonotonicTime progress_time;  // When the station last had no grant, or sent at a fair part of the planned rate.
+    MonotonicTime
+        progress_time;  // When the station last had no grant, or sent at a fair part of the planned rate.
     bool is_without_gateway = false;  // When `ranges` was computed.
   };
 
