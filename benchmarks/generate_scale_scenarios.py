@@ -58,7 +58,7 @@ def destroy_machines(directory: Path) -> None:
 
 
 def add_ground_faults(directory: Path, ground_protocol: str) -> None:
-    """Sets backhaul delays of 10 to 130 ms, kills a quarter of the ground nodes, and partitions 16 stations."""
+    """Sets delays of 10 to 130 ms, kills a quarter of the ground nodes, and partitions 16 stations."""
     generator = random.Random(1)
     settings = directory / "scenario.toml"
     text = re.sub(r"backhaul_delay_ms = .*\n", "", settings.read_text())

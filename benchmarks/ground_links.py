@@ -31,7 +31,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 OBT = os.environ.get("OBT_BINARY", str(Path(__file__).resolve().parents[1] / "build/obt"))
-# After the slash is the hosts' congestion control, for obt and for the competing flow. With "lock", the kernel
+# After the slash is the hosts' congestion control, for obt and the competing flow. With "lock", the kernel
 # refuses any other.
 TRANSPORTS = ("compact/cubic", "tcp/cubic", "tcp/lock cubic", "compact/bbr", "tcp/bbr")
 # The limits of the TCP buffers: packaging/50-obt.conf, and Debian 12 without it.
