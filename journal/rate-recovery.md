@@ -14,11 +14,12 @@ bundles. At first 23 of 400 seeds failed; 5 of those were slow ground links with
 | The pause that drains a deep buffer was computed from dropped packets too, and silenced the reports that could end it. | It holds back only data, and ends with the first sample from behind the backlog. |
 | Behind a shallow buffer, a fade left probes of 25% every 2 s, which noise hides. | Below 0.35 of the plausible capacity, every second phase triples the rate. After a gain, the next probe covers that capacity. |
 | With 99% loss and no delay, probing ran up to 100 Gbit/s. | Over 55% loss at twice the plausible capacity counts as overflow. |
-| A fade that ended during a probe left a random loss of 55%, and a rate twice too high. | A gain larger than the probe resets that estimate. |
+| Behind a shallow buffer, a random loss of 55% outlasted its fade, and kept the rate twice too high. | That estimate starts at 8%, decays with each probe that gains nothing, and is reset by a gain larger than the probe. |
 | After a long run of losses, all bundles were repaired at once and none completed for seconds. | The lowest symbol is repeated first. |
 | The channel model sized a queue at the old rate after the rate had risen, and so held seconds of data. | It counts the queued bytes in each window. |
 
-The first two changes, with a first version of the fourth, left 28 of 2,000 seeds. All of them left 7 of 5,000. They were not measured one by one.
+The first two changes, with a first version of the fourth, left 28 of 2,000 seeds. They were not measured one by one. With all of them, each of 5,000 seeds
+uses 0.9 of the link. Seeds 271 and 1579 still miss the second bound: they complete bundles at 0.749 and 0.706.
 
 ## Options not taken
 
@@ -31,7 +32,8 @@ Contacts that stayed closed for 2 s after a rate drop looked like the echo requi
 
 ## Cost
 
-Behind a shallow buffer, a plan that is 5 times too high costs 1.2 to 2.5 queue drops for each packet carried. The efficiency is 0.94 to 0.96.
+Behind a shallow buffer, a plan that is 5 times too high costs 1.3 queue drops for each packet carried. The efficiency is 0.95 to 0.96.
+In `link_sweep`, `steady` is unchanged, and `duplex` is within 0.003. At 30% loss and 300 ms, downlinks of 3 to 60 Mbit/s lose up to 0.018 (means of 6 seeds); we did not find which change does that.
 
 ## Ranges on a slow contact
 

@@ -49,9 +49,9 @@ TEST(ClusterConfigTest, ReadsValuesAndResolvesPaths) {
 TEST(ClusterConfigTest, GroundAddressKeepsTcp) {
   ClusterConfig config = load_text(kCluster);
   config.nodes.push_back(config.get_node(1));
-  config.nodes.back().id = 2;
+  config.nodes.back().id = 102;
   config.nodes.back().ground_address = "192.0.2.1:4001";
-  EXPECT_EQ(config.get_link_protocol(1, 2), LinkProtocol::kTcp);
+  EXPECT_EQ(config.get_link_protocol(1, 102), LinkProtocol::kTcp);
 }
 
 TEST(ClusterConfigTest, ReadsWhatItFormats) {
