@@ -61,7 +61,9 @@ really full. The payload is now the copy itself, hashed as it is read. It is unc
 preferred to a second, compressed path, because a resend needs two lost copies, and the rarely used path would be the one that matters.
 
 The same resend recovers a checkpoint that a restored store lacks. The gateway writes it back to its own path rather than to `recovered/`: its sequence number is
-still its own, the node needs no new message, and a file that returns to its path was already noticed.
+still its own, the node needs no new message, and a file that returns to its path was already noticed. At first the node kept a superseded copy only
+if it had been told that the file was missing. That message can be lost while the next checkpoint's notice arrives. So the copy now stays, as free space, until a gateway's query
+says that the stream is complete.
 
 ## Unreadable copies
 

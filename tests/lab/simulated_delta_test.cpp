@@ -124,6 +124,24 @@ TEST_P(SimulatedDeltaTest, RestartedNodeUsesItsBaseOnceAGatewayConfirmsIt) {
   expect_one_delta(expect_all_visible().downlink);
 }
 
+// Without its retained base, no gateway asks about the first checkpoint until the second is obsolete too.
+TEST_P(SimulatedDeltaTest, SupersededCopyStaysUntilAGatewayReportsItsStreamComplete) {
+  for (const Duration time : {0s, 10s, 30s}) add_checkpoint(time);
+  scenario.events = {{7s, EventAction::kKill, kSatellite, 1s}};
+  simulation_case.base_faults = {{kLostPins, kSatellite, 15s}};
+  std::map<Duration, int> copy_counts;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    const SimulatedNode& node = nodes.at(kSatellite);
+    node.get_disk().visit_files(node.get_config().data_directory / "bases",
+                                [&](const Path& path, const SparseBytes&) {
+                                  if (path.extension() == ".index") ++copy_counts[context.get_time()];
+                                });
+  };
+  expect_all_visible();
+  EXPECT_EQ(copy_counts[29s], 2);
+  EXPECT_EQ(copy_counts[40s], 1);
+}
+
 TEST_P(SimulatedDeltaTest, BacklogLeavesOneBaseDespiteAGatewayRestart) {
   for (int index = 0; index < 40; ++index) add_checkpoint(6s);
   scenario.events = {{28s, EventAction::kKill, kArchive, 1s}};

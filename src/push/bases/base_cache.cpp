@@ -94,7 +94,7 @@ void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> inde
   Content& content = *manifest.content;
   if (!content.base) remove_dependent(manifest.id);
   for (const Copy* copy : list_committed_copies(manifest.stream)) {
-    if (copy->file.sequence != 0) content.oldest_base_sequence = copy->file.sequence;
+    if (copy->file.sequence != 0 && copy->may_be_used()) content.oldest_base_sequence = copy->file.sequence;
   }
   if (!copies_.contains(manifest.id)) return;
   Copy& copy = copies_.at(manifest.id);
@@ -164,8 +164,7 @@ bool BaseCache::may_use_base(const BaseKey& key) const {
   return std::ranges::any_of(copies_, [&](const auto& item) {
     const Copy& copy = item.second;
     return copy.stream == key.stream && copy.file.sha256 == key.sha256 &&
-           (copy.file.sequence == 0 || copy.file.sequence == key.sequence) &&
-           (copy.usability != Usability::kUnusable || copy.dependent_count > 0);
+           (copy.file.sequence == 0 || copy.file.sequence == key.sequence) && copy.may_be_used();
   });
 }
 
@@ -175,6 +174,12 @@ void BaseCache::retire_base(const TransferId& id) {
   copy.usability = Usability::kUnusable;
   copy.is_retired = true;
   if (copy.dependent_count == 0) remove_copy(id);
+}
+
+void BaseCache::mark_archived(const BaseKey& key) {
+  for (Copy* copy : list_committed_copies(key.stream))
+    copy->is_archived |= copy->file.sequence != 0 && copy->file.sequence <= key.sequence;
+  remove_superseded_copies(key.stream);
 }
 
 std::optional<Path> BaseCache::begin_supply(const TransferId& supply_id, const Content& content) {
@@ -209,8 +214,8 @@ std::uint64_t BaseCache::get_stored_bytes() const {
 void BaseCache::limit_disposable_bytes(std::uint64_t limit_bytes) {
   const auto get_value = [this](const auto& item) {
     const Copy& copy = item.second;
-    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.commit_number == 0,
-                      copy.commit_number);
+    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.may_be_used(),
+                      copy.commit_number == 0, copy.commit_number);
   };
   while (get_stored_bytes() - required_bytes_ > limit_bytes || copies_.size() > kMaximumCopyCount) {
     const Copy& copy = std::ranges::min_element(copies_, {}, get_value)->second;
@@ -241,18 +246,22 @@ void BaseCache::remove_dependent(const TransferId& id) {
   remove_superseded_copies(base.stream);
 }
 
-// Removes the copies of `stream` that a newer visible checkpoint supersedes and that no pending delta uses.
-// A copy whose FinalNotice has not arrived is removed too: the archive may already have deleted its base.
+// Ends the use of the copies of `stream` that a newer visible checkpoint supersedes. That includes a copy
+// whose FinalNotice has not arrived: the archive may already have deleted its base. A visible copy stays
+// until mark_archived() or until its storage is needed, because a restored store may lack its file.
 void BaseCache::remove_superseded_copies(const std::string& stream) {
   bool has_newer_visible_copy = false;
   bool has_newer_base = false;
-  for (const Copy* copy : list_committed_copies(stream)) {
+  for (Copy* copy : list_committed_copies(stream)) {
     const bool is_visible = copy->file.sequence != 0;
     const bool is_usable = is_visible && copy->usability == Usability::kUsable;
     const bool is_superseded = copy->is_retired || (is_usable ? has_newer_base : has_newer_visible_copy);
     has_newer_visible_copy |= is_visible;
     has_newer_base |= is_usable && copy->is_durable;
-    if (is_superseded && copy->dependent_count == 0 && !is_missing_from_archive(*copy)) remove_copy(copy->id);
+    if (!is_superseded) continue;
+    copy->usability = Usability::kUnusable;
+    if (copy->dependent_count == 0 && (!is_visible || copy->is_archived || copy->is_retired))
+      remove_copy(copy->id);
   }
 }
 

@@ -31,6 +31,8 @@ class BaseCache final : private StorageCache {
   void apply_confirmation(const BaseKey& key, bool is_retained);
   bool may_use_base(const BaseKey& key) const;  // In a running upload or a later one.
   void retire_base(const TransferId& id);       // No further push uses the copy of push `id`.
+  // The archive has the stream's files up to `key`, so their copies are removed once they are superseded.
+  void mark_archived(const BaseKey& key);
 
   // The archive has lost this base, so no further push uses it. Keeps its copy until transfer supply_id is
   // released, and returns the copy's path. Returns nullopt if there is no copy.
@@ -54,7 +56,9 @@ class BaseCache final : private StorageCache {
     Usability usability = Usability::kUsable;  // A FinalNotice confirms a push of this process.
     std::size_t dependent_count = 0;
     bool is_retired = false;
+    bool is_archived = false;
 
+    bool may_be_used() const { return usability != Usability::kUnusable || dependent_count > 0; }
     std::uint64_t get_size_bytes() const {
       return commit_number == 0 ? files->get_written_bytes() : file.size_bytes;
     }

@@ -42,6 +42,7 @@ void BaseReporter::handle_confirmation(const MessageOrigin& origin, const BaseCo
 
 std::optional<UnknownDeltaScope> BaseReporter::release_base(const ObsoleteBase& base) {
   if (base.is_retired) bases_.retire_base(base.push_id);
+  if (base.is_stream_complete) bases_.mark_archived(base.key);
   if (bases_.may_use_base(base.key)) return std::nullopt;
   if (own_chains_.contains(base.chain)) return UnknownDeltaScope::kNone;
   return catalog_.has_final_status(base.push_id) ? UnknownDeltaScope::kNodesInService

@@ -94,7 +94,8 @@ StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, co
     const auto file = std::ranges::find(files, key.sequence, &TransferStatus::sequence);
     if (file != files.end() && file->is_missing) continue;
     const ObsoleteBase base{key, push.id, push.position.chain,
-                            push.state != TransferState::kVisible || is_file_deleted(store, push, now)};
+                            push.state != TransferState::kVisible || is_file_deleted(store, push, now),
+                            std::ranges::none_of(files, &TransferStatus::is_missing)};
     if (!base.is_retired && checkpoint != files.end() && checkpoint->id == push.id &&
         push.sequence == key.sequence) {
       retention.current_key = key;

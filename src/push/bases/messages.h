@@ -48,11 +48,12 @@ struct BaseConfirmation {
 // A retained base that no gateway confirms any more.
 struct ObsoleteBase {
   BaseKey key;
-  TransferId push_id;       // Of the push that has these bytes.
-  ChainId chain{};          // Of that push.
-  bool is_retired = false;  // Its file is deleted, so the orbital node is to stop using it.
+  TransferId push_id;               // Of the push that has these bytes.
+  ChainId chain{};                  // Of that push.
+  bool is_retired = false;          // Its file is deleted, so the orbital node is to stop using it.
+  bool is_stream_complete = false;  // No file of its stream is missing from the store.
 
-  OBT_FIELDS(key, push_id, chain, is_retired)
+  OBT_FIELDS(key, push_id, chain, is_retired, is_stream_complete)
 };
 
 // From a gateway to any node: which of these bases can it do without?
