@@ -111,12 +111,12 @@ void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const Re
       });
 }
 
-std::shared_ptr<PublishedPushReader> ShardServer::find_push_reader(const CustodyEntry& entry) {
+std::shared_ptr<ObjectFragmentReader> ShardServer::find_push_reader(const CustodyEntry& entry) {
   const Content& content = *entry.find_content();
   if (content.origin.empty()) return nullptr;
-  std::shared_ptr<PublishedPushReader>& reader = push_readers_.edit(entry);
+  std::shared_ptr<ObjectFragmentReader>& reader = push_readers_.edit(entry);
   if (!reader || reader->get_content() != content)
-    reader = std::make_shared<PublishedPushReader>(get_object_store(), content);
+    reader = std::make_shared<ObjectFragmentReader>(get_object_store(), content);
   return reader;
 }
 

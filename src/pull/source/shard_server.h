@@ -6,6 +6,7 @@
 #include "pull/reply_table.h"
 #include "pull/source/published_push.h"
 #include "pull/source/pull_log.h"
+#include "shards/object_fragment_reader.h"
 
 namespace obt {
 
@@ -48,7 +49,7 @@ class ShardServer {
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
-  std::shared_ptr<PublishedPushReader> find_push_reader(const CustodyEntry& entry);
+  std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
   void handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error);
   bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
   void schedule_retry(const TransferId& id);
@@ -62,7 +63,7 @@ class ShardServer {
   Archive& archive_;
   Catalog& catalog_;
   const int encoder_thread_count_;
-  EntryTable<std::shared_ptr<PublishedPushReader>> push_readers_{ledger_};
+  EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
   EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
