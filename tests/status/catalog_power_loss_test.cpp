@@ -30,7 +30,7 @@ class SyncRecorder {
                        int* result_flags) {
     sqlite3_vfs* system_vfs = sqlite3_vfs_find("unix");
     const int result = system_vfs->xOpen(system_vfs, name, file, flags, result_flags);
-    if (result != SQLITE_OK || name == nullptr) return result;
+    if (result != SQLITE_OK || (flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) return result;
     OpenFile& entry = get_files()[file] = {name, file->pMethods, *file->pMethods};
     entry.methods.xSync = sync_file;
     file->pMethods = &entry.methods;
