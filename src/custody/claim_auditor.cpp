@@ -210,7 +210,9 @@ std::vector<NodeId> ClaimAuditor::list_other_custodians(NodeId gateway,
     const CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
     for (const auto& [peer, progress] : entry->peers) {
-      if (peer != gateway && progress.is_custodian() && !peers_.is_open(peer)) custodians.insert(peer);
+      if (peer == gateway || !progress.is_custodian()) continue;
+      const PeerStatus* status = peers_.find_status(peer);
+      if (!peers_.is_open(peer) || (status != nullptr && status->gateway == kNoNode)) custodians.insert(peer);
     }
   }
   return {custodians.begin(), custodians.end()};

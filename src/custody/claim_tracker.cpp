@@ -87,12 +87,18 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     if (is_source(*entry)) claim.second_copies = convert_to_second_copies(*entry, signal, holding_index);
     progress.implied -= claim.ranges | claim.evicted;
     claim.ranges |= get_recently_implied_ranges(*entry, origin);
+    if (is_source(*entry) && signal.forwarding_delay) {
+      claim.provisional = claim.ranges - claim.replicated - claim.evicted - progress.claim.get_acknowledged_ranges();
+      claim.ranges -= claim.provisional & progress.claim.get_bypassed_ranges();
+    }
     // A posted signal may date from a gateway outage that has ended, so only an audit may confirm a loss.
     if (origin.path == MessagePath::kPosted && !(progress.claim.ranges - claim.ranges).empty()) {
+      claim.provisional |= progress.claim.provisional - claim.ranges;
       claim.ranges |= progress.claim.ranges;
       progress.is_audit_due = true;
       ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     }
+    if (std::exchange(progress.is_claim_outdated, false)) ledger_.raise_event(*entry, EntryEvent::kClaimChanged);
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));
   }
   if (signal.query_nonce == 0 || signal.query_nonce < progress.audit_nonce) return;
@@ -113,11 +119,12 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   const IntervalSet acknowledged = claim.ranges - progress.claim.ranges;
   const IntervalSet lost = progress.claim.ranges - claim.ranges;
   progress.claim.version = claim.version;
-  if (std::exchange(progress.is_claim_outdated, false) || claim != progress.claim) {
+  if (claim != progress.claim) {
     ledger_.save_entry(entry);
     ledger_.raise_event(entry, EntryEvent::kClaimChanged);
   }
   const IntervalSet delivered = acknowledged & (progress.in_flight | progress.unconfirmed);
+  trace_acknowledgments(entry, custodian, claim);
   progress.claim = std::move(claim);
   if (is_source(entry)) {
     record_losses(entry, custodian, lost);
@@ -130,14 +137,20 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
     peer_progress.in_flight -= progress.claim.ranges;
     peer_progress.resolve_ranges(progress.claim.ranges);
   }
-  ledger_.record_trace(TraceEventType::kAcknowledged, entry, custodian, acknowledged);
-  ledger_.record_trace(TraceEventType::kRevoked, entry, custodian, lost);
   entry.revoked |= lost;
   if (!acknowledged.empty()) {
     entry.activity_time = context_.loop.get_time();
     acknowledgment_observers.notify_observers(custodian, entry, delivered);
   }
   return lost;
+}
+
+void ClaimTracker::trace_acknowledgments(const CustodyEntry& entry, NodeId custodian, const Claim& new_claim) const {
+  if (context_.trace == nullptr) return;
+  const IntervalSet previous = entry.get_progress(custodian).claim.get_acknowledged_ranges();
+  const IntervalSet current = new_claim.get_acknowledged_ranges();
+  ledger_.record_trace(TraceEventType::kAcknowledged, entry, custodian, current - previous);
+  ledger_.record_trace(TraceEventType::kRevoked, entry, custodian, previous - current);
 }
 
 void ClaimTracker::record_losses(CustodyEntry& entry, NodeId custodian, const IntervalSet& withdrawn_ranges) {
@@ -182,8 +195,23 @@ void ClaimTracker::revoke_claim(CustodyEntry& entry, NodeId custodian) {
   PeerProgress& progress = entry.peers[custodian];
   replace_claim(entry, custodian, {.boot_id = progress.claim.boot_id, .version = progress.claim.version});
   progress.resolve_ranges(entry.get_payload_range());
-  progress.is_audit_due = false;
+  progress.is_audit_due = progress.is_claim_outdated = false;
   ledger_.raise_event(entry, EntryEvent::kSendAborted);
+}
+
+void ClaimTracker::bypass_station(CustodyEntry& entry, NodeId station) {
+  PeerProgress& progress = entry.peers[station];
+  Claim claim = progress.claim;
+  claim.ranges -= claim.provisional;
+  replace_claim(entry, station, std::move(claim));
+  progress.resolve_ranges(entry.get_payload_range());
+  ledger_.raise_event(entry, EntryEvent::kSendAborted);
+}
+
+void ClaimTracker::cancel_bypass(CustodyEntry& entry, NodeId station) {
+  Claim claim = entry.get_progress(station).claim;
+  claim.ranges |= claim.provisional;
+  replace_claim(entry, station, std::move(claim));
 }
 
 // A station that lost ranges has usually forwarded most of them, so the source asks before it resends. They

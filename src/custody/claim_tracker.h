@@ -18,6 +18,9 @@ class ClaimTracker {
   void add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range);
   // Stops counting on a custodian that has been unreachable for too long.
   void revoke_claim(CustodyEntry& entry, NodeId custodian);
+  // Stops counting on the ranges that were sent to `station` and that it has not acknowledged.
+  void bypass_station(CustodyEntry& entry, NodeId station);
+  void cancel_bypass(CustodyEntry& entry, NodeId station);  // Counts on its provisional ranges again.
 
   ObserverList<NodeId, const CustodySignal&> signal_observers;  // Called after the signal is applied.
   // Called with the newly acknowledged ranges that this node itself sent to the custodian.
@@ -29,6 +32,7 @@ class ClaimTracker {
   void apply_holding(const MessageOrigin& origin, const CustodySignal& signal, std::size_t holding_index);
   // Returns the ranges that the custodian no longer claims.
   IntervalSet replace_claim(CustodyEntry& entry, NodeId custodian, Claim claim);
+  void trace_acknowledgments(const CustodyEntry& entry, NodeId custodian, const Claim& new_claim) const;
   // Updates PeerProgress::lost after the custodian's claim was replaced by one without withdrawn_ranges.
   void record_losses(CustodyEntry& entry, NodeId custodian, const IntervalSet& withdrawn_ranges);
   void audit_second_holders(CustodyEntry& entry, const Claim& claim);

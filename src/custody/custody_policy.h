@@ -19,6 +19,7 @@ class CustodyPolicy {
   // The storage for further fragments from `peer`.
   virtual std::uint64_t get_credit_bytes(NodeId peer) const = 0;
   virtual void complete_status(NodeId /*peer*/, PeerStatus& /*status*/) const {}
+  virtual void complete_signal(NodeId /*recipient*/, CustodySignal& /*signal*/) const {}
   // `claim` arrives with the durable ranges and the manifest revision.
   virtual void complete_claim(const CustodyEntry& /*entry*/, NodeId /*recipient*/, Claim& /*claim*/) const {}
   virtual IntervalSet select_evictable_ranges(const CustodyEntry& /*entry*/) const { return {}; }

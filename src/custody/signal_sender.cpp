@@ -55,6 +55,7 @@ void SignalSender::prepare_signal(NodeId recipient, std::span<const TransferId> 
           if (holding.is_released) released_holding_observers.notify_observers(recipient, holding.id);
         }
         signal.credit_units = compute_credit_units(recipient);
+        context_.policy->complete_signal(recipient, signal);
         callback(signal);
       });
 }

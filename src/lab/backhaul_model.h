@@ -17,6 +17,7 @@ class BackhaulModel {
 
   explicit BackhaulModel(const Scenario& scenario);
 
+  void set_rate(NodeId node, BitRate rate) { backhauls_.at(node).rate = rate; }
   std::size_t get_chunk_bytes(NodePair pair) const;
   Duration get_delay(NodePair pair) const;
   Transmission transmit_chunk(NodePair pair, Duration now, std::size_t size_bytes);

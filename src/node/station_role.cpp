@@ -36,6 +36,8 @@ StationRole::StationRole(const RoleServices& services)
       [this, &receipts = services.receipts](const MessageOrigin& origin, const FinalNotice& notice) {
         if (receipts.accept_receipt(origin, notice.receipt)) handle_final_notice(origin, notice);
       });
+  agent_.claims.acknowledgment_observers.add_observer(
+      std::bind_front(&PushForwarder::record_acknowledgment, &forwarder_));
   forwarder_.replication_observers.add_observer(std::bind_front(&SignalMerger::record_change, &merger_));
   agent_.peers.ownership_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.ledger.subscribe(kHoldingEvents, [this](const CustodyEntry&) { reporter_.schedule_report(); });
@@ -101,6 +103,10 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   if (!has_gateway) status.backhaul = BitRate{};
   if (rate > BitRate{} && backlog_bytes > compute_capacity_bytes(rate, kSaturatedBacklogTime))
     (has_gateway ? status.backhaul : status.replication_rate) = rate;
+}
+
+void StationRole::complete_signal(NodeId recipient, CustodySignal& signal) const {
+  if (agent_.context.is_orbital(recipient)) signal.forwarding_delay = forwarder_.estimate_forwarding_delay();
 }
 
 void StationRole::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {

@@ -27,6 +27,7 @@ class StationRole final : public NodeRole {
   bool is_released(const TransferId& id) const override { return released_ids_.contains(id); }
   std::uint64_t get_credit_bytes(NodeId peer) const override;
   void complete_status(NodeId peer, PeerStatus& status) const override;
+  void complete_signal(NodeId recipient, CustodySignal& signal) const override;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override;
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const override;
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const override;

@@ -131,6 +131,10 @@ class ContactGraphScheduler final : public Scheduler {
   void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts) override {
     model_.observe_contacts(now, contacts);
   }
+  Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const override {
+    const StationEstimate estimate = model_.estimate_station(station);
+    return from_seconds(std::min(kMaximumEtaSeconds, (estimate.backlog + size_bytes) / estimate.backhaul_rate));
+  }
   void observe_station(WallTime now, NodeId station, const StationLoad& load) override {
     model_.observe_station(now, station, load);
   }

@@ -68,6 +68,8 @@ class Scheduler {
   // the loss, lateness and rates that it observes here, and counts open contacts that the plan lacks.
   virtual void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts) = 0;
   virtual void observe_station(WallTime now, NodeId station, const StationLoad& load) = 0;
+  // The time that `station` needs to forward its backlog and size_bytes more.
+  virtual Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const = 0;
   // `demands` are in submission order, which is stream order. A demand that is not yet admitted is
   // kInfeasible if meeting its deadline would break an admitted one of equal or higher priority.
   virtual Schedule compute_schedule(WallTime now, Direction direction,

@@ -23,6 +23,9 @@ class TransferSchedule {
   // The first pushes in send order that have bytes left to send.
   std::vector<TransferId> list_next_pushes(std::size_t maximum_count) const;
   bool is_withheld(NodeId station) const { return std::ranges::count(withheld_stations_, station) > 0; }
+  Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const {
+    return scheduler_->estimate_forwarding_time(station, size_bytes);
+  }
   std::uint64_t get_backlog_bytes(Direction direction) const;
   std::uint64_t count_crossed_bytes(const CustodyEntry& entry) const;
 

@@ -6,18 +6,13 @@ namespace obt {
 namespace {
 
 TEST(RepairTimeoutTest, IsTwoMinutesForRealPasses) {
-  EXPECT_EQ(compute_repair_timeout(8min, 100ms, /*is_partitioned=*/false), 2min);
-  EXPECT_EQ(compute_repair_timeout(8min, 8min, /*is_partitioned=*/false), 2min);
+  EXPECT_EQ(compute_repair_timeout(8min, 100ms), 2min);
+  EXPECT_EQ(compute_repair_timeout(8min, 8min), 2min);
 }
 
 TEST(RepairTimeoutTest, FollowsShortPassesAndTheResendTime) {
-  EXPECT_EQ(compute_repair_timeout(0s, 0s, /*is_partitioned=*/false), 2s);
-  EXPECT_EQ(compute_repair_timeout(40s, 1s, /*is_partitioned=*/false), 15s);
-}
-
-TEST(RepairTimeoutTest, IsNoShorterForACustodianThatIsKnownToRun) {
-  EXPECT_EQ(compute_repair_timeout(8min, 100ms, /*is_partitioned=*/true), 2min);
-  EXPECT_EQ(compute_repair_timeout(5s, 1s, /*is_partitioned=*/true), 40s);
+  EXPECT_EQ(compute_repair_timeout(0s, 0s), 2s);
+  EXPECT_EQ(compute_repair_timeout(40s, 1s), 15s);
 }
 
 }  // namespace

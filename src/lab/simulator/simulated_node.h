@@ -34,6 +34,7 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
     keys_.replace_keys(create_seeded_key_set(config_.id, context_.scenario.seed, step));
   }
   void set_store_reachable(bool is_reachable) { file_system_.set_store_reachable(is_reachable); }
+  void set_tcp_backhaul(BitRate rate) { network_.get_streams().get_model().set_rate(config_.id, rate); }
   void set_clock_offset(Duration offset);
   void set_maximum_work_delay(Duration delay);
 

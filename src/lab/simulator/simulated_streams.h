@@ -19,6 +19,7 @@ class SimulatedStreams {
   void add_process(NodeId node, SimulatedEventLoop& loop, StreamNetwork::AcceptHandler handler);
   void remove_process(NodeId node) { processes_.erase(node); }
   std::unique_ptr<StreamSocket> connect_nodes(NodePair pair);
+  BackhaulModel& get_model() { return model_; }
 
  private:
   class Pipe;

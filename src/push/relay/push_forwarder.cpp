@@ -18,6 +18,9 @@ constexpr std::uint64_t kMinimumPinnedRunSegments = 32;
 constexpr std::size_t kLongQueueLength = 128;
 constexpr std::size_t kSharesPerLongQueue = 16;
 constexpr std::size_t kFragmentedRangeCount = 16;
+// Beyond either of these, the station's signals to orbit are provisional.
+constexpr Duration kPromptForwardingDelay = 1s;
+constexpr Duration kPromptStallTime = 200ms;
 
 // A fast lossy pass completes fragments out of order. Its gaps close within a few round trips, and waiting
 // for that replaces thousands of small reads, and writes at the next hop, with a few large ones.
@@ -77,10 +80,26 @@ std::uint64_t PushForwarder::get_backlog_bytes() const {
   return std::max(unforwarded_bytes_.get_total(), replicator_.get_unreplicated_bytes());
 }
 
+void PushForwarder::record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges) {
+  if (entry.direction == Direction::kPush && !context_.is_orbital(peer) && !ranges.empty())
+    meter_.record_acknowledgment(context_.get_time(), ranges.count_bytes());
+}
+
+std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
+  const std::uint64_t stored_bytes = has_gateway() ? unforwarded_bytes_.get_total() : replicator_.get_unreplicated_bytes();
+  if (stored_bytes == 0) return std::nullopt;
+  const MonotonicTime now = context_.get_time();
+  const Duration delay = meter_.estimate_delay(now, stored_bytes + context_.store.get_pending_bytes());
+  const Duration stall_time = meter_.get_stall_time(now);
+  const bool is_prompt = meter_.get_rate(now) > BitRate{} && delay <= kPromptForwardingDelay && stall_time <= kPromptStallTime;
+  return is_prompt ? std::nullopt : std::optional(std::max(delay, stall_time));
+}
+
 void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
     pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
+    if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0) meter_.record_backlog_start(context_.get_time());
     unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
     update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
     replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());

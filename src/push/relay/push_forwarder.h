@@ -6,6 +6,7 @@
 #include "custody/flow_table.h"
 #include "custody/signal_sender.h"
 #include "custody/storage_budget.h"
+#include "push/relay/forwarding_meter.h"
 #include "push/relay/ground_topology.h"
 #include "push/relay/replicator.h"
 #include "routing/fair_queue.h"
@@ -25,6 +26,11 @@ class PushForwarder {
   // By priority, then those with a deadline, then in fair shares between streams.
   SendRank get_rank(const CustodyEntry& entry) const;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const;
+
+  // Call it with the ranges of a push that this station sent to `peer`, once `peer` acknowledges them.
+  void record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges);
+  // The expected time to pass the backlog on, or nullopt if there is evidence that this happens promptly.
+  std::optional<Duration> estimate_forwarding_delay() const;
 
   std::uint64_t get_pinnable_bytes() const;
   std::uint64_t get_backlog_bytes() const;
@@ -70,6 +76,7 @@ class PushForwarder {
   bool is_draining_;
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;
+  ForwardingMeter meter_;
   FairQueue shares_;
   std::set<TransferId> pin_candidates_;
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&PushForwarder::reevaluate_entry, this)};

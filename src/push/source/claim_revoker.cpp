@@ -11,56 +11,39 @@ constexpr Duration kMinimumRepairTimeout = 2s;
 constexpr Duration kMaximumRepairTimeout = 2min;  // A machine restarts within this time.
 constexpr int kRepairTimeoutsPerPass = 4;
 constexpr int kTimeoutPerResendTime = 5;
-constexpr Duration kMinimumPartitionTimeout = 30s;
-constexpr int kPartitionTimeoutPerResendTime = 10;
-constexpr Duration kSilenceDetectionSkew = 1s;
+constexpr Duration kPartitionDetectionTime = 3s;
 
 }  // namespace
 
 // See journal/repair.md.
-Duration compute_repair_timeout(Duration pass_duration, Duration resend_time, bool is_partitioned) {
+Duration compute_repair_timeout(Duration pass_duration, Duration resend_time) {
   const Duration base_timeout = std::max(kMinimumRepairTimeout, pass_duration / kRepairTimeoutsPerPass);
-  const Duration timeout =
-      std::min(kMaximumRepairTimeout, base_timeout + kTimeoutPerResendTime * resend_time);
-  if (!is_partitioned) return timeout;
-  return std::max(timeout, kMinimumPartitionTimeout + kPartitionTimeoutPerResendTime * resend_time);
+  return std::min(kMaximumRepairTimeout, base_timeout + kTimeoutPerResendTime * resend_time);
 }
 
-ClaimRevoker::ClaimRevoker(NodeContext& context, const LinkLayer& link, const PeerTable& peers,
-                           Ledger& ledger, ClaimTracker& claims, const ClaimAuditor& auditor)
-    : context_(context), link_(link), peers_(peers), ledger_(ledger), claims_(claims) {
-  ledger.subscribe({EntryEvent::kClaimChanged, EntryEvent::kSendAborted, EntryEvent::kAuditDue},
-                   std::bind_front(&ClaimRevoker::count_exclusive_bytes, this));
-  ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
-    for (const auto& [peer, progress] : entry.peers) exclusive_bytes_[peer].set_bytes(entry.id, 0);
+ClaimRevoker::ClaimRevoker(NodeContext& context, const PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
+                           const ClaimAuditor& auditor, StationBypass& bypass)
+    : context_(context), peers_(peers), ledger_(ledger), claims_(claims), bypass_(bypass) {
+  claims.signal_observers.add_observer([this, &auditor, &bypass](NodeId custodian, const CustodySignal& signal) {
+    if (!context_.is_gateway(custodian) || !auditor.is_query_recent(signal.query_nonce)) return;
+    bypass.handle_gateway_reply(custodian, signal);
+    revoke_silent_custodians(signal);
   });
-  claims.signal_observers.add_observer([this, &auditor](NodeId custodian, const CustodySignal& signal) {
-    if (context_.is_gateway(custodian) && auditor.is_query_recent(signal.query_nonce))
-      revoke_silent_custodians(signal);
-  });
-}
-
-void ClaimRevoker::count_exclusive_bytes(const CustodyEntry& entry) {
-  if (entry.direction != Direction::kPush) return;
-  for (const auto& [custodian, progress] : entry.peers) {
-    IntervalSet ranges = progress.claim.ranges | (progress.unconfirmed - progress.blind);
-    for (const auto& [peer, other] : entry.peers) {
-      if (peer != custodian) ranges -= other.claim.ranges;
-    }
-    exclusive_bytes_[custodian].set_bytes(entry.id, ranges.count_bytes());
-  }
 }
 
 bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) const {
   if (ground_silence == Duration::max()) return true;
-  const auto exclusive = exclusive_bytes_.find(custodian);
-  const std::uint64_t size_bytes = exclusive == exclusive_bytes_.end() ? 0 : exclusive->second.get_total();
-  const Duration silence = std::min(ground_silence, peers_.get_silence(custodian));
-  const bool is_partitioned = link_.get_status(custodian).last_heard_time &&
-                              ground_silence > silence + kSilenceDetectionSkew && size_bytes > 0;
+  const bool is_cut_off = bypass_.is_cut_off(custodian, ground_silence);
+  if (is_cut_off && ground_silence < kTransientPartitionTime && !bypass_.is_bypassed(custodian)) return false;
   const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
-  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self),
-                                           *compute_transmission_time(size_bytes, rate), is_partitioned);
+  // What a station received after it was cut off must not extend the timeout. A partition that began just before
+  // the end of the pass is not recognized as one.
+  const std::uint64_t stranded_bytes =
+      std::min(bypass_.get_unacknowledged_bytes(custodian),
+               is_cut_off ? UINT64_MAX : compute_capacity_bytes(rate, kPartitionDetectionTime));
+  const Duration resend_time = *compute_transmission_time(bypass_.get_exclusive_bytes(custodian) - stranded_bytes, rate);
+  const Duration silence = is_cut_off ? ground_silence : std::min(ground_silence, peers_.get_silence(custodian));
+  return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time);
 }
 
 // The reply has just updated the gateway's claims, so what the custodian has forwarded is not sent again.
@@ -77,7 +60,7 @@ void ClaimRevoker::revoke_silent_custodians(const CustodySignal& gateway_reply) 
     if (transfer_count == 0) continue;
     spdlog::warn("event=custodian_revoked custodian={} silence_s={:.1f} transfer_count={} repair_bytes={}",
                  context_.get_name(custodian), to_seconds(silence), transfer_count,
-                 exclusive_bytes_[custodian].get_total());
+                 bypass_.get_exclusive_bytes(custodian));
   }
 }
 

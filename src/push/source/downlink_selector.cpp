@@ -16,13 +16,13 @@ constexpr std::size_t kMaximumRepeatedManifests = 16;
 
 DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router,
                                    Ledger& ledger, ClaimTracker& claims, FlowTable& flows,
-                                   TransferSchedule& schedule)
+                                   TransferSchedule& schedule, StationBypass& bypass)
     : loop_(context.loop),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       flows_(flows),
-      schedule_(schedule) {
+      schedule_(schedule), bypass_(bypass) {
   flows_.sent_observers.add_observer([this](const CustodyEntry& entry, Range range) {
     if (unsent_ranges_.contains(entry.id)) unsent_ranges_.edit(entry).remove_range(range);
     if (!peers_.get_open_peers().empty() || blind_ids_.size() == kMaximumRepeatedManifests) return;
@@ -33,6 +33,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
   schedule_.rank_observers.add_observer(std::bind_front(&DownlinkSelector::offer_entry, this));
   peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
+  bypass.change_observers.add_observer([this] { offer_all_entries(); });
   schedule_.order_observers.add_observer([this] {
     for (const NodeId station : list_stations()) flows_.get_flow(station).update_ranks();
   });
@@ -49,7 +50,7 @@ std::vector<NodeId> DownlinkSelector::list_stations() const {
 
 // Sending blind puts ranges in doubt, so it must not compete with a contact that is known to work.
 bool DownlinkSelector::is_usable(NodeId station) const {
-  return !schedule_.is_withheld(station) && (peers_.is_open(station) || peers_.get_open_peers().empty());
+  return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) && (peers_.is_open(station) || peers_.get_open_peers().empty());
 }
 
 void DownlinkSelector::offer_entry(const CustodyEntry& entry) {
@@ -95,7 +96,7 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
 
 IntervalSet DownlinkSelector::select_ranges(const CustodyEntry& entry, NodeId station) const {
   if (entry.direction != Direction::kPush || !is_usable(station)) return {};
-  IntervalSet ranges = ledger_.get_held_ranges(entry);
+  IntervalSet ranges = ledger_.get_held_ranges(entry) - entry.get_progress(station).claim.provisional;
   for (const auto& [peer, progress] : entry.peers) {
     ranges -= progress.claim.ranges | progress.in_flight | progress.unconfirmed;
   }

@@ -5,6 +5,7 @@
 #include "custody/entry_table.h"
 #include "custody/flow_table.h"
 #include "custody/ledger_scan.h"
+#include "push/source/station_bypass.h"
 #include "transfer/transfer_schedule.h"
 
 namespace obt {
@@ -12,7 +13,7 @@ namespace obt {
 class DownlinkSelector {
  public:
   DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                   ClaimTracker& claims, FlowTable& flows, TransferSchedule& schedule);
+                   ClaimTracker& claims, FlowTable& flows, TransferSchedule& schedule, StationBypass& bypass);
 
   void add_new_push(const CustodyEntry& entry) { unsent_ranges_.edit(entry) = entry.get_payload_range(); }
   // Whether this process accepted the push and has never sent some range of it.
@@ -37,6 +38,7 @@ class DownlinkSelector {
   Ledger& ledger_;
   FlowTable& flows_;
   TransferSchedule& schedule_;
+  const StationBypass& bypass_;
   EntryTable<IntervalSet> unsent_ranges_{ledger_};
   LedgerScan offer_scan_{loop_, ledger_, std::bind_front(&DownlinkSelector::offer_entry, this)};
   std::set<TransferId> blind_ids_;  // Their data was sent blind since the last repetition.
