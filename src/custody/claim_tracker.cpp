@@ -88,7 +88,8 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
     progress.implied -= claim.ranges | claim.evicted;
     claim.ranges |= get_recently_implied_ranges(*entry, origin);
     if (is_source(*entry) && signal.forwarding_delay) {
-      claim.provisional = claim.ranges - claim.replicated - claim.evicted - progress.claim.get_acknowledged_ranges();
+      claim.provisional =
+          claim.ranges - claim.replicated - claim.evicted - progress.claim.get_acknowledged_ranges();
       claim.ranges -= claim.provisional & progress.claim.get_bypassed_ranges();
     }
     // A posted signal may date from a gateway outage that has ended, so only an audit may confirm a loss.
@@ -98,7 +99,8 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
       progress.is_audit_due = true;
       ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     }
-    if (std::exchange(progress.is_claim_outdated, false)) ledger_.raise_event(*entry, EntryEvent::kClaimChanged);
+    if (std::exchange(progress.is_claim_outdated, false))
+      ledger_.raise_event(*entry, EntryEvent::kClaimChanged);
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));
   }
   if (signal.query_nonce == 0 || signal.query_nonce < progress.audit_nonce) return;
@@ -145,7 +147,8 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   return lost;
 }
 
-void ClaimTracker::trace_acknowledgments(const CustodyEntry& entry, NodeId custodian, const Claim& new_claim) const {
+void ClaimTracker::trace_acknowledgments(const CustodyEntry& entry, NodeId custodian,
+                                         const Claim& new_claim) const {
   if (context_.trace == nullptr) return;
   const IntervalSet previous = entry.get_progress(custodian).claim.get_acknowledged_ranges();
   const IntervalSet current = new_claim.get_acknowledged_ranges();

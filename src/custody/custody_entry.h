@@ -18,15 +18,16 @@ struct Claim {
   IntervalSet evicted;
   // Toward orbit: the parts of a station's `replicated`, by the ground node that holds their second copy.
   std::map<NodeId, IntervalSet> second_copies;
-  // At the source of a push: ranges that a cut-off or slow station has stored without acknowledging them. They
-  // are part of `ranges` unless they are bypassed.
+  // At the source of a push: ranges that a cut-off or slow station has stored without acknowledging them.
+  // They are part of `ranges` unless they are bypassed.
   IntervalSet provisional;
 
   IntervalSet get_acknowledged_ranges() const { return ranges - provisional; }
   IntervalSet get_bypassed_ranges() const { return provisional - ranges; }
   bool is_empty() const { return manifest_revision == 0 && ranges.empty() && provisional.empty(); }
   bool operator==(const Claim&) const = default;
-  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby, evicted, second_copies, provisional)
+  OBT_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby, evicted, second_copies,
+             provisional)
   OBT_VERSION_1_FIELDS(boot_id, version, manifest_revision, ranges, replicated, standby)
 };
 

@@ -21,6 +21,7 @@ class OutboundFlow {
   void update_ranks() { queue_.update_ranks(); }
   void discard_read_ahead() { queue_.discard_chunks(); }
   void send_document(Document document);  // Goes before any transfer, and replaces one that still waits.
+  std::uint64_t get_outstanding_bytes() const { return outstanding_bytes_; }  // They await a link report.
   void handle_status(const PeerStatus& status);
   void set_credit(std::uint64_t credit_units);
   std::weak_ordering compare_next_rank() { return queue_.compare_next_rank(); }

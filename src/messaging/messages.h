@@ -43,7 +43,10 @@ enum class MessageType {
   kBaseConfirmation,
   kBaseQuery,
   kBaseRelease,
-  kMaximum = kBaseRelease,
+  kGroundProbe,
+  kGroundProbeReply,
+  kGatewayComparison,
+  kMaximum = kGatewayComparison,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -138,8 +141,8 @@ struct CustodySignal {
   // In a gateway's reply: the custodians that it does not hear. Duration::max() means gone for good.
   std::map<NodeId, Duration> silent_nodes;
   std::vector<SecondCopy> second_copies;  // From a station to an orbital node.
-  // From a station to an orbital node, if it may not pass its backlog on promptly: the expected time for that.
-  // The ranges that such a signal adds to a claim are provisional.
+  // From a station to an orbital node, if it may not pass its backlog on promptly: the expected time for
+  // that. The ranges that such a signal adds to a claim are provisional.
   std::optional<Duration> forwarding_delay;
 
   OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, forwarding_delay)

@@ -1,6 +1,7 @@
 #include "node/engine.h"
 
 #include "archive/receipt_issuer.h"
+#include "custody/gateway_handover.h"
 #include "messaging/disk_monitor.h"
 #include "node/gateway_role.h"
 #include "node/heap_prefaulter.h"
@@ -178,6 +179,9 @@ class NodeEngine final : public Engine {
 
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
+    if (!agent_.context.is_orbital(environment.self))
+      handover_.emplace(agent_.context, *agent_.link, agent_.peers, agent_.router, agent_.ledger,
+                        agent_.flows);
     if (agent_.context.is_gateway(environment.self)) {
       archive_monitor_ =
           std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
@@ -188,9 +192,11 @@ class NodeEngine final : public Engine {
       });
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
-        agent_.peers.set_publishing(!archive_monitor_->get_obstacle() && write_watchdog_->is_disk_writable());
+        agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&
+                                    write_watchdog_->is_disk_writable() && !handover_->is_active());
       };
       archive_monitor_->obstacle_observers.add_observer(update_publishing);
+      handover_->change_observers.add_observer(update_publishing);
       write_watchdog_->writability_observers.add_observer(update_publishing);
       update_publishing();
     }
@@ -287,6 +293,7 @@ class NodeEngine final : public Engine {
   std::unique_ptr<ArchiveMonitor> archive_monitor_;
   std::optional<ReceiptIssuer> receipt_issuer_;
   std::optional<WriteWatchdog> write_watchdog_;
+  std::optional<GatewayHandover> handover_;
   std::unique_ptr<NodeRole> role_;
 };
 

@@ -90,10 +90,11 @@ class OrbitalRole final : public TransferEndpoint {
   BaseReporter base_reporter_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                               catalog_,       registry_,    bases_};
   BaseSupplier base_supplier_;
-  StationBypass bypass_{agent_.context, *agent_.link, agent_.peers, agent_.ledger, agent_.claims, agent_.auditor, schedule_};
+  StationBypass bypass_{agent_.context, *agent_.link,   agent_.peers, agent_.ledger,
+                        agent_.claims,  agent_.auditor, schedule_};
   DownlinkSelector downlink_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
-                             agent_.claims,  agent_.flows, schedule_, bypass_};
-  ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger,  agent_.claims, agent_.auditor, bypass_};
+                             agent_.claims,  agent_.flows, schedule_,     bypass_};
+  ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.auditor, bypass_};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};

@@ -133,7 +133,8 @@ class ContactGraphScheduler final : public Scheduler {
   }
   Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const override {
     const StationEstimate estimate = model_.estimate_station(station);
-    return from_seconds(std::min(kMaximumEtaSeconds, (estimate.backlog + size_bytes) / estimate.backhaul_rate));
+    return from_seconds(
+        std::min(kMaximumEtaSeconds, (estimate.backlog + size_bytes) / estimate.backhaul_rate));
   }
   void observe_station(WallTime now, NodeId station, const StationLoad& load) override {
     model_.observe_station(now, station, load);

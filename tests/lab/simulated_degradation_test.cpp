@@ -1,4 +1,5 @@
 // A degraded ground link or disk must cost no more than the loss of its machine.
+#include "lab/scenario_file.h"
 #include "lab/simulated_fleet.h"
 #include "messaging/gateway_assignment.h"
 
@@ -6,15 +7,28 @@ namespace obt {
 namespace {
 
 constexpr double kMaximumWaitRatio = 1.25;
+// A gateway that dies between passes costs nothing, whereas a slow one shows only under load. So a ratio
+// cannot bound waits of a few seconds.
+constexpr Duration kGatewayHandoverTime = 4s;
 constexpr Duration kWorkloadDuration = 60s;
 constexpr Duration kRunDuration = 120s;
 
-enum class Degradation { kCutLink, kNoEgress, kNoIngress, kOneWayPair, kSlowLink, kSlowDisk, kSlowSyncs, kFullDisk };
+enum class Degradation {
+  kCutLink,
+  kNoEgress,
+  kNoIngress,
+  kOneWayPair,
+  kSlowLink,
+  kSlowDisk,
+  kSlowSyncs,
+  kFullDisk
+};
 
 // OBT_TEST_SEEDS="FIRST LAST" replaces the default seed.
 std::pair<std::uint64_t, std::uint64_t> get_seed_range() {
   std::pair<std::uint64_t, std::uint64_t> range{1, 1};
-  if (const char* text = std::getenv("OBT_TEST_SEEDS")) std::istringstream(text) >> range.first >> range.second;
+  if (const char* text = std::getenv("OBT_TEST_SEEDS"))
+    std::istringstream(text) >> range.first >> range.second;
   return range;
 }
 
@@ -32,7 +46,8 @@ struct SimulatedDegradationTest : SimulatedFleet {
       add_pass(stations[station_index++ % stations.size()], start, start + pass_duration);
     const Duration interval = random.draw_element<Duration>({500ms, 2s, 6s});
     const double contact_seconds = to_seconds(interval) * to_seconds(pass_duration) / to_seconds(period);
-    const auto size_bytes = static_cast<std::uint64_t>(contact_seconds * kBytesPerSecond) * random.draw_integer(5, 40) / 100;
+    const auto size_bytes =
+        static_cast<std::uint64_t>(contact_seconds * kBytesPerSecond) * random.draw_integer(5, 40) / 100;
     for (Duration time = 0s; time < kWorkloadDuration; time += interval) {
       add_push(size_bytes, time);
       scenario.transfers.push_back({time, kSatellite, Direction::kPull, "shards", size_bytes / 5});
@@ -41,7 +56,8 @@ struct SimulatedDegradationTest : SimulatedFleet {
 
   void add_degradation(Degradation degradation, NodeId node, Duration start, SeededRandom& random) {
     const auto block_direction = [&](NodeId sender, NodeId receiver) {
-      simulation_case.device_faults.push_back({DeviceFaultType::kOneWayPartition, sender, start, kRunDuration, receiver});
+      simulation_case.device_faults.push_back(
+          {DeviceFaultType::kOneWayPartition, sender, start, kRunDuration, receiver});
     };
     const auto apply_at_start = [&](const std::function<void(SimulatedNode&)>& degrade_node) {
       options.inspect_nodes = [=](const SimulationContext& context, SimulatedNodes& nodes) {
@@ -54,7 +70,8 @@ struct SimulatedDegradationTest : SimulatedFleet {
       case Degradation::kNoEgress:
       case Degradation::kNoIngress:
         for (NodeId peer = kStation; peer <= scenario.nodes.size(); ++peer) {
-          if (peer != node) degradation == Degradation::kNoEgress ? block_direction(node, peer) : block_direction(peer, node);
+          if (peer != node)
+            degradation == Degradation::kNoEgress ? block_direction(node, peer) : block_direction(peer, node);
         }
         return;
       case Degradation::kOneWayPair: {
@@ -74,14 +91,17 @@ struct SimulatedDegradationTest : SimulatedFleet {
         return apply_at_start([delay](SimulatedNode& target) { target.get_loop().set_sync_delay(delay); });
       }
       case Degradation::kFullDisk:
-        return simulation_case.device_faults.push_back({DeviceFaultType::kFullDisk, node, start, kRunDuration});
+        return simulation_case.device_faults.push_back(
+            {DeviceFaultType::kFullDisk, node, start, kRunDuration});
     }
   }
 
   void compare_with_dead_machine(Role role, Degradation degradation) {
     scenario.nodes.push_back({"gs-3", Role::kStation});
     if (role == Role::kArchive) scenario.nodes.push_back({"archive-2", Role::kArchive});
-    const NodeId node = role == Role::kStation ? kStation : rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
+    const NodeId node = role == Role::kStation
+                            ? kStation
+                            : rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
     const SimulationCase empty_case = simulation_case;
     for (auto [seed, last_seed] = get_seed_range(); seed <= last_seed; ++seed) {
       SCOPED_TRACE(testing::Message() << "seed=" << seed);
@@ -96,11 +116,15 @@ struct SimulatedDegradationTest : SimulatedFleet {
       scenario.events.clear();
       add_degradation(degradation, node, start, random);
       const Metrics degraded = run_fleet().metrics;
-      for (const auto& [direction, latency] : {std::pair("push", &Metrics::push_latency), {"pull", &Metrics::pull_latency}}) {
+      for (const auto& [direction, latency] :
+           {std::pair("push", &Metrics::push_latency), {"pull", &Metrics::pull_latency}}) {
         const double dead_seconds = to_seconds((dead.*latency)->p99);
         const double degraded_seconds = to_seconds((degraded.*latency)->p99);
-        EXPECT_LE(degraded_seconds, kMaximumWaitRatio * dead_seconds) << fmt::format(
-            "seed={} direction={} dead_p99_s={:.1f} degraded_p99_s={:.1f}", seed, direction, dead_seconds, degraded_seconds);
+        const double handover_seconds = role == Role::kArchive ? to_seconds(kGatewayHandoverTime) : 0;
+        EXPECT_LE(degraded_seconds,
+                  std::max(kMaximumWaitRatio * dead_seconds, dead_seconds + handover_seconds))
+            << fmt::format("seed={} direction={} dead_p99_s={:.1f} degraded_p99_s={:.1f}", seed, direction,
+                           dead_seconds, degraded_seconds);
       }
     }
   }
@@ -108,9 +132,50 @@ struct SimulatedDegradationTest : SimulatedFleet {
 INSTANTIATE_TEST_SUITE_P(, SimulatedDegradationTest, testing::Values(LinkProtocol::kCompact),
                          [](const auto& test_info) { return std::string(to_string(test_info.param)); });
 
-#define OBT_TEST_DEGRADATION(name) \
-  TEST_P(SimulatedDegradationTest, StationWith##name) { compare_with_dead_machine(Role::kStation, Degradation::k##name); } \
-  TEST_P(SimulatedDegradationTest, GatewayWith##name) { compare_with_dead_machine(Role::kArchive, Degradation::k##name); }
+TEST_P(SimulatedDegradationTest, StationThatIsCutOffBeforeItsPassesAcknowledgesNothing) {
+  scenario = read_scenario("scenarios/cut_off_station");
+  std::ptrdiff_t acknowledgment_count = -1;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes&) {
+    acknowledgment_count =
+        std::ranges::count_if(context.observation.trace, [](const ObservedTraceEvent& observed) {
+          return observed.event.type == TraceEventType::kAcknowledged && observed.event.peer == kStation;
+        });
+  };
+  const double cut_off_seconds = to_seconds(expect_all_visible().push_latency->p99);
+  EXPECT_EQ(acknowledgment_count, 0);
+  scenario.events.front().action = EventAction::kKill;
+  EXPECT_LE(cut_off_seconds, kMaximumWaitRatio * to_seconds(expect_all_visible().push_latency->p99));
+}
+
+TEST_P(SimulatedDegradationTest, OutageOfTheWholeArchiveCausesNoResend) {
+  scenario = read_scenario("scenarios/cut_off_station");
+  for (const EventAction action : {EventAction::kKill, EventAction::kPartition}) {
+    scenario.events = {{3s, action, static_cast<NodeId>(scenario.nodes.size()), 59s}};
+    EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0) << to_string(action);
+  }
+}
+
+TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pass(kStation, 2s, 40s);
+  add_push(3 * kBytesPerSecond);
+  scenario.transfers.push_back({0s, kSatellite, Direction::kPull, "shards", 3 * kBytesPerSecond});
+  options.inspect_nodes = [](const SimulationContext&, SimulatedNodes& nodes) {
+    nodes.at(kStation).set_tcp_backhaul(BitRate::from_mbps(1));
+  };
+  std::ostringstream event_log;
+  options.event_log = &event_log;
+  expect_all_visible();
+  EXPECT_EQ(event_log.str().find("event=gateway_slow"), std::string::npos);
+}
+
+#define OBT_TEST_DEGRADATION(name)                                   \
+  TEST_P(SimulatedDegradationTest, StationWith##name) {              \
+    compare_with_dead_machine(Role::kStation, Degradation::k##name); \
+  }                                                                  \
+  TEST_P(SimulatedDegradationTest, GatewayWith##name) {              \
+    compare_with_dead_machine(Role::kArchive, Degradation::k##name); \
+  }
 
 OBT_TEST_DEGRADATION(CutLink)
 OBT_TEST_DEGRADATION(NoEgress)

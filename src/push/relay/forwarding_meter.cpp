@@ -22,12 +22,14 @@ void ForwardingMeter::record_acknowledgment(MonotonicTime now, std::uint64_t siz
 
 BitRate ForwardingMeter::get_rate(MonotonicTime now) const {
   const Duration elapsed_time = std::max<Duration>(now - previous_.start_time, 1ms);
-  return {static_cast<std::uint64_t>(8.0 * (previous_.size_bytes + current_.size_bytes) / to_seconds(elapsed_time))};
+  return {static_cast<std::uint64_t>(8.0 * (previous_.size_bytes + current_.size_bytes) /
+                                     to_seconds(elapsed_time))};
 }
 
 Duration ForwardingMeter::estimate_delay(MonotonicTime now, std::uint64_t backlog_bytes) const {
   std::uint64_t acknowledged_bytes = previous_.size_bytes + current_.size_bytes;
-  if (acknowledged_bytes == 0) acknowledged_bytes = std::clamp<std::uint64_t>(backlog_bytes, 1, kMinimumSegmentBytes);
+  if (acknowledged_bytes == 0)
+    acknowledged_bytes = std::clamp<std::uint64_t>(backlog_bytes, 1, kMinimumSegmentBytes);
   const double seconds = to_seconds(now - previous_.start_time) * backlog_bytes / acknowledged_bytes;
   return from_seconds(std::min(seconds, to_seconds(kMaximumForwardingDelay)));
 }

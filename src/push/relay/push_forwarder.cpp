@@ -86,12 +86,14 @@ void PushForwarder::record_acknowledgment(NodeId peer, const CustodyEntry& entry
 }
 
 std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
-  const std::uint64_t stored_bytes = has_gateway() ? unforwarded_bytes_.get_total() : replicator_.get_unreplicated_bytes();
+  const std::uint64_t stored_bytes =
+      has_gateway() ? unforwarded_bytes_.get_total() : replicator_.get_unreplicated_bytes();
   if (stored_bytes == 0) return std::nullopt;
   const MonotonicTime now = context_.get_time();
   const Duration delay = meter_.estimate_delay(now, stored_bytes + context_.store.get_pending_bytes());
   const Duration stall_time = meter_.get_stall_time(now);
-  const bool is_prompt = meter_.get_rate(now) > BitRate{} && delay <= kPromptForwardingDelay && stall_time <= kPromptStallTime;
+  const bool is_prompt =
+      meter_.get_rate(now) > BitRate{} && delay <= kPromptForwardingDelay && stall_time <= kPromptStallTime;
   return is_prompt ? std::nullopt : std::optional(std::max(delay, stall_time));
 }
 
@@ -99,7 +101,8 @@ void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
     pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
-    if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0) meter_.record_backlog_start(context_.get_time());
+    if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0)
+      meter_.record_backlog_start(context_.get_time());
     unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
     update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
     replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());

@@ -24,11 +24,12 @@ Duration compute_repair_timeout(Duration pass_duration, Duration resend_time) {
 ClaimRevoker::ClaimRevoker(NodeContext& context, const PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
                            const ClaimAuditor& auditor, StationBypass& bypass)
     : context_(context), peers_(peers), ledger_(ledger), claims_(claims), bypass_(bypass) {
-  claims.signal_observers.add_observer([this, &auditor, &bypass](NodeId custodian, const CustodySignal& signal) {
-    if (!context_.is_gateway(custodian) || !auditor.is_query_recent(signal.query_nonce)) return;
-    bypass.handle_gateway_reply(custodian, signal);
-    revoke_silent_custodians(signal);
-  });
+  claims.signal_observers.add_observer(
+      [this, &auditor, &bypass](NodeId custodian, const CustodySignal& signal) {
+        if (!context_.is_gateway(custodian) || !auditor.is_query_recent(signal.query_nonce)) return;
+        bypass.handle_gateway_reply(custodian, signal);
+        revoke_silent_custodians(signal);
+      });
 }
 
 bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) const {
@@ -36,13 +37,15 @@ bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) cons
   const bool is_cut_off = bypass_.is_cut_off(custodian, ground_silence);
   if (is_cut_off && ground_silence < kTransientPartitionTime && !bypass_.is_bypassed(custodian)) return false;
   const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
-  // What a station received after it was cut off must not extend the timeout. A partition that began just before
-  // the end of the pass is not recognized as one.
+  // What a station received after it was cut off must not extend the timeout. A partition that began just
+  // before the end of the pass is not recognized as one.
   const std::uint64_t stranded_bytes =
       std::min(bypass_.get_unacknowledged_bytes(custodian),
                is_cut_off ? UINT64_MAX : compute_capacity_bytes(rate, kPartitionDetectionTime));
-  const Duration resend_time = *compute_transmission_time(bypass_.get_exclusive_bytes(custodian) - stranded_bytes, rate);
-  const Duration silence = is_cut_off ? ground_silence : std::min(ground_silence, peers_.get_silence(custodian));
+  const Duration resend_time =
+      *compute_transmission_time(bypass_.get_exclusive_bytes(custodian) - stranded_bytes, rate);
+  const Duration silence =
+      is_cut_off ? ground_silence : std::min(ground_silence, peers_.get_silence(custodian));
   return silence >= compute_repair_timeout(estimate_pass_duration(context_, context_.self), resend_time);
 }
 

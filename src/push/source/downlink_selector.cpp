@@ -22,7 +22,8 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
       router_(router),
       ledger_(ledger),
       flows_(flows),
-      schedule_(schedule), bypass_(bypass) {
+      schedule_(schedule),
+      bypass_(bypass) {
   flows_.sent_observers.add_observer([this](const CustodyEntry& entry, Range range) {
     if (unsent_ranges_.contains(entry.id)) unsent_ranges_.edit(entry).remove_range(range);
     if (!peers_.get_open_peers().empty() || blind_ids_.size() == kMaximumRepeatedManifests) return;
@@ -50,7 +51,8 @@ std::vector<NodeId> DownlinkSelector::list_stations() const {
 
 // Sending blind puts ranges in doubt, so it must not compete with a contact that is known to work.
 bool DownlinkSelector::is_usable(NodeId station) const {
-  return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) && (peers_.is_open(station) || peers_.get_open_peers().empty());
+  return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) &&
+         (peers_.is_open(station) || peers_.get_open_peers().empty());
 }
 
 void DownlinkSelector::offer_entry(const CustodyEntry& entry) {

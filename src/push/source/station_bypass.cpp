@@ -20,7 +20,13 @@ constexpr Duration kPassEndMargin = 1s;
 
 StationBypass::StationBypass(NodeContext& context, const LinkLayer& link, PeerTable& peers, Ledger& ledger,
                              ClaimTracker& claims, ClaimAuditor& auditor, const TransferSchedule& schedule)
-    : context_(context), link_(link), peers_(peers), ledger_(ledger), claims_(claims), auditor_(auditor), schedule_(schedule) {
+    : context_(context),
+      link_(link),
+      peers_(peers),
+      ledger_(ledger),
+      claims_(claims),
+      auditor_(auditor),
+      schedule_(schedule) {
   ledger.subscribe({EntryEvent::kClaimChanged, EntryEvent::kSendAborted, EntryEvent::kAuditDue},
                    std::bind_front(&StationBypass::count_bytes, this));
   ledger.release_observers.add_observer([this](const CustodyEntry& entry) {
@@ -72,16 +78,18 @@ bool StationBypass::is_bypassed(NodeId station) const {
 }
 
 bool StationBypass::is_cut_off(NodeId station, Duration ground_silence) const {
-  return context_.is_station(station) && link_.get_status(station).last_heard_time && ground_silence >= kReconnectionTime &&
+  return context_.is_station(station) && link_.get_status(station).last_heard_time &&
+         ground_silence >= kReconnectionTime &&
          ground_silence > peers_.get_silence(station) + kSilenceDetectionSkew;
 }
 
 void StationBypass::handle_station_signal(NodeId station, const CustodySignal& signal) {
   Custodian& state = custodians_[station];
-  state.forwarding_time =
-      context_.get_time() + std::clamp<Duration>(signal.forwarding_delay.value_or(0s), 0s, kMaximumForwardingDelay);
+  state.forwarding_time = context_.get_time() + std::clamp<Duration>(signal.forwarding_delay.value_or(0s), 0s,
+                                                                     kMaximumForwardingDelay);
   // A reply from a station that is not in contact proves a path from it to the other ground nodes.
-  if (!state.is_bypassed || signal.query_nonce == 0 || peers_.is_open(station) || is_late(station, state)) return;
+  if (!state.is_bypassed || signal.query_nonce == 0 || peers_.is_open(station) || is_late(station, state))
+    return;
   end_bypass(state);
   for (const auto& [id, size_bytes] : state.unacknowledged_bytes.get_parts())
     claims_.cancel_bypass(*ledger_.find_entry(id), station);
@@ -109,8 +117,10 @@ Duration StationBypass::get_oldest_age(const Custodian& state) const {
 }
 
 Duration StationBypass::estimate_resend_time(NodeId alternative, std::uint64_t size_bytes) const {
-  const std::optional<Duration> link_time = compute_transmission_time(size_bytes, link_.get_status(alternative).send_rate);
-  return std::max(link_time.value_or(kMaximumForwardingDelay), schedule_.estimate_forwarding_time(alternative, size_bytes));
+  const std::optional<Duration> link_time =
+      compute_transmission_time(size_bytes, link_.get_status(alternative).send_rate);
+  return std::max(link_time.value_or(kMaximumForwardingDelay),
+                  schedule_.estimate_forwarding_time(alternative, size_bytes));
 }
 
 // Whether a station in contact would deliver the unacknowledged ranges of `station` clearly sooner.
@@ -120,7 +130,12 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
   const NodeId alternative = find_alternative(station);
   if (alternative == kNoNode) return false;
   // A station that has missed its own estimate is assumed to need as long again.
-  const Duration remaining_time = std::chrono::abs(state.forwarding_time - context_.get_time());
+  Duration remaining_time = std::chrono::abs(state.forwarding_time - context_.get_time());
+  // Its estimate does not cover ranges that it has yet to sync, which have been overdue since the pass.
+  const CustodyEntry& newest_entry =
+      *ledger_.find_entry(state.unacknowledged_bytes.get_parts().rbegin()->first);
+  if (!newest_entry.get_progress(station).unconfirmed.empty())
+    remaining_time = std::max(remaining_time, peers_.get_silence(station));
   const Duration tolerance = from_seconds(kWaitPerAge * to_seconds(get_oldest_age(state)));
   return remaining_time > estimate_resend_time(alternative, size_bytes) + std::max(kReplyTimeout, tolerance);
 }
@@ -129,7 +144,8 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
 std::optional<Duration> StationBypass::compute_grace_time(NodeId station, const Custodian& state,
                                                           const CustodySignal& reply) const {
   const auto silence = reply.silent_nodes.find(station);
-  if (silence == reply.silent_nodes.end()) return is_late(station, state) ? std::optional(kReplyTimeout) : std::nullopt;
+  if (silence == reply.silent_nodes.end())
+    return is_late(station, state) ? std::optional(kReplyTimeout) : std::nullopt;
   // A station that nobody hears may be restarting, which ClaimRevoker waits for.
   const NodeId alternative = find_alternative(station);
   if (alternative == kNoNode || !is_cut_off(station, silence->second)) return std::nullopt;
@@ -150,7 +166,8 @@ void StationBypass::handle_gateway_reply(NodeId gateway, const CustodySignal& re
     if (entry == nullptr) continue;
     count_bytes(*entry);
     for (const auto& [peer, progress] : entry->peers) {
-      if (progress.is_custodian() && custodians_[peer].exclusive_bytes.get_bytes(entry->id) > 0) stations.insert(peer);
+      if (progress.is_custodian() && custodians_[peer].exclusive_bytes.get_bytes(entry->id) > 0)
+        stations.insert(peer);
     }
   }
   const MonotonicTime now = context_.get_time();
@@ -188,10 +205,12 @@ void StationBypass::bypass_entries(NodeId station, NodeId gateway, const Custody
 void StationBypass::audit_late_stations() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   for (auto& [station, state] : custodians_) {
-    if (state.exclusive_bytes.get_total() == 0 || gateway == kNoNode || find_alternative(station) == kNoNode) {
+    if (state.exclusive_bytes.get_total() == 0 || gateway == kNoNode ||
+        find_alternative(station) == kNoNode) {
       state.late_time.reset();
     } else if (state.late_time || is_late(station, state)) {
-      const ByteTotal& bytes = state.bypassable_bytes.get_total() > 0 ? state.bypassable_bytes : state.exclusive_bytes;
+      const ByteTotal& bytes =
+          state.bypassable_bytes.get_total() > 0 ? state.bypassable_bytes : state.exclusive_bytes;
       const TransferId oldest_id = bytes.get_parts().begin()->first;
       for (const NodeId custodian : {station, gateway}) auditor_.send_query(custodian, {&oldest_id, 1});
       audit_timer_.arm_after(kAuditInterval);

@@ -1,5 +1,5 @@
-// Decides when an orbital node sends through another station what a cut-off or slow station has received but not
-// acknowledged. See journal/sick-machines.md.
+// Decides when an orbital node sends through another station what a cut-off or slow station has received but
+// not acknowledged. See journal/sick-machines.md.
 #pragma once
 
 #include "custody/claim_auditor.h"
@@ -10,14 +10,16 @@ namespace obt {
 
 class StationBypass {
  public:
-  StationBypass(NodeContext& context, const LinkLayer& link, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-                ClaimAuditor& auditor, const TransferSchedule& schedule);
+  StationBypass(NodeContext& context, const LinkLayer& link, PeerTable& peers, Ledger& ledger,
+                ClaimTracker& claims, ClaimAuditor& auditor, const TransferSchedule& schedule);
 
   // Whether this node has heard the station after a gateway, which reports ground_silence, had lost it.
   bool is_cut_off(NodeId station, Duration ground_silence) const;
   bool is_bypassed(NodeId station) const;
   // Whether the station is bypassed, and another one in contact can take its data.
-  bool is_avoided(NodeId station) const { return is_bypassed(station) && find_alternative(station) != kNoNode; }
+  bool is_avoided(NodeId station) const {
+    return is_bypassed(station) && find_alternative(station) != kNoNode;
+  }
   // The bytes that were sent to the custodian, and that no other one claims.
   std::uint64_t get_exclusive_bytes(NodeId custodian) const;
   std::uint64_t get_unacknowledged_bytes(NodeId custodian) const;  // Among those.
@@ -30,8 +32,8 @@ class StationBypass {
   struct Custodian {
     ByteTotal exclusive_bytes;  // These include the bypassed ranges.
     ByteTotal unacknowledged_bytes;
-    ByteTotal bypassable_bytes;      // Unacknowledged, and not yet bypassed.
-    MonotonicTime forwarding_time;   // When its backlog should be gone, according to its last signal.
+    ByteTotal bypassable_bytes;              // Unacknowledged, and not yet bypassed.
+    MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
     bool is_bypassed = false;
   };
@@ -42,7 +44,8 @@ class StationBypass {
   Duration get_oldest_age(const Custodian& state) const;
   Duration estimate_resend_time(NodeId alternative, std::uint64_t size_bytes) const;
   bool is_late(NodeId station, const Custodian& state) const;
-  std::optional<Duration> compute_grace_time(NodeId station, const Custodian& state, const CustodySignal& reply) const;
+  std::optional<Duration> compute_grace_time(NodeId station, const Custodian& state,
+                                             const CustodySignal& reply) const;
   void bypass_entries(NodeId station, NodeId gateway, const CustodySignal& reply);
   void end_bypass(Custodian& state);
   void audit_late_stations();
