@@ -80,3 +80,5 @@ Real processes, one run each. The file is later, because it waits for the restar
 The base of 2 s became a quarter of the planned pass, which is 2 minutes at real scale, and the sum is capped there. Without the
 cap, a destroyed gateway that alone held 40 GB would have delayed the repair by 90 minutes. The cost is that a destroyed station
 delays its last fraction of a second of data by 2 minutes, unless an operator decommissions it.
+
+The longer timeout for a partitioned station was later replaced: see [sick-machines.md](sick-machines.md).

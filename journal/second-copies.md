@@ -46,3 +46,12 @@ That second change first cut the downlink efficiency from 0.94 to between 0.62 a
 station. Stations reported the rate to the first station that answered, before they had added the others. They now report only
 after half a second with no station left to add, and a node withholds only when its storage is half full. Efficiency is 0.94
 again in that case, and 0.66 with passes over the thin station: idle link time is the price of refusing nothing.
+
+## Naming the second holder
+
+An orbital node evicted on a station's old replicated claim after it had heard that the second copy was gone (seeds 92000510
+and 94001061). Cancelling claims after any reported loss misses a holder whose copy the node never knew of, and a delayed
+signal restores the claim. So the claim names its holders, and only a holder's own signal cancels its report of a loss.
+
+One name for each holding raised the feedback of a long idle queue to 1.208% of the uplink, above its test's 1.2%. Holdings
+with the same holder now share one item.
