@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/catalog_indexer.h"
+#include "archive/restore_claims.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -205,18 +206,30 @@ std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
     if (status.content && status.name.starts_with("objects/"))
       pulled_files[status.content->sha256] = status.id;
   });
+  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_)) pulled_files.try_emplace(claim.sha256, claim.pull_id);
   return pulled_files;
 }
 
-void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
-  OBT_CHECK(!files.empty());
+void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> files) const {
   const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
-  DeletionRecord record;
   for (const TransferStatus& file : files) {
     if (is_pulled(file, pulled_files)) {
       throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
                   to_string(pulled_files.at(file.content->sha256)), file.path);
     }
+  }
+}
+
+void PublishedFiles::fence_deletions() const {
+  const DeletionRecord record{.is_finished = true};
+  for (bool is_appended = false; !is_appended;)
+    is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
+}
+
+void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
+  OBT_CHECK(!files.empty());
+  DeletionRecord record;
+  for (const TransferStatus& file : files) {
     record.ids.push_back(file.id);
     if (!file.is_missing) record.keys.push_back(format_file_key(file));
   }
@@ -225,7 +238,11 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
     return catalog_.apply_change({.deleted_ids = record.ids});
   }
   LogSegment<DeletionRecord> segment;
-  while (!segment.is_appended) segment = deletions_->append_record(apply_new_deletions(), record);
+  while (!segment.is_appended) {
+    const LogPosition end = apply_new_deletions();
+    require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
+    segment = deletions_->append_record(end, record);
+  }
   apply_new_deletions();
   finish_deletion(*store_, deletions_->format_key(segment.end.next_index - 1), std::move(record));
 }

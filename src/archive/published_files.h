@@ -48,12 +48,15 @@ class PublishedFiles {
 
   // Throws kAlreadyExists if a pending pull reads one of them.
   void delete_files(std::span<const TransferStatus> files) const;
+  // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
+  void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
   LogPosition apply_new_deletions() const;                       // Returns the end of the log.
+  void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits batches of existing files by descending sequence number, while `visitor` returns true.
   void visit_stream(const CatalogStream& stream,
                     const std::function<bool(std::vector<TransferStatus>)>& visitor) const;

@@ -10,6 +10,7 @@ namespace {
 // An object may be put, or put again, at any time.
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
+constexpr Duration kClaimCollectionDelay = 5s;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
 // A reply replaces those with a lower ticket number. For one number, its content is first unknown, then
@@ -38,7 +39,12 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
     if (reply != nullptr && !reply->content) schedule_retry(entry.id);
   });
   ledger_.release_observers.add_observer(
-      [this](const CustodyEntry& entry) { unavailable_ids_.erase(entry.id); });
+      [this](const CustodyEntry& entry) {
+    unavailable_ids_.erase(entry.id);
+    record_store_result(entry, std::nullopt);
+    if (const Content* content = entry.find_content(); content != nullptr && !content->origin.empty())
+      claim_collection_.schedule_attempt(kClaimCollectionDelay);
+  });
 }
 
 void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
@@ -48,6 +54,25 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
       jobs.emplace_back([this, &ticket] { ticket.content = find_content(ticket.request); });
   }
   get_object_store().run_jobs(jobs);
+}
+
+void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const {
+  std::vector<BlockingJob> claim_jobs;
+  std::vector<BlockingJob> check_jobs;
+  for (IssuedTicket& ticket : tickets) {
+    const std::optional<RestorePath> path = ticket.content ? parse_restore_path(ticket.content->origin) : std::nullopt;
+    if (!path) continue;
+    claim.pull_id = ticket.request.id;
+    claim.sha256 = ticket.content->sha256;
+    claim_jobs.emplace_back([this, claim] { create_restore_claim(get_object_store(), claim); });
+    check_jobs.emplace_back([this, &ticket, path] {
+      if (!find_published_push(get_published_files(), *path)) ticket.content.reset();
+    });
+  }
+  if (claim_jobs.empty()) return;
+  get_object_store().run_jobs(claim_jobs);
+  get_published_files().fence_deletions();
+  get_object_store().run_jobs(check_jobs);
 }
 
 std::optional<Content> ShardServer::find_content(const Manifest& request) const {
@@ -136,6 +161,7 @@ std::uint64_t ShardServer::get_ticket_number(const TransferId& id) const {
 
 // Only an answer of the store fails a pull. After any other error, the sender reads again.
 void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error) {
+  record_store_result(entry, error && !is_shard_lost(*error) ? error : std::nullopt);
   if (read_failures_.contains(entry.id)) {
     if (!error && read_failures_.get(entry.id).range == range) finish_retries(entry);
     return;
@@ -152,6 +178,17 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
       range};
   schedule_retry(entry.id);
   availability_observers.notify_observers(entry);
+}
+
+void ShardServer::record_store_result(const CustodyEntry& entry, const std::optional<Error>& error) {
+  if (!error) {
+    if (failing_ids_.erase(entry.id) > 0) context_.problems.clear_problem(kStoreRequestFailed, to_string(entry.id));
+    return;
+  }
+  failing_ids_.insert(entry.id);
+  context_.problems.report_problem(kStoreRequestFailed,
+      {to_string(entry.id), entry.orbital_node, fmt::format("cannot read \"{}\": {}", entry.manifest->name, error->what()),
+       RetryOptions().remedy, to_string(entry.id)});
 }
 
 bool ShardServer::is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error) {
@@ -190,18 +227,25 @@ void ShardServer::retry_pulls() {
 void ShardServer::start_lookup(const CustodyEntry& entry) {
   if (!busy_ids_.insert(entry.id).second) return;
   const auto content = std::make_shared<std::optional<Content>>();
+  const bool has_ticket = get_ticket_number(entry.id) > 0;
   const auto state = std::make_shared<LookupState>(LookupState::kComplete);
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, content, state, request = *entry.manifest] {
-        *content = request.content ? request.content : find_content(request);
+      [this, content, state, request = *entry.manifest, has_ticket] {
+        IssuedTicket ticket{.request = request, .content = request.content ? request.content : find_content(request)};
+        if (has_ticket) claim_restored_files({&ticket, 1}, {});
+        *content = ticket.content;
         const std::optional<RestorePath> path = parse_restore_path(request.name);
         if (!*content && path && !get_published_files().find_push(*path)) *state = LookupState::kUnknownPush;
       },
-      [this, content, state, id = entry.id](const std::optional<Error>& error) {
+      [this, content, state, has_ticket, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
-        if (error || found_entry == nullptr) return;
+        if (found_entry == nullptr) return;
+        record_store_result(*found_entry, error);
+        if (error) return;
+        // The ticket was logged meanwhile, perhaps without the content and so without a claim.
+        if (!has_ticket && get_ticket_number(id) > 0 && found_entry->find_content() == nullptr) return start_lookup(*found_entry);
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
         sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, *content,

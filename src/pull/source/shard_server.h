@@ -1,6 +1,8 @@
 // Signs the replies to pulls, reads their shards from the object store, and notices which cannot be served.
 #pragma once
 
+#include "archive/restore_claims.h"
+#include "core/retried_job.h"
 #include "core/round_robin_set.h"
 #include "publication/archive.h"
 #include "pull/reply_table.h"
@@ -20,6 +22,9 @@ class ShardServer {
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
   // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
+  // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted first.
+  // `claim` says where the tickets are logged. Blocks, and is thread-safe.
+  void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
   void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
   // Replies with the content alone, so that data flows while the request waits for its ticket.
   void reply_without_ticket(const CustodyEntry& entry);
@@ -56,6 +61,7 @@ class ShardServer {
   void finish_retries(CustodyEntry& entry);
   void retry_pulls();
   void start_lookup(const CustodyEntry& entry);
+  void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
 
   NodeContext& context_;
   Ledger& ledger_;
@@ -68,6 +74,9 @@ class ShardServer {
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
+  RetriedJob claim_collection_{context_.loop, context_.problems, {.subject = "restores", .action = "remove the claims of finished restores"},
+    [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
+  std::set<TransferId> failing_ids_;  // Their last lookup or read failed, which is a listed problem.
   Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
 };
 
