@@ -5,6 +5,8 @@
 namespace obt {
 namespace {
 
+constexpr ProblemKind kMessageRejected{"message_rejected", Severity::kWarning};
+constexpr Duration kRejectionLifetime = 10min;
 constexpr Duration kPathTimeout = 3s;
 constexpr std::size_t kMaximumBacklogMessages = 64;
 constexpr std::size_t kMaximumMailboxBytes = 32 * kMebibyte;
@@ -28,19 +30,43 @@ void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView mess
   try {
     for (Decoder decoder(messages); !decoder.get_remaining().empty();) {
       const std::uint64_t type = decoder.read_varint();
-      const ByteView body = decoder.read_raw(decoder.read_varint());
-      if (type > convert_to_varint(MessageType::kMaximum)) continue;
-      const auto handler = handlers_.find(static_cast<MessageType>(type));
-      // A beacon can be replayed, so it may only ask for data.
-      if (handler == handlers_.end() ||
-          (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand)) {
-        throw Error(ErrorCode::kMalformedData, "unexpected message type");
-      }
-      handler->second(origin, body);
+      dispatch_message(origin, type, decoder.read_raw(decoder.read_varint()));
     }
-  } catch (const Error&) {
-    ++context_.counters.invalid_messages;
+  } catch (const Error& error) {
+    reject_message(origin.node, error.what());
   }
+}
+
+void MessageRouter::dispatch_message(const MessageOrigin& origin, std::uint64_t type, ByteView body) {
+  if (type > convert_to_varint(MessageType::kMaximum)) return;
+  const auto handler = handlers_.find(static_cast<MessageType>(type));
+  // A beacon can be replayed, so it may only ask for data.
+  if (handler == handlers_.end() || (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand))
+    return reject_message(origin.node, fmt::format("type={} is unexpected", type));
+  try {
+    handler->second(origin, body);
+  } catch (const Error& error) {
+    reject_message(origin.node, fmt::format("type={}: {}", type, error.what()));
+  }
+}
+
+void MessageRouter::reject_message(NodeId sender, std::string_view cause) {
+  ++context_.counters.invalid_messages;
+  const std::string name = context_.get_name(sender);
+  context_.problems.report_problem(
+      kMessageRejected, {name, sender, fmt::format("a control message from {} was rejected: {}", name, cause),
+                         "check that both nodes have the same cluster.toml and current keys"});
+  rejection_expiries_[sender] = context_.get_time() + kRejectionLifetime;
+  rejection_timer_.arm_after(kRejectionLifetime);
+}
+
+void MessageRouter::expire_rejections() {
+  std::erase_if(rejection_expiries_, [this](const auto& item) {
+    const auto& [sender, expiry] = item;
+    const bool is_expired = expiry <= context_.get_time();
+    is_expired ? context_.problems.clear_problem(kMessageRejected, context_.get_name(sender)) : rejection_timer_.arm_at(expiry);
+    return is_expired;
+  });
 }
 
 bool MessageRouter::has_path(NodeId destination) const {
@@ -126,16 +152,14 @@ void MessageRouter::handle_envelope(const MessageOrigin& sender, const Envelope&
   } else if (is_valid && envelope.origin == sender.node && context_.is_station(context_.self)) {
     relay_envelope(envelope);
   } else {
-    ++context_.counters.invalid_messages;
+    reject_message(sender.node, "its envelope has an invalid origin or destination");
   }
 }
 
 void MessageRouter::open_envelope(NodeId station, Envelope envelope) {
   const MessageTag tag = std::exchange(envelope.tag, {});
-  if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag)) {
-    ++context_.counters.invalid_messages;
-    return;
-  }
+  if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag))
+    return reject_message(station, fmt::format("its envelope is not authenticated by {}", context_.get_name(envelope.origin)));
   if (context_.is_orbital(envelope.origin)) {
     relays_[envelope.origin] = {station, context_.loop.get_time() + kPathTimeout};
   }

@@ -39,8 +39,8 @@ class MessageRouter {
   bool has_path(NodeId destination) const;
   std::set<NodeId> list_next_stations(NodeId orbital_node) const;
 
-  // `messages` is a concatenation of encoded messages. Unknown types are skipped. Invalid input is counted
-  // and ignored.
+  // `messages` is a concatenation of encoded messages. Unknown types are skipped. A message that fails
+  // is counted and listed as a problem, and does not affect the next.
   void dispatch_messages(const MessageOrigin& origin, ByteView messages);
 
  private:
@@ -54,6 +54,9 @@ class MessageRouter {
   };
   using MailboxKey = std::tuple<NodeId, NodeId, std::uint8_t>;  // Destination, origin and message type.
 
+  void dispatch_message(const MessageOrigin& origin, std::uint64_t type, ByteView body);
+  void reject_message(NodeId sender, std::string_view cause);
+  void expire_rejections();
   bool is_ground_path(NodeId destination) const;
   void send_encoded(NodeId destination, Bytes message, Duration maximum_delay);
   void post_encoded(NodeId orbital_node, Bytes message);
@@ -79,6 +82,8 @@ class MessageRouter {
   std::map<NodeId, Bytes> unsealed_messages_;  // Those of one loop iteration share an envelope.
   std::map<MailboxKey, Bytes> mailbox_;
   std::size_t mailbox_bytes_ = 0;
+  std::map<NodeId, MonotonicTime> rejection_expiries_;  // When the problem of each sender clears.
+  Timer rejection_timer_{context_.loop, [this] { expire_rejections(); }};
   Timer envelope_timer_{context_.loop, [this] { flush_envelopes(); }};
   Timer expiry_timer_{context_.loop, [this] { expire_backlogs(); }};
 };

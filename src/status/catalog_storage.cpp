@@ -6,6 +6,7 @@
 namespace obt {
 namespace {
 
+constexpr ProblemKind kCatalogUnreadable{"catalog_unreadable", Severity::kWarning};
 constexpr ProblemKind kCatalogUnwritable{"catalog_unwritable", Severity::kWarning};
 constexpr Duration kWriteDelay = 200ms;  // A reader that needs the records sooner writes them itself.
 constexpr Duration kRetryDelay = 1s;
@@ -196,9 +197,12 @@ void Catalog::load_statuses(std::vector<TransferId> ids, std::function<void()> c
   loop_.submit_work(
       WorkLane::kRequest, [this, read_statuses] { run_on_database(read_statuses); },
       [this, ids, statuses, callback = std::move(callback)](const std::optional<Error>& error) {
-        if (error)
+        if (error) {
+          problems_.report_problem(kCatalogUnreadable, {.message = error->what(), .remedy = "Check the disk of the data directory."});
           return loop_.schedule_callback(loop_.get_time() + kRetryDelay,
                                          [=, this] { load_statuses(ids, callback); });
+        }
+        problems_.clear_problem(kCatalogUnreadable);
         for (TransferStatus& status : *statuses) {
           const auto lock = acquire_lock();
           erase_pending_status(status.id);

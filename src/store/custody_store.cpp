@@ -23,7 +23,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
         file_cache_(std::make_shared<FileCache>(file_system)),
         problems_(options, file_system, loop),
         journal_(options.directory, *file_cache_, loop, problems_),
-        directory_(options.directory, file_cache_, journal_, loop),
+        directory_(options.directory, file_cache_, journal_, loop, problems_),
         index_(directory_, *file_cache_, journal_, loop),
         writer_(options.directory, file_system, loop, index_, problems_,
                 std::bind_front(&JournaledStore::handle_batch, this)),

@@ -22,6 +22,16 @@ void DiskProblems::record_outcome(std::string_view operation, const std::optiona
   expiry_timer_.arm_after(kErrorLifetime);
 }
 
+void DiskProblems::submit_removal(const std::function<void()>& removal, const std::function<void()>& completion, Duration retry_delay) {
+  loop_.submit_work(WorkLane::kWrite, removal, [=, this](const std::optional<Error>& error) {
+    if (!error) return completion();
+    record_outcome("file removal", error);
+    loop_.schedule_callback(loop_.get_time() + retry_delay, [=, this] {
+      submit_removal(removal, completion, std::min(2 * retry_delay, kErrorLifetime / 2));
+    });
+  });
+}
+
 void DiskProblems::clear_expired_errors() {
   std::erase_if(error_expiries_, [&](const auto& item) {
     const auto& [operation, expiry] = item;
@@ -38,7 +48,7 @@ void DiskProblems::check_quarantine() {
       WorkLane::kRead, [this, has_files] { *has_files = quarantine_.has_files(); },
       [this, has_files](const std::optional<Error>& error) {
         quarantine_timer_.arm_after(kQuarantineCheckInterval);
-        if (error) return;
+        if (error) return record_outcome("listing of quarantined files", error);
         if (!*has_files) return registry_->clear_problem(kQuarantinedFiles);
         registry_->report_problem(
             kQuarantinedFiles,

@@ -17,6 +17,8 @@ class DiskProblems {
   // An operation is a problem until it has not failed for a while. `operation` must be a literal.
   void record_outcome(std::string_view operation, const std::optional<Error>& error);
   void check_quarantine();  // Repeats itself.
+  // Runs `removal` on a worker, and repeats it with a growing delay until it succeeds.
+  void submit_removal(const std::function<void()>& removal, const std::function<void()>& completion = [] {}, Duration retry_delay = 100ms);
 
  private:
   void clear_expired_errors();

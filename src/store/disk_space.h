@@ -1,7 +1,7 @@
-// Accounting and reclamation of disk space.
+// Accounting of disk space.
 #pragma once
 
-#include "core/event_loop.h"
+#include "core/error.h"
 #include "core/file_system.h"
 
 namespace obt {
@@ -10,10 +10,5 @@ namespace obt {
 std::uint64_t measure_payload_space(FileSystem& file_system, const Path& directory);
 // Throws kStorageExhausted.
 void require_payload_space(FileSystem& file_system, const Path& directory, std::uint64_t size_bytes);
-
-// Runs `removal` on a worker, and repeats it with a growing delay until it succeeds.
-void submit_removal(
-    EventLoop& loop, const std::function<void()>& removal, const std::function<void()>& completion = [] {},
-    Duration retry_delay = 100ms);
 
 }  // namespace obt

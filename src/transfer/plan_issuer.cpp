@@ -9,7 +9,6 @@ namespace obt {
 namespace {
 
 constexpr const char* kPlansKey = "plans";
-constexpr Duration kRetryInterval = 3s;
 // A report that is further ahead is ignored, so that a faulty peer cannot exhaust the versions.
 constexpr std::uint64_t kMaximumVersionLead = 1'000'000 * kPlanVersionStep;
 constexpr ProblemKind kPlanNotStored = {"plan_not_stored"};
@@ -50,12 +49,16 @@ ContactPlan read_stored_plan(ObjectStore& store, std::uint64_t version) {
 
 PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
                        std::shared_ptr<ObjectStore> store)
-    : context_(context), peers_(peers), distributor_(distributor), store_(std::move(store)) {
+    : context_(context), peers_(peers), distributor_(distributor), store_(std::move(store)),
+ synchronization_job_(context.loop, context.problems,
+   {.problem_kind = kPlanNotStored, .action = "compare the contact plan with the store's",
+    .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."},
+   [this] { return prepare_synchronization(); }) {
   peers_.status_observers.add_observer(std::bind_front(&PlanIssuer::handle_status, this));
   distributor_.change_observers.add_observer([this] {
     if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
   });
-  if (get_version() > 0) synchronization_timer_.arm_after(0s);
+  if (get_version() > 0) synchronization_job_.schedule_attempt();
 }
 
 void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {
@@ -80,12 +83,12 @@ void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback)
       },
       [this, prepared, callback, has_report = has_station_status()](const std::optional<Error>& store_error) {
         if (store_error && !has_report) return callback(std::nullopt);
-        if (store_error) synchronization_timer_.arm_after(0s);
+        if (store_error) synchronization_job_.schedule_attempt();
         loaded_version_ = prepared->plan->get_version();
         distributor_.adopt_plan(*prepared);
         // The report arrived while the version was being chosen.
         has_conflicting_report_ = highest_reported_version_ > get_version();
-        if (has_conflicting_report_) synchronization_timer_.arm_after(0s);
+        if (has_conflicting_report_) synchronization_job_.schedule_attempt();
         context_.store.request_commit([callback, version = loaded_version_] { callback(version); });
       });
 }
@@ -109,38 +112,23 @@ void PlanIssuer::handle_status(NodeId peer, const PeerStatus& status) {
   }
   highest_reported_version_ = status.plan_version;
   has_conflicting_report_ |= is_first_report;
-  synchronization_timer_.arm_after(0s);
+  synchronization_job_.schedule_attempt();
 }
 
 // Copies the newer plan from the store to this node, or from this node to the store.
-void PlanIssuer::synchronize_store() {
+JobAttempt PlanIssuer::prepare_synchronization() {
   const auto newer_plan = std::make_shared<std::optional<PreparedPlan>>();
-  context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, newer_plan, plan = context_.plan] {
+  return {[this, newer_plan, plan = context_.plan] {
         const std::uint64_t stored_version = read_stored_version(*store_);
         if (stored_version < plan->get_version())
           store_plan(*store_, plan->get_version(), encode_plan(*plan));
         if (stored_version > plan->get_version())
           *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
       },
-      [this, newer_plan, reported_version = highest_reported_version_](const std::optional<Error>& error) {
-        if (error) return handle_store_error(*error);
-        has_store_error_ = false;
-        context_.problems.clear_problem(kPlanNotStored);
+      [this, newer_plan, reported_version = highest_reported_version_] {
         if (*newer_plan) distributor_.adopt_plan(**newer_plan);
         if (reported_version > get_version()) handle_missing_plan();
-      });
-}
-
-// The first error is not reported, because a gateway verifies its store for a moment after it starts.
-void PlanIssuer::handle_store_error(const Error& error) {
-  synchronization_timer_.arm_after(kRetryInterval);
-  if (!std::exchange(has_store_error_, true)) return;
-  context_.problems.report_problem(
-      kPlanNotStored,
-      {.message = fmt::format("cannot compare the contact plan with the store's: {}", error.what()),
-       .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."});
+      }};
 }
 
 // A peer has a plan that the store has lost. The store held every load after this process's own, so that plan

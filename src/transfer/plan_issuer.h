@@ -3,6 +3,7 @@
 // been lost.
 #pragma once
 
+#include "core/retried_job.h"
 #include "object_store/object_store.h"
 #include "transfer/plan_distributor.h"
 
@@ -24,8 +25,7 @@ class PlanIssuer {
   bool has_station_status() const;
   PreparedPlan sign_plan(ContactPlan plan) const;
   void handle_status(NodeId peer, const PeerStatus& status);
-  void synchronize_store();
-  void handle_store_error(const Error& error);
+  JobAttempt prepare_synchronization();
   void handle_missing_plan();
 
   NodeContext& context_;
@@ -37,8 +37,7 @@ class PlanIssuer {
   std::optional<std::uint64_t> loaded_version_;  // Of the last load in this process.
   // A peer that had not reported before that load has a higher version, so its plan may be the older one.
   bool has_conflicting_report_ = false;
-  bool has_store_error_ = false;
-  Timer synchronization_timer_{context_.loop, [this] { synchronize_store(); }};
+  RetriedJob synchronization_job_;
 };
 
 }  // namespace obt

@@ -1,7 +1,6 @@
 #include "store/payload/payload_directory.h"
 
 #include "core/file_operations.h"
-#include "store/disk_space.h"
 #include "store/quarantine.h"
 
 namespace obt {
@@ -12,11 +11,11 @@ constexpr Duration kDeferredRemovalInterval = 1s;
 }  // namespace
 
 PayloadDirectory::PayloadDirectory(Path data_directory, std::shared_ptr<FileCache> file_cache,
-                                   Journal& journal, EventLoop& loop)
+                                   Journal& journal, EventLoop& loop, DiskProblems& problems)
     : data_directory_(std::move(data_directory)),
       file_cache_(std::move(file_cache)),
       journal_(journal),
-      loop_(loop) {}
+      loop_(loop), problems_(problems) {}
 
 std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::uint64_t>& indexed_numbers) {
   FileSystem& file_system = file_cache_->get_file_system();
@@ -49,7 +48,7 @@ std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::ui
 }
 
 void PayloadDirectory::mark_committed(const PayloadFiles& files) {
-  submit_removal(loop_, [files] { files.remove_pending_file(); });
+  problems_.submit_removal( [files] { files.remove_pending_file(); });
 }
 
 void PayloadDirectory::record_removal(std::uint64_t file_number) {
@@ -67,7 +66,7 @@ void PayloadDirectory::remove_unindexed_files(const PayloadFiles& files) {
 
 // The key is erased by whichever commit comes next.
 void PayloadDirectory::submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal) {
-  submit_removal(loop_, removal, [this, file_number] {
+  problems_.submit_removal( removal, [this, file_number] {
     if (removed_numbers_.erase(file_number) > 0)
       journal_.append_entry({kRemovedFilesTable, encode_value(file_number)});
   });

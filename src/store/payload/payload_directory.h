@@ -15,7 +15,7 @@ inline constexpr std::uint32_t kRemovedFilesTable = 126;
 class PayloadDirectory {
  public:
   PayloadDirectory(Path data_directory, std::shared_ptr<FileCache> file_cache, Journal& journal,
-                   EventLoop& loop);
+                   EventLoop& loop, DiskProblems& problems);
 
   // Start-up: load_removal() for each key of kRemovedFilesTable, then reconcile_files(), which blocks. It
   // deletes or quarantines the files that are not among `indexed_numbers`, and returns the numbers that have
@@ -47,6 +47,7 @@ class PayloadDirectory {
   const std::shared_ptr<FileCache> file_cache_;
   Journal& journal_;
   EventLoop& loop_;
+  DiskProblems& problems_;
   std::uint64_t next_file_number_ = 1;
   std::set<std::uint64_t> removed_numbers_;
   std::shared_ptr<DeferredRemovals> deferred_removals_ = std::make_shared<DeferredRemovals>();
