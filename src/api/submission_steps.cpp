@@ -1,7 +1,42 @@
 #include "api/submission_steps.h"
 
+#include "transfer/command_log.h"
+
 namespace obt {
 namespace {
+
+constexpr Duration kRestoreLookupTimeout = 2s;
+
+// Runs `lookup` on a worker thread, so that a stalled store holds the caller for `timeout` at most.
+std::variant<bool, Error> run_store_lookup(NodeRuntime& node, Duration timeout,
+                                           const std::function<bool()>& lookup) {
+  return node.call_engine<std::variant<bool, Error>>([&](Engine&, const auto& callback) {
+    const auto reply_once = [callback, has_replied = std::make_shared<bool>()](const auto& reply) {
+      if (!std::exchange(*has_replied, true)) callback(reply);
+    };
+    const auto result = std::make_shared<bool>();
+    EventLoop& loop = node.get_loop();
+    loop.submit_work(
+        WorkLane::kRequest, [lookup, result] { *result = lookup(); },
+        [reply_once, result](const std::optional<Error>& error) {
+          error ? reply_once(*error) : reply_once(*result);
+        });
+    loop.schedule_callback(loop.get_time() + timeout, [reply_once, timeout] {
+      reply_once(Error(ErrorCode::kUnavailable,
+                       "the archive's store has not replied within {} s; repeat the request",
+                       to_seconds(timeout)));
+    });
+  });
+}
+
+// Returns false without the store's reply. The engine then waits for the store, or refuses the restore.
+bool is_unknown_push(const ApiCall& call, const RestorePath& path) {
+  if (!call.get_snapshot().store_error.empty()) return false;
+  const auto reply =
+      run_store_lookup(call.node, kRestoreLookupTimeout,
+                       [files = call.get_published_files(), path] { return !files.find_push(path); });
+  return std::holds_alternative<bool>(reply) && std::get<bool>(reply);
+}
 
 [[noreturn]] void throw_key_conflict(const TransferStatus& existing, std::string_view field) {
   throw Error(ErrorCode::kAlreadyExists,
@@ -33,8 +68,14 @@ void select_pull_key(const ApiCall& call, Submission& submission) {
     last_pull = std::move(pull);
   }
   if (!last_pull || !last_pull->content) return;
-  const std::optional<Content> shard = call.node.get_archive().find_shard(submission.name);
-  if (shard && shard->sha256 != last_pull->content->sha256) submission.idempotency_key = next_key;
+  const auto is_replaced = run_store_lookup(
+      call.node, kStoreTimeout,
+      [&archive = call.node.get_archive(), name = submission.name, sha256 = last_pull->content->sha256] {
+        const std::optional<Content> shard = archive.find_shard(name);
+        return shard && shard->sha256 != sha256;
+      });
+  if (const Error* error = std::get_if<Error>(&is_replaced)) throw Error(*error);
+  if (std::get<bool>(is_replaced)) submission.idempotency_key = next_key;
 }
 
 }  // namespace
@@ -50,7 +91,7 @@ void prepare_pull(const ApiCall& call, Submission& submission) {
     return;
   const std::optional<RestorePath> path = parse_restore_path(submission.name);
   // Earlier releases stored shards below kRestorePrefix.
-  if (path ? is_gateway && !call.get_published_files().find_push(*path)
+  if (path ? is_gateway && is_unknown_push(call, *path)
            : !is_gateway || !call.node.get_archive().find_shard(submission.name))
     throw Error(ErrorCode::kNotFound, "{}", explain_unknown_push(submission.name));
 }

@@ -206,7 +206,8 @@ std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {
     if (status.content && status.name.starts_with("objects/"))
       pulled_files[status.content->sha256] = status.id;
   });
-  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_)) pulled_files.try_emplace(claim.sha256, claim.pull_id);
+  for (const RestoreClaim& claim : collect_restore_claims(*store_, catalog_))
+    pulled_files.try_emplace(claim.sha256, claim.pull_id);
   return pulled_files;
 }
 

@@ -20,8 +20,8 @@ struct PullRecordPrefix {
   OBT_FIELDS(kRetiredField<std::uint64_t>, tickets)
 };
 
-// The claim's gateway may have died before it appended the ticket. An empty record at ticket_index decides that.
-// If the gateway is alive, its append then fails, and it starts again with a new claim.
+// The claim's gateway may have died before it appended the ticket. An empty record at ticket_index decides
+// that. If the gateway is alive, its append then fails, and it starts again with a new claim.
 bool is_ticket_logged(ObjectStore& store, const RestoreClaim& claim) {
   if (!claim.ticket_index) return true;
   const RecordLog log(store, claim.log_key);
@@ -30,12 +30,13 @@ bool is_ticket_logged(ObjectStore& store, const RestoreClaim& claim) {
   if (is_log_end) store.create_record(log.format_key(index), encode_record(PullRecordPrefix()));
   const auto record = load_record<PullRecordPrefix>(store, log.format_key(index));
   return record && std::ranges::any_of(record->tickets, [&](const TicketPrefix& ticket) {
-    return ticket.request.id == claim.pull_id;
-  });
+           return ticket.request.id == claim.pull_id;
+         });
 }
 
 bool is_pull_pending(ObjectStore& store, const Catalog& catalog, const RestoreClaim& claim) {
-  if (const std::optional<TransferStatus> status = catalog.read_status(claim.pull_id)) return !is_final(status->state);
+  if (const std::optional<TransferStatus> status = catalog.read_status(claim.pull_id))
+    return !is_final(status->state);
   try {
     return is_ticket_logged(store, claim);
   } catch (const Error& error) {

@@ -1,8 +1,8 @@
 // The records by which a pull of a visible push, a restore, keeps every gateway from deleting that file.
 //
-// A restore creates its claim, appends an empty record to the deletion log, and then checks that the file exists.
-// A deletion reads the end of that log, lists the claims, and then appends at that end. So whichever appends
-// second sees the other.
+// A restore creates its claim, appends an empty record to the deletion log, and then checks that the file
+// exists. A deletion reads the end of that log, lists the claims, and then appends at that end. So whichever
+// appends second sees the other.
 #pragma once
 
 #include "object_store/object_store.h"

@@ -41,7 +41,8 @@ void MessageRouter::dispatch_message(const MessageOrigin& origin, std::uint64_t 
   if (type > convert_to_varint(MessageType::kMaximum)) return;
   const auto handler = handlers_.find(static_cast<MessageType>(type));
   // A beacon can be replayed, so it may only ask for data.
-  if (handler == handlers_.end() || (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand))
+  if (handler == handlers_.end() ||
+      (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand))
     return reject_message(origin.node, fmt::format("type={} is unexpected", type));
   try {
     handler->second(origin, body);
@@ -64,7 +65,8 @@ void MessageRouter::expire_rejections() {
   std::erase_if(rejection_expiries_, [this](const auto& item) {
     const auto& [sender, expiry] = item;
     const bool is_expired = expiry <= context_.get_time();
-    is_expired ? context_.problems.clear_problem(kMessageRejected, context_.get_name(sender)) : rejection_timer_.arm_at(expiry);
+    is_expired ? context_.problems.clear_problem(kMessageRejected, context_.get_name(sender))
+               : rejection_timer_.arm_at(expiry);
     return is_expired;
   });
 }
@@ -159,7 +161,8 @@ void MessageRouter::handle_envelope(const MessageOrigin& sender, const Envelope&
 void MessageRouter::open_envelope(NodeId station, Envelope envelope) {
   const MessageTag tag = std::exchange(envelope.tag, {});
   if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag))
-    return reject_message(station, fmt::format("its envelope is not authenticated by {}", context_.get_name(envelope.origin)));
+    return reject_message(
+        station, fmt::format("its envelope is not authenticated by {}", context_.get_name(envelope.origin)));
   if (context_.is_orbital(envelope.origin)) {
     relays_[envelope.origin] = {station, context_.loop.get_time() + kPathTimeout};
   }

@@ -198,7 +198,8 @@ void Catalog::load_statuses(std::vector<TransferId> ids, std::function<void()> c
       WorkLane::kRequest, [this, read_statuses] { run_on_database(read_statuses); },
       [this, ids, statuses, callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) {
-          problems_.report_problem(kCatalogUnreadable, {.message = error->what(), .remedy = "Check the disk of the data directory."});
+          problems_.report_problem(kCatalogUnreadable, {.message = error->what(),
+                                                        .remedy = "Check the disk of the data directory."});
           return loop_.schedule_callback(loop_.get_time() + kRetryDelay,
                                          [=, this] { load_statuses(ids, callback); });
         }

@@ -22,7 +22,8 @@ void DiskProblems::record_outcome(std::string_view operation, const std::optiona
   expiry_timer_.arm_after(kErrorLifetime);
 }
 
-void DiskProblems::submit_removal(const std::function<void()>& removal, const std::function<void()>& completion, Duration retry_delay) {
+void DiskProblems::submit_removal(const std::function<void()>& removal,
+                                  const std::function<void()>& completion, Duration retry_delay) {
   loop_.submit_work(WorkLane::kWrite, removal, [=, this](const std::optional<Error>& error) {
     if (!error) return completion();
     record_outcome("file removal", error);

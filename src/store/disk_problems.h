@@ -18,7 +18,9 @@ class DiskProblems {
   void record_outcome(std::string_view operation, const std::optional<Error>& error);
   void check_quarantine();  // Repeats itself.
   // Runs `removal` on a worker, and repeats it with a growing delay until it succeeds.
-  void submit_removal(const std::function<void()>& removal, const std::function<void()>& completion = [] {}, Duration retry_delay = 100ms);
+  void submit_removal(
+      const std::function<void()>& removal, const std::function<void()>& completion = [] {},
+      Duration retry_delay = 100ms);
 
  private:
   void clear_expired_errors();

@@ -50,8 +50,9 @@ void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferSta
     return callback(status);
   }
   const bool is_decidable =
-      entry != nullptr && (entry->direction == Direction::kPush ? entry->manifest || status.state == TransferState::kFailed
-                                                                : status.reason.code == ReasonCode::kNodeDecommissioned);
+      entry != nullptr &&
+      (entry->direction == Direction::kPush ? entry->manifest || status.state == TransferState::kFailed
+                                            : status.reason.code == ReasonCode::kNodeDecommissioned);
   if (command.type == kAbandon && is_decidable) return statuses_.reply_when_final(command.id, callback);
   statuses_.reply_when_durable(command.id, callback);
 }

@@ -49,11 +49,16 @@ ContactPlan read_stored_plan(ObjectStore& store, std::uint64_t version) {
 
 PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& distributor,
                        std::shared_ptr<ObjectStore> store)
-    : context_(context), peers_(peers), distributor_(distributor), store_(std::move(store)),
- synchronization_job_(context.loop, context.problems,
-   {.problem_kind = kPlanNotStored, .action = "compare the contact plan with the store's",
-    .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."},
-   [this] { return prepare_synchronization(); }) {
+    : context_(context),
+      peers_(peers),
+      distributor_(distributor),
+      store_(std::move(store)),
+      synchronization_job_(
+          context.loop, context.problems,
+          {.problem_kind = kPlanNotStored,
+           .action = "compare the contact plan with the store's",
+           .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."},
+          [this] { return prepare_synchronization(); }) {
   peers_.status_observers.add_observer(std::bind_front(&PlanIssuer::handle_status, this));
   distributor_.change_observers.add_observer([this] {
     if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
@@ -119,16 +124,16 @@ void PlanIssuer::handle_status(NodeId peer, const PeerStatus& status) {
 JobAttempt PlanIssuer::prepare_synchronization() {
   const auto newer_plan = std::make_shared<std::optional<PreparedPlan>>();
   return {[this, newer_plan, plan = context_.plan] {
-        const std::uint64_t stored_version = read_stored_version(*store_);
-        if (stored_version < plan->get_version())
-          store_plan(*store_, plan->get_version(), encode_plan(*plan));
-        if (stored_version > plan->get_version())
-          *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
-      },
-      [this, newer_plan, reported_version = highest_reported_version_] {
-        if (*newer_plan) distributor_.adopt_plan(**newer_plan);
-        if (reported_version > get_version()) handle_missing_plan();
-      }};
+            const std::uint64_t stored_version = read_stored_version(*store_);
+            if (stored_version < plan->get_version())
+              store_plan(*store_, plan->get_version(), encode_plan(*plan));
+            if (stored_version > plan->get_version())
+              *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
+          },
+          [this, newer_plan, reported_version = highest_reported_version_] {
+            if (*newer_plan) distributor_.adopt_plan(**newer_plan);
+            if (reported_version > get_version()) handle_missing_plan();
+          }};
 }
 
 // A peer has a plan that the store has lost. The store held every load after this process's own, so that plan

@@ -42,8 +42,14 @@ struct RestoreClaimsTest : testing::Test {
   }
 
   const ClusterConfig cluster{.archive = {.store = "/store"}, .nodes = {{.name = "sat", .id = 1}}};
-  const TransferStatus file{.id = {1, 1}, .orbital_node = 1, .stream = "s", .name = "a", .content = Content{.sha256 = {7}},
-                            .state = TransferState::kVisible, .sequence = 1, .node_name = "sat"};
+  const TransferStatus file{.id = {1, 1},
+                            .orbital_node = 1,
+                            .stream = "s",
+                            .name = "a",
+                            .content = Content{.sha256 = {7}},
+                            .state = TransferState::kVisible,
+                            .sequence = 1,
+                            .node_name = "sat"};
   const RestoreClaim claim{.pull_id = {2, 2}, .sha256 = {7}, .ticket_index = 0, .log_key = "pulls/sat"};
   SimulatedFileSystem disk{1};
   SeededRandom random{1};
@@ -57,11 +63,15 @@ TEST_F(RestoreClaimsTest, AcceptedRestoreBlocksDeletionUntilItIsFinal) {
   restoring.files.fence_deletions();
   ASSERT_TRUE(append_ticket());
 
-  EXPECT_THAT([&] { deleting.files.delete_files({&file, 1}); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(claim.pull_id))));
+  EXPECT_THAT(
+      [&] {
+        deleting.files.delete_files({&file, 1});
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr(to_string(claim.pull_id))));
   EXPECT_TRUE(has_file());
 
-  deleting.set_status({.id = claim.pull_id, .direction = Direction::kPull, .state = TransferState::kAbandoned});
+  deleting.set_status(
+      {.id = claim.pull_id, .direction = Direction::kPull, .state = TransferState::kAbandoned});
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(has_file());
   EXPECT_TRUE(store->list_children("restores").empty());

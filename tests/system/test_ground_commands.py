@@ -10,6 +10,10 @@ from lab_support import wait_until
 RESTORE = ("pull", "objects/sat-01/s/1", "--stream", "restores", "--to", "sat-01")
 
 
+def request_restore(fleet, gateway, *arguments, **options):
+    return fleet.run_json(gateway, *RESTORE, *arguments, **options)["transfers"][0]
+
+
 @pytest.fixture
 def fleet(request, tmp_path):
     """Two gateways that both list one file, after its satellite has stopped."""
@@ -29,7 +33,7 @@ def fleet(request, tmp_path):
 @pytest.mark.parametrize("fleet", ["directory", "s3"], indirect=True)
 def test_restore_to_a_decommissioned_satellite_blocks_rm_until_it_is_abandoned(fleet):
     fleet.kill_nodes("archive-2")
-    pull = fleet.run_json("archive-1", *RESTORE)
+    pull = request_restore(fleet, "archive-1")
     assert list(fleet.store.glob("restores/*"))
     fleet.kill_nodes("archive-1")
     fleet.start_nodes("archive-2")
@@ -45,16 +49,15 @@ def test_restore_to_a_decommissioned_satellite_blocks_rm_until_it_is_abandoned(f
 
 @pytest.mark.parametrize("fleet", ["s3"], indirect=True)
 def test_ground_requests_are_answered_while_the_store_stalls(fleet):
-    keyed_restore = (*RESTORE, "--idempotency-key", "key")
-    original = fleet.run_json("archive-1", *keyed_restore)
+    original = request_restore(fleet, "archive-1", "--idempotency-key", "key")
     fleet.minio.process.send_signal(signal.SIGSTOP)
     try:
         start_time = time.monotonic()
         keyed_request = fleet.start_command("archive-2", *RESTORE, "--idempotency-key", "other")
-        assert fleet.run_json("archive-1", *RESTORE, expected_status=3)["reason_code"] == "store_unavailable"
+        assert request_restore(fleet, "archive-1", expected_status=3)["reason_code"] == "store_unavailable"
         keyed_request.communicate()
         assert keyed_request.returncode == 1
         assert time.monotonic() - start_time < 20
     finally:
         fleet.minio.process.send_signal(signal.SIGCONT)
-    assert fleet.run_json("archive-2", *keyed_restore)["id"] == original["id"]
+    assert request_restore(fleet, "archive-2", "--idempotency-key", "key")["id"] == original["id"]

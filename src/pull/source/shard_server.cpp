@@ -38,8 +38,7 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
     const Manifest* reply = replies_.find_reply(entry.id);
     if (reply != nullptr && !reply->content) schedule_retry(entry.id);
   });
-  ledger_.release_observers.add_observer(
-      [this](const CustodyEntry& entry) {
+  ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     unavailable_ids_.erase(entry.id);
     record_store_result(entry, std::nullopt);
     if (const Content* content = entry.find_content(); content != nullptr && !content->origin.empty())
@@ -60,7 +59,8 @@ void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreC
   std::vector<BlockingJob> claim_jobs;
   std::vector<BlockingJob> check_jobs;
   for (IssuedTicket& ticket : tickets) {
-    const std::optional<RestorePath> path = ticket.content ? parse_restore_path(ticket.content->origin) : std::nullopt;
+    const std::optional<RestorePath> path =
+        ticket.content ? parse_restore_path(ticket.content->origin) : std::nullopt;
     if (!path) continue;
     claim.pull_id = ticket.request.id;
     claim.sha256 = ticket.content->sha256;
@@ -182,13 +182,15 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
 
 void ShardServer::record_store_result(const CustodyEntry& entry, const std::optional<Error>& error) {
   if (!error) {
-    if (failing_ids_.erase(entry.id) > 0) context_.problems.clear_problem(kStoreRequestFailed, to_string(entry.id));
+    if (failing_ids_.erase(entry.id) > 0)
+      context_.problems.clear_problem(kStoreRequestFailed, to_string(entry.id));
     return;
   }
   failing_ids_.insert(entry.id);
-  context_.problems.report_problem(kStoreRequestFailed,
-      {to_string(entry.id), entry.orbital_node, fmt::format("cannot read \"{}\": {}", entry.manifest->name, error->what()),
-       RetryOptions().remedy, to_string(entry.id)});
+  context_.problems.report_problem(
+      kStoreRequestFailed, {to_string(entry.id), entry.orbital_node,
+                            fmt::format("cannot read \"{}\": {}", entry.manifest->name, error->what()),
+                            RetryOptions().remedy, to_string(entry.id)});
 }
 
 bool ShardServer::is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error) {
@@ -232,7 +234,8 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
   context_.loop.submit_work(
       WorkLane::kRequest,
       [this, content, state, request = *entry.manifest, has_ticket] {
-        IssuedTicket ticket{.request = request, .content = request.content ? request.content : find_content(request)};
+        IssuedTicket ticket{.request = request,
+                            .content = request.content ? request.content : find_content(request)};
         if (has_ticket) claim_restored_files({&ticket, 1}, {});
         *content = ticket.content;
         const std::optional<RestorePath> path = parse_restore_path(request.name);
@@ -245,7 +248,8 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
         record_store_result(*found_entry, error);
         if (error) return;
         // The ticket was logged meanwhile, perhaps without the content and so without a claim.
-        if (!has_ticket && get_ticket_number(id) > 0 && found_entry->find_content() == nullptr) return start_lookup(*found_entry);
+        if (!has_ticket && get_ticket_number(id) > 0 && found_entry->find_content() == nullptr)
+          return start_lookup(*found_entry);
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
         sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, *content,

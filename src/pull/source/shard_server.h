@@ -22,8 +22,8 @@ class ShardServer {
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
   // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
-  // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted first.
-  // `claim` says where the tickets are logged. Blocks, and is thread-safe.
+  // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
+  // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
   void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
   void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
   // Replies with the content alone, so that data flows while the request waits for its ticket.
@@ -74,8 +74,11 @@ class ShardServer {
   EntryTable<ReadFailure> read_failures_{ledger_};
   RoundRobinSet<TransferId> unavailable_ids_;  // Their objects are missing or unreadable.
   std::set<TransferId> busy_ids_;              // A lookup or a retry is under way.
-  RetriedJob claim_collection_{context_.loop, context_.problems, {.subject = "restores", .action = "remove the claims of finished restores"},
-    [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
+  RetriedJob claim_collection_{
+      context_.loop,
+      context_.problems,
+      {.subject = "restores", .action = "remove the claims of finished restores"},
+      [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
   std::set<TransferId> failing_ids_;  // Their last lookup or read failed, which is a listed problem.
   Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
 };

@@ -177,7 +177,8 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
 
 void TicketIssuer::complete_record(PullRecord& record) const {
   shards_.look_up_contents(record.tickets);
-  shards_.claim_restored_files(record.tickets, {.ticket_index = follower_.get_position().next_index, .log_key = follower_.get_log().get_key()});
+  shards_.claim_restored_files(record.tickets, {.ticket_index = follower_.get_position().next_index,
+                                                .log_key = follower_.get_log().get_key()});
   ground_requests_.begin_append();
 }
 

@@ -213,7 +213,7 @@ void Journal::remove_obsolete_logs() {
   std::erase_if(log_reference_counts_, [&](const auto& log) {
     if (log.first >= snapshot_number_ || log.second > 0) return false;
     problems_.submit_removal(
-                   [this, number = log.first] { file_cache_.remove_file(files_.get_log_path(number)); });
+        [this, number = log.first] { file_cache_.remove_file(files_.get_log_path(number)); });
     return true;
   });
 }

@@ -15,7 +15,8 @@ PayloadDirectory::PayloadDirectory(Path data_directory, std::shared_ptr<FileCach
     : data_directory_(std::move(data_directory)),
       file_cache_(std::move(file_cache)),
       journal_(journal),
-      loop_(loop), problems_(problems) {}
+      loop_(loop),
+      problems_(problems) {}
 
 std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::uint64_t>& indexed_numbers) {
   FileSystem& file_system = file_cache_->get_file_system();
@@ -48,7 +49,7 @@ std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::ui
 }
 
 void PayloadDirectory::mark_committed(const PayloadFiles& files) {
-  problems_.submit_removal( [files] { files.remove_pending_file(); });
+  problems_.submit_removal([files] { files.remove_pending_file(); });
 }
 
 void PayloadDirectory::record_removal(std::uint64_t file_number) {
@@ -66,7 +67,7 @@ void PayloadDirectory::remove_unindexed_files(const PayloadFiles& files) {
 
 // The key is erased by whichever commit comes next.
 void PayloadDirectory::submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal) {
-  problems_.submit_removal( removal, [this, file_number] {
+  problems_.submit_removal(removal, [this, file_number] {
     if (removed_numbers_.erase(file_number) > 0)
       journal_.append_entry({kRemovedFilesTable, encode_value(file_number)});
   });
