@@ -21,9 +21,9 @@ Only the last option was built. The others were rejected by the reasoning in thi
 | Give a cut-off station the end of the queue | It helps only under a backlog, and not with what was sent before the cut was noticed. |
 | Provisional signals, and a wait in proportion to the file's age | Chosen. |
 
-The station does not diagnose anything. It measures how fast other ground nodes acknowledge its backlog, and a signal is
-provisional unless that is prompt. One rule thus covers a cut, a one-way link, a slow link and a slow gateway, and it takes
-effect after 200 ms, where closing the contact takes 1.4 s. The orbital node may then spend 15% of a file's age on waiting,
+The station does not diagnose anything. It measures how fast other ground nodes acknowledge its backlog, and while it has
+one, its signals are provisional and state the expected delay. One rule thus covers a cut, a one-way link, a slow link and a
+slow gateway, even before a fault is noticed. The orbital node may then spend 15% of a file's age on waiting,
 out of the 25% that the target allows.
 
 | `cut_off_station` | Visible of 240 | p99 wait |
@@ -40,6 +40,10 @@ meets its limit, and `archive_outage` resends nothing.
 **A wrong guess:** that a signal without a forwarding delay shows a healthy station. One whose syncs take seconds sends such
 signals late, about earlier data, and each one postponed the bypass: p99 was 19.3 s against 14.7 s. Ranges that were never
 signalled are now overdue from the end of their pass.
+
+**Another:** that a station which forwards promptly (an acknowledgment within 200 ms, a backlog under 1 s) can acknowledge at
+once. In one of 40 seeds its link then became slow without falling silent, and 138 kB held a stream for 104 s against 8.8 s.
+Acknowledged ranges may not cross twice, so any backlog is now provisional. The real-process figures precede this change.
 
 ## Gateways
 

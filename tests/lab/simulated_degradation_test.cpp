@@ -25,8 +25,8 @@ enum class Degradation {
 };
 
 // OBT_TEST_SEEDS="FIRST LAST" replaces the default seed.
-std::pair<std::uint64_t, std::uint64_t> get_seed_range() {
-  std::pair<std::uint64_t, std::uint64_t> range{1, 1};
+std::pair<std::uint64_t, std::uint64_t> get_seed_range(std::uint64_t default_seed) {
+  std::pair<std::uint64_t, std::uint64_t> range{default_seed, default_seed};
   if (const char* text = std::getenv("OBT_TEST_SEEDS"))
     std::istringstream(text) >> range.first >> range.second;
   return range;
@@ -96,14 +96,14 @@ struct SimulatedDegradationTest : SimulatedFleet {
     }
   }
 
-  void compare_with_dead_machine(Role role, Degradation degradation) {
+  void compare_with_dead_machine(Role role, Degradation degradation, std::uint64_t default_seed = 1) {
     scenario.nodes.push_back({"gs-3", Role::kStation});
     if (role == Role::kArchive) scenario.nodes.push_back({"archive-2", Role::kArchive});
     const NodeId node = role == Role::kStation
                             ? kStation
                             : rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
     const SimulationCase empty_case = simulation_case;
-    for (auto [seed, last_seed] = get_seed_range(); seed <= last_seed; ++seed) {
+    for (auto [seed, last_seed] = get_seed_range(default_seed); seed <= last_seed; ++seed) {
       SCOPED_TRACE(testing::Message() << "seed=" << seed);
       simulation_case = empty_case;
       options.inspect_nodes = nullptr;
@@ -167,6 +167,11 @@ TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
   options.event_log = &event_log;
   expect_all_visible();
   EXPECT_EQ(event_log.str().find("event=gateway_slow"), std::string::npos);
+}
+
+// The backhaul degrades just before the station signals a file, and is never silent.
+TEST_P(SimulatedDegradationTest, BacklogFromBeforeASlowdownIsBypassed) {
+  compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
 }
 
 #define OBT_TEST_DEGRADATION(name)                                   \

@@ -21,9 +21,9 @@ TEST_F(ForwardingMeterTest, DelayFollowsTheRateAndGrowsDuringAStall) {
   EXPECT_EQ(meter.estimate_delay(now + 2s, 3'000'000), 15s);
 }
 
-TEST_F(ForwardingMeterTest, RateIsUnknownAfterAnIdlePeriod) {
+TEST_F(ForwardingMeterTest, IdlePeriodDoesNotCountAsAStall) {
   meter.record_backlog_start(now + 1min);
-  EXPECT_EQ(meter.get_rate(now + 1min), BitRate{});
+  EXPECT_EQ(meter.estimate_delay(now + 61s, 1000), 1s);
 }
 
 }  // namespace

@@ -20,12 +20,6 @@ void ForwardingMeter::record_acknowledgment(MonotonicTime now, std::uint64_t siz
   if (now - current_.start_time >= kWindowTime) previous_ = std::exchange(current_, {now});
 }
 
-BitRate ForwardingMeter::get_rate(MonotonicTime now) const {
-  const Duration elapsed_time = std::max<Duration>(now - previous_.start_time, 1ms);
-  return {static_cast<std::uint64_t>(8.0 * (previous_.size_bytes + current_.size_bytes) /
-                                     to_seconds(elapsed_time))};
-}
-
 Duration ForwardingMeter::estimate_delay(MonotonicTime now, std::uint64_t backlog_bytes) const {
   std::uint64_t acknowledged_bytes = previous_.size_bytes + current_.size_bytes;
   if (acknowledged_bytes == 0)

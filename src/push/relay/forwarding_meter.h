@@ -10,8 +10,7 @@ class ForwardingMeter {
   // Call it when a backlog appears, because the idle time before it says nothing about the rate.
   void record_backlog_start(MonotonicTime now);
   void record_acknowledgment(MonotonicTime now, std::uint64_t size_bytes);
-  // Over the last 0.5 s to 1 s of acknowledgments and the time since. 0 before the first acknowledgment.
-  BitRate get_rate(MonotonicTime now) const;
+  // Uses the rate over the last 0.5 s to 1 s of acknowledgments and the time since.
   // Before the first acknowledgment, this assumes that one segment is about to be acknowledged.
   Duration estimate_delay(MonotonicTime now, std::uint64_t backlog_bytes) const;
   // The time since the last acknowledgment or the start of the backlog.

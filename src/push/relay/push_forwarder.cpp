@@ -18,9 +18,6 @@ constexpr std::uint64_t kMinimumPinnedRunSegments = 32;
 constexpr std::size_t kLongQueueLength = 128;
 constexpr std::size_t kSharesPerLongQueue = 16;
 constexpr std::size_t kFragmentedRangeCount = 16;
-// Beyond either of these, the station's signals to orbit are provisional.
-constexpr Duration kPromptForwardingDelay = 1s;
-constexpr Duration kPromptStallTime = 200ms;
 
 // A fast lossy pass completes fragments out of order. Its gaps close within a few round trips, and waiting
 // for that replaces thousands of small reads, and writes at the next hop, with a few large ones.
@@ -91,10 +88,7 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
   if (stored_bytes == 0) return std::nullopt;
   const MonotonicTime now = context_.get_time();
   const Duration delay = meter_.estimate_delay(now, stored_bytes + context_.store.get_pending_bytes());
-  const Duration stall_time = meter_.get_stall_time(now);
-  const bool is_prompt =
-      meter_.get_rate(now) > BitRate{} && delay <= kPromptForwardingDelay && stall_time <= kPromptStallTime;
-  return is_prompt ? std::nullopt : std::optional(std::max(delay, stall_time));
+  return std::max(delay, meter_.get_stall_time(now));
 }
 
 void PushForwarder::update_entry(const CustodyEntry& entry) {

@@ -29,7 +29,7 @@ class PushForwarder {
 
   // Call it with the ranges of a push that this station sent to `peer`, once `peer` acknowledges them.
   void record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges);
-  // The expected time to pass the backlog on, or nullopt if there is evidence that this happens promptly.
+  // The expected time to pass the backlog on, or nullopt if there is none.
   std::optional<Duration> estimate_forwarding_delay() const;
 
   std::uint64_t get_pinnable_bytes() const;
