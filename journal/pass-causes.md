@@ -26,6 +26,10 @@ the link's delivery reports.
 Wrong guess: that the largest share of the shortfall always names the cause. At 40% loss with `compact`, the share beyond the lost
 packets was the larger one, and the pass read `low_rate`. Heavy loss now takes precedence over `low_rate`.
 
+Second wrong guess: that a fifth of the capacity is a safe limit. A healthy `lab generate --drift-fraction 0` fleet, whose passes last
+about 5 s, still had 3 of 236 passes at `low_rate` and ten passing warnings in 70 s: bytes in flight or awaiting their sync count too late. The
+limit now has a margin of one second of the link, which is 0.2% of a real pass. The same fleet then had 0 of 243, and no warning.
+
 ## Who records a missed pass
 
 Both the station and each gateway do, when the planned pass ends, against the plan of its start. Only the station can tell
@@ -41,4 +45,5 @@ What a node concludes about other nodes is not passed on in its summary, because
 for hours after it stopped being true.
 
 Problems used to come from a scan of all pending transfers and a rebuilt timeline, on every page of `/v1/status`. The catalog now
-indexes the few transfers that need attention.
+indexes the few transfers that need attention. With 1,000 and 50,000 queued pulls, `/v1/status?limit=1` took 0.7 and 10.4 ms before, and takes
+0.4 and 0.5 ms (medians of 41 requests, one run each on a busy machine).

@@ -73,12 +73,14 @@ std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery&
 }
 
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                               std::shared_ptr<ObjectStore> store, Publisher& publisher)
+                               std::shared_ptr<ObjectStore> store, Publisher& publisher,
+                               std::string gateway_name)
     : loop_(loop),
       problems_(problems),
       catalog_(catalog),
       store_(std::move(store)),
       publisher_(publisher),
+      gateway_name_(std::move(gateway_name)),
       index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
                  [this] { return prepare_indexing(); }),
       check_job_(loop, problems, create_retry_options(kDeletionLogKey, "check deleted and missing files"),
@@ -160,10 +162,10 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
     unchecked_paths_.erase(file.path);
     missing_paths_.insert(file.path);
     problems_.report_problem(
-        kFileMissing,
-        {.subject = file.path,
-         .message = fmt::format("{} was published, but the store has lost it", file.path),
-         .remedy = fmt::format("Copy the file to that path, or run `obt abandon {}`.", to_string(file.id))});
+        kFileMissing, {.subject = file.path,
+                       .message = fmt::format("{} was published, but the store has lost it", file.path),
+                       .remedy = fmt::format("Copy the file to that path, or run: obt abandon {} --node {}",
+                                             to_string(file.id), gateway_name_)});
   }
   if (!is_last_page) return;
   for (const std::string& path : unchecked_paths_) {

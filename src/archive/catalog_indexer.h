@@ -16,7 +16,7 @@ void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& 
 class CatalogIndexer {
  public:
   CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
-                 std::shared_ptr<ObjectStore> store, Publisher& publisher);
+                 std::shared_ptr<ObjectStore> store, Publisher& publisher, std::string gateway_name);
 
   // False until a new or rebuilt catalog has every file.
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
@@ -34,6 +34,7 @@ class CatalogIndexer {
   Catalog& catalog_;
   const std::shared_ptr<ObjectStore> store_;
   Publisher& publisher_;
+  const std::string gateway_name_;
   const PublishedFiles files_{catalog_, store_};
   std::optional<std::uint64_t> indexed_rebuild_count_;
   std::vector<std::function<void()>> callbacks_;

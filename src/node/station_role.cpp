@@ -1,6 +1,7 @@
 #include "node/station_role.h"
 
 #include "push/relay/survey_responder.h"
+#include "status/link_reason.h"
 
 namespace obt {
 namespace {
@@ -161,6 +162,8 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   if (const std::optional<Reason> reason = replies_.find_missing_object_reason(entry)) {
     status.state = TransferState::kFailed;
     status.reason = *reason;
+  } else if (!agent_.peers.can_publish(next_hop) && agent_.peers.is_open(next_hop)) {
+    status.reason = explain_impaired_gateway(agent_.context.get_name(next_hop));
   } else if (agent_.peers.is_open(next_hop)) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kForwarding, "forwarding to " + agent_.context.get_name(next_hop)};

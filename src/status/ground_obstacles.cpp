@@ -1,5 +1,7 @@
 #include "status/ground_obstacles.h"
 
+#include "status/link_reason.h"
+
 namespace obt {
 namespace {
 
@@ -39,10 +41,7 @@ std::optional<Reason> GroundObstacles::find_archive_obstacle() const {
     if (status == nullptr) continue;
     if (status->gateway != kNoNode && !status->cannot_publish) return std::nullopt;
     if (status->gateway != kNoNode) {
-      obstacle = {
-          ReasonCode::kStoreUnavailable,
-          fmt::format("waiting for {0}, which cannot publish; for the cause, run: obt status --node {0}",
-                      context_.get_name(status->gateway))};
+      obstacle = explain_impaired_gateway(context_.get_name(status->gateway));
     } else if (!obstacle) {
       obstacle = {ReasonCode::kArchiveUnreachable,
                   fmt::format("waiting for the archive: {} last reported that it reaches no archive node",

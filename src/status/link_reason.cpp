@@ -37,4 +37,10 @@ std::optional<Reason> explain_missing_contact(const NodeContext& context, NodeId
                                       : explain_mismatch(context, Role::kOrbital, orbital_node);
 }
 
+Reason explain_impaired_gateway(const std::string& gateway_name) {
+  return {ReasonCode::kStoreUnavailable,
+          fmt::format("waiting for {0}, which cannot publish; for the cause, run: obt status --node {0}",
+                      gateway_name)};
+}
+
 }  // namespace obt

@@ -7,6 +7,7 @@ namespace obt {
 namespace {
 
 constexpr double kDegradedCapacityFraction = 0.2;
+constexpr Duration kPipelineTime = 1s;  // Payload counts up to this long after it was sent.
 constexpr double kHeavyLossFraction = 0.15;
 constexpr std::uint64_t kMinimumPacketCount = 20;
 constexpr std::uint64_t kMinimumJudgedPacketCount = 200;
@@ -41,12 +42,21 @@ bool has_heavy_loss(const PacketCounts& packets) {
          compute_loss_fraction(packets) > kHeavyLossFraction + 2 / std::sqrt(packets.sent);
 }
 
-PassCause find_direction_cause(const PassDirection& direction) {
-  PassCause cause = PassCause::kNone;
-  if (direction.get_lost_bytes() > kDegradedCapacityFraction * direction.planned_bytes)
-    cause = std::ranges::max_element(direction.shortfall_bytes, {}, [](const auto& item) {
-              return item.second;
-            })->first;
+PassCause find_shortfall_cause(const PassDirection& direction, Duration pass_duration) {
+  if (direction.shortfall_bytes.empty()) return PassCause::kNone;
+  const PassCause cause = std::ranges::max_element(direction.shortfall_bytes, {}, [](const auto& item) {
+                            return item.second;
+                          })->first;
+  const bool is_timed = cause == PassCause::kLateStart || cause == PassCause::kEarlyCutoff;
+  const double uncertainty =
+      is_timed ? 0 : to_seconds(kPipelineTime) / to_seconds(std::max(pass_duration, kPipelineTime));
+  return direction.get_lost_bytes() > (kDegradedCapacityFraction + uncertainty) * direction.planned_bytes
+             ? cause
+             : PassCause::kNone;
+}
+
+PassCause find_direction_cause(const PassDirection& direction, Duration pass_duration) {
+  const PassCause cause = find_shortfall_cause(direction, pass_duration);
   // Repairing heavy loss costs more than the lost packets.
   const bool is_unexplained = cause == PassCause::kNone || cause == PassCause::kLowRate;
   return is_unexplained && has_heavy_loss(direction.packets) ? PassCause::kPacketLoss : cause;
@@ -80,11 +90,12 @@ std::vector<PassSample> PassRecord::decode_samples() const {
 
 PassCause find_cause(const PassRecord& pass) {
   if (pass.failure != PassCause::kNone) return pass.failure;
-  const bool is_short = pass.end - pass.start < kMinimumJudgedPassDuration;
+  const Duration duration = pass.end - pass.start;
+  const bool is_short = duration < kMinimumJudgedPassDuration;
   if (pass.is_open && is_short) return PassCause::kNone;
   if (pass.is_one_way && !is_short) return PassCause::kNoUplink;
-  const PassCause cause = find_direction_cause(pass.downlink);
-  return cause != PassCause::kNone ? cause : find_direction_cause(pass.uplink);
+  const PassCause cause = find_direction_cause(pass.downlink, duration);
+  return cause != PassCause::kNone ? cause : find_direction_cause(pass.uplink, duration);
 }
 
 std::optional<double> compute_loss_fraction(const PacketCounts& packets) {

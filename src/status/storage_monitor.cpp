@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "store/disk_problems.h"
 #include "store/node_records.h"
 
 namespace obt {
@@ -27,7 +28,9 @@ std::string_view get_storage_remedy(Role role) {
 
 std::optional<Problem> find_storage_problem(const NodeSummary& summary, Role role) {
   const std::uint64_t pinned_bytes = summary.get_pinned_bytes();
-  if (pinned_bytes <= kFullStorageFraction * summary.capacity_bytes) return std::nullopt;
+  if (pinned_bytes < kFullStorageFraction * summary.capacity_bytes) return std::nullopt;
+  if (summary.capacity_bytes == 0)
+    return Problem{.message = "its disk has no free space", .remedy = "Delete other files from that disk."};
   const double percent = std::floor(100.0 * pinned_bytes / std::max(summary.capacity_bytes, pinned_bytes));
   return Problem{
       .message = fmt::format("{:.0f}% of its storage is full of data that cannot be evicted", percent),
@@ -63,6 +66,7 @@ PushTotals StorageMonitor::get_push_totals() const {
 
 void StorageMonitor::check_storage() {
   check_timer_.arm_after(kCheckInterval);
+  check_corruption();
   const NodeSummary summary = summarize_node();
   if (const auto problem = find_storage_problem(summary, context_.cluster.get_node(context_.self).role)) {
     context_.problems.report_problem(kStorageNearlyFull, *problem);
@@ -73,6 +77,20 @@ void StorageMonitor::check_storage() {
     put_node_record(context_.store, kPushTotalsRecord, summary.push_totals);
   if (samples_.empty() || context_.get_time() - samples_.back().time >= sample_interval_)
     add_sample(summary.get_pinned_bytes());
+}
+
+void StorageMonitor::check_corruption() {
+  constexpr const char* kSubject = "discarded";  // The store reports what it can repair.
+  const std::uint64_t corrupt_bytes = context_.counters.corrupt_bytes;
+  if (std::exchange(reported_corrupt_bytes_, corrupt_bytes) != corrupt_bytes) {
+    corruption_expiry_ = context_.get_time() + kCorruptionLifetime;
+    context_.problems.report_problem(
+        kDataCorrupted, {.subject = kSubject,
+                         .message = fmt::format("{} bytes were corrupt and were discarded", corrupt_bytes),
+                         .remedy = kCorruptionRemedy});
+  } else if (context_.get_time() >= corruption_expiry_) {
+    context_.problems.clear_problem(kDataCorrupted, kSubject);
+  }
 }
 
 // The growth is the least-squares slope of evenly spaced samples.

@@ -25,6 +25,7 @@ class StorageMonitor {
   };
 
   void check_storage();
+  void check_corruption();
   void add_sample(std::uint64_t pinned_bytes);
   PushTotals get_push_totals() const;
 
@@ -32,6 +33,8 @@ class StorageMonitor {
   const StorageBudget& storage_;
   const PushTotals earlier_totals_;  // Of the previous processes on this disk.
   std::uint64_t saved_file_bytes_ = earlier_totals_.file_bytes;
+  std::uint64_t reported_corrupt_bytes_ = 0;
+  MonotonicTime corruption_expiry_;
   std::deque<Sample> samples_;
   Duration sample_interval_;
   std::uint64_t growth_bytes_per_second_ = 0;

@@ -71,6 +71,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
         WorkLane::kRead, [read] { read->read_segments(); },
         [this, read, payload, callback = std::move(callback)](const std::optional<Error>& error) {
           problems_.record_outcome("payload read", error);
+          if (payload->storage->take_repair_flag()) problems_.record_repair();
           if (!read->drop_damaged_ranges(index_).empty()) {
             scrubber_.schedule_retries(payload);
             schedule_commit(kRecordCommitInterval);

@@ -33,6 +33,15 @@ void DiskProblems::submit_removal(const std::function<void()>& removal,
   });
 }
 
+void DiskProblems::record_repair() {
+  if (registry_ == nullptr) return;
+  registry_->report_problem(
+      kDataCorrupted,
+      {.message = "stored data was corrupt, and was repaired from its parity", .remedy = kCorruptionRemedy});
+  repair_timer_.cancel();
+  repair_timer_.arm_after(kCorruptionLifetime);
+}
+
 void DiskProblems::clear_expired_errors() {
   std::erase_if(error_expiries_, [&](const auto& item) {
     const auto& [operation, expiry] = item;

@@ -1,12 +1,17 @@
-// Reports the store's problems: disk operations that keep failing, and quarantined files.
+// Reports the store's problems: disk operations that keep failing, repaired data, and quarantined files.
 #pragma once
 
 #include <map>
 
+#include "core/problem.h"
 #include "store/custody_store.h"
 #include "store/quarantine.h"
 
 namespace obt {
+
+inline constexpr ProblemKind kDataCorrupted{"data_corrupted"};
+inline constexpr Duration kCorruptionLifetime = 6h;
+inline constexpr const char* kCorruptionRemedy = "If it recurs, test the node's disk and memory.";
 
 // Call it on the loop's thread only.
 class DiskProblems {
@@ -16,6 +21,7 @@ class DiskProblems {
 
   // An operation is a problem until it has not failed for a while. `operation` must be a literal.
   void record_outcome(std::string_view operation, const std::optional<Error>& error);
+  void record_repair();
   void check_quarantine();  // Repeats itself.
   // Runs `removal` on a worker, and repeats it with a growing delay until it succeeds.
   void submit_removal(
@@ -30,6 +36,7 @@ class DiskProblems {
   EventLoop& loop_;
   std::map<std::string_view, MonotonicTime> error_expiries_;
   Timer expiry_timer_{loop_, [this] { clear_expired_errors(); }};
+  Timer repair_timer_{loop_, [this] { registry_->clear_problem(kDataCorrupted); }};
   Timer quarantine_timer_{loop_, [this] { check_quarantine(); }};
 };
 

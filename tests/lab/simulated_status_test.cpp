@@ -210,6 +210,35 @@ TEST_P(SimulatedStatusTest, NamesAWipedAndARestoredDisk) {
   EXPECT_THAT(final_problems, ElementsAre("disk_replaced gs-2", "disk_rolled_back sat"));
 }
 
+TEST_P(SimulatedStatusTest, NamesRepairedAndDiscardedCorruption) {
+  add_passes(3);
+  add_push(12 * kBytesPerSecond);
+  scenario.events = {{5s, EventAction::kCorrupt, kSatellite},
+                     {30s, EventAction::kCorrupt, kArchive},
+                     {31s, EventAction::kKill, kArchive, 1s}};
+  run_and_list_causes();
+  EXPECT_THAT(all_problems, ElementsAre("data_corrupted archive-1", "data_corrupted sat"));
+}
+
+TEST_P(SimulatedStatusTest, NamesADiskThatOtherFilesHaveFilled) {
+  add_passes(2);
+  simulation_case.device_faults = {{DeviceFaultType::kFullDisk, kStation, 2s, 30s}};
+  add_push(kBytesPerSecond);
+  run_and_list_causes();
+  EXPECT_THAT(all_problems,
+              testing::AllOf(testing::Contains("storage_nearly_full gs-1"),
+                             testing::IsSubsetOf({"storage_nearly_full gs-1", "disk_error gs-1"})));
+  EXPECT_THAT(final_problems, IsEmpty());
+}
+
+TEST_P(SimulatedStatusTest, DrainedStationMayStop) {
+  scenario.duration = 60s;
+  simulation_case.station_drain = {kStation, 2s, 59s};
+  scenario.events = {{10s, EventAction::kKill, kStation, 45s}};
+  run_and_list_causes();
+  EXPECT_THAT(all_problems, IsEmpty());
+}
+
 TEST_P(SimulatedStatusTest, NamesTheNodeWhoseClockIsWrong) {
   add_passes(6);
   Duration time = 5s;

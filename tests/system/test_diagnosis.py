@@ -3,6 +3,8 @@
 import json
 import re
 import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from browser_support import get_text
 from command_support import (
@@ -147,3 +149,32 @@ def test_retries_of_a_refused_push_are_one_transfer(start_cluster, tmp_path):
     ids = {push_path(cluster, path, expected_status=3)["id"] for _ in range(3)}
     assert [transfer["id"] for transfer in list_transfers(cluster, "sat-01")] == list(ids)
     assert len(ids) == 1
+
+
+class OldStatusHandler(BaseHTTPRequestHandler):
+    """Answers as release 0.2.0 does, which has no problems, no nodes and no state "recovered"."""
+
+    def send_status(self):
+        document = {
+            "node": "sat-01",
+            "role": "orbital",
+            "time": "2027-01-08T12:00:00.000Z",
+            "storage": {"capacity_bytes": 1000, "used_bytes": 0, "evictable_bytes": 0},
+            "counts": {"queued": 0, "visible": 7},
+            "truncated": False,
+            "transfers": [],
+        }
+        self.send_response(400 if "recovered" in self.path else 200)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+    do_GET = send_status
+
+
+def test_status_reads_the_reply_of_an_older_node(cluster):
+    cluster.kill_node("sat-01")
+    host, port = cluster.nodes["sat-01"]["api"].split(":")
+    with HTTPServer((host, int(port)), OldStatusHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        assert "7 visible" in cluster.run_command("sat-01", "status").stdout
+        server.shutdown()

@@ -1,6 +1,6 @@
 // The dashboard's views of problems and nodes. `actions` has selectNode(name), showTransfer(id) and expandKind(kind).
 
-const COLLAPSED_EXAMPLE_COUNT = 3;
+const COLLAPSED_EXAMPLE_COUNT = 5;
 
 const renderKind = ({ kind, severity }) =>
   renderBadge(severity === "critical" ? "bad" : "warning", kind.replaceAll("_", " "));

@@ -27,8 +27,9 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.state = TransferState::kFailed;
     status.reason = {
         ReasonCode::kNodeDecommissioned,
-        fmt::format("{} is decommissioned; the pull resumes if it is heard again, or run: obt abandon {}",
-                    context_.get_name(entry.orbital_node), to_string(entry.id))};
+        fmt::format(
+            "{} is decommissioned; the pull resumes if it is heard again, or run: obt abandon {} --node {}",
+            context_.get_name(entry.orbital_node), to_string(entry.id), context_.get_name(context_.self))};
   } else if (const std::optional<Reason> failure = shards_.find_failure(entry)) {
     status.state = TransferState::kFailed;
     status.reason = *failure;

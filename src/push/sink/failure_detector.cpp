@@ -138,9 +138,11 @@ void FailureDetector::set_waiting(const CustodyEntry& entry, const std::optional
   }
   waiting_ids_.insert(entry.id);
   context_.problems.report_problem(
-      kCopyAwaitsNode, {to_string(entry.id), entry.orbital_node,
-                        fmt::format("push {} is {}", to_string(entry.id), reason->text),
-                        "restore each of those nodes, or declare it gone for good with obt decommission"});
+      kCopyAwaitsNode,
+      {to_string(entry.id), entry.orbital_node,
+       fmt::format("push {} is {}", to_string(entry.id), reason->text),
+       "restore each of those nodes, or declare it gone for good: obt decommission NAME --node " +
+           context_.get_name(context_.self)});
 }
 
 }  // namespace obt

@@ -26,7 +26,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       monitor_(monitor),
       publisher_(std::make_unique<Publisher>(environment, static_cast<PublisherClient&>(*this),
                                              archive.get_object_store())),
-      indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_),
+      indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
+               context.get_name(context.self)),
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_) {
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
   recovery_.completion_observers.add_observer([this] { release_scan_.start(); });

@@ -86,6 +86,7 @@ std::map<std::uint64_t, Bytes> PayloadStorage::repair_stripe(Range stripe) {
     } catch (const Error& error) {
       spdlog::warn("the repaired segment was not written back: {}", error.what());
     }
+    has_repaired_ = true;
     repaired_segments[offset] = std::move((*segments)[index]);
   }
   return repaired_segments;

@@ -1,6 +1,8 @@
 // Checked and self-repairing reads of one payload, over either of its disk layouts.
 #pragma once
 
+#include <atomic>
+
 #include "core/block_io.h"
 #include "store/custody_store.h"
 #include "store/payload/parity.h"
@@ -26,6 +28,9 @@ class PayloadStorage : public PayloadReader {
   Range get_stripe(std::uint64_t offset) const;  // The one that contains `offset`.
   CheckedFragment read_checked_fragment(Range range);
   Fragment read_fragment(Range range) final;
+  bool take_repair_flag() {
+    return has_repaired_.exchange(false);
+  }  // True once after parity has repaired data.
 
  protected:
   struct RawSegments {
@@ -55,6 +60,7 @@ class PayloadStorage : public PayloadReader {
 
   const PayloadDescriptor descriptor_;
   const bool has_parity_;
+  std::atomic<bool> has_repaired_ = false;
 };
 
 }  // namespace obt
