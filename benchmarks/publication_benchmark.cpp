@@ -107,11 +107,12 @@ class PublicationBenchmark final : public PublisherClient {
   PosixFileSystem file_system_;
   SystemRandom random_;
   SystemEventLoop loop_;
+  ProblemRegistry problems_;
   std::unique_ptr<CustodyStore> store_ =
       open_custody_store({.directory = directory_ / "data"}, file_system_, loop_);
   std::unique_ptr<Archive> archive_ = open_archive(cluster_.archive, "gateway", file_system_, random_);
   std::unique_ptr<Publisher> publisher_ = std::make_unique<Publisher>(
-      PublisherEnvironment{cluster_, kGateway, loop_, random_, file_system_, *store_},
+      PublisherEnvironment{cluster_, kGateway, loop_, random_, file_system_, *store_, problems_},
       static_cast<PublisherClient&>(*this), archive_->get_object_store());
   std::vector<Manifest> manifests_;
   std::optional<Manifest> large_manifest_;

@@ -29,8 +29,8 @@ std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, P
                           .problems = &problems},
                          environment.file_system, environment.loop);
   if (node.role != Role::kArchive) return store;
-  return open_gateway_store(std::move(store), environment.archive->get_object_store(), node,
-                            environment.loop);
+  return open_gateway_store(std::move(store), environment.archive->get_object_store(), node, environment.loop,
+                            problems);
 }
 
 // No node can verify or route the transfers of an id that the cluster file lacks.

@@ -24,7 +24,8 @@ struct RoleServices {
 
   PublisherEnvironment get_publisher_environment() const {
     const NodeContext& context = agent.context;
-    return {context.cluster, context.self, context.loop, context.random, file_system, context.store};
+    return {context.cluster, context.self,  context.loop,    context.random,
+            file_system,     context.store, context.problems};
   }
 };
 

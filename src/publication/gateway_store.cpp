@@ -9,10 +9,10 @@ namespace {
 class GatewayStore final : public CustodyStore {
  public:
   GatewayStore(std::unique_ptr<CustodyStore> local_store, std::shared_ptr<ObjectStore> object_store,
-               const NodeConfig& gateway, EventLoop& loop)
+               const NodeConfig& gateway, EventLoop& loop, ProblemRegistry& problems)
       : local_(std::move(local_store)),
         object_store_(std::move(object_store)),
-        spill_(loop, *local_, *object_store_, gateway.name),
+        spill_(loop, problems, *local_, *object_store_, gateway.name),
         storage_bytes_(gateway.storage_bytes.value_or(UINT64_MAX)) {
     for (const PayloadDescriptor& descriptor : local_->list_payloads())
       reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
@@ -99,8 +99,10 @@ class GatewayStore final : public CustodyStore {
 
 std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
                                                  std::shared_ptr<ObjectStore> object_store,
-                                                 const NodeConfig& gateway, EventLoop& loop) {
-  return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop);
+                                                 const NodeConfig& gateway, EventLoop& loop,
+                                                 ProblemRegistry& problems) {
+  return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop,
+                                        problems);
 }
 
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "core/problem.h"
 #include "object_store/object_store.h"
 #include "store/custody_store.h"
 
@@ -12,7 +13,8 @@ namespace obt {
 // may wait for it: as their predecessor, or because it fills a station. Blocks while it lists those payloads.
 std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
                                                  std::shared_ptr<ObjectStore> object_store,
-                                                 const NodeConfig& gateway, EventLoop& loop);
+                                                 const NodeConfig& gateway, EventLoop& loop,
+                                                 ProblemRegistry& problems);
 
 // Call it once the object store is known to be the archive. gateway_store is from open_gateway_store().
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer);

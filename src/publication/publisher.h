@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "core/problem.h"
 #include "core/random.h"
 #include "order/lineage.h"
 #include "order/stream_cursor.h"
@@ -91,6 +92,7 @@ struct PublisherEnvironment {
   RandomSource& random;
   FileSystem& file_system;  // Holds the node's data directory.
   CustodyStore& store;
+  ProblemRegistry& problems;
 };
 
 // Call it on the loop's thread only. It retries object store errors without limit. It keeps pending

@@ -6,8 +6,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kBatchInterval = 25ms;
-constexpr Duration kListingRetryDelay = 500ms;
-constexpr Duration kRemovalRetryDelay = 2s;
+constexpr Duration kRemovalRetryDelay = 2s;  // Writes fail at once meanwhile.
 
 bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
   return next.descriptor == chunk.descriptor && next.offset == chunk.get_range().end &&
@@ -16,12 +15,19 @@ bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fr
 
 }  // namespace
 
-SpillArea::SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& object_store,
-                     const std::string& gateway_name)
+SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& local_store,
+                     ObjectStore& object_store, const std::string& gateway_name)
     : loop_(loop),
       local_store_(local_store),
       object_store_(object_store),
-      key_(fmt::format("{}/{}", kSpillKey, gateway_name)) {
+      key_(fmt::format("{}/{}", kSpillKey, gateway_name)),
+      listing_job_(loop, problems, {.subject = key_ + " listing", .action = "list " + key_},
+                   [this] { return prepare_listing(); }),
+      removal_job_(loop, problems,
+                   {.subject = key_ + " removal",
+                    .action = "remove chunks below " + key_,
+                    .first_retry_delay = kRemovalRetryDelay},
+                   [this] { return prepare_removal(); }) {
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
     add_payload(decode_stored_value<PayloadDescriptor>(value));
   });
@@ -50,29 +56,31 @@ void SpillArea::restore_chunks() {
 }
 
 void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& observer) {
-  if (unlisted_ids_.empty()) return;
+  listing_observer_ = observer;
+  listing_job_.schedule_attempt();
+}
+
+JobAttempt SpillArea::prepare_listing() {
+  if (unlisted_ids_.empty()) return {};
   const auto names = std::make_shared<std::vector<std::string>>();
   const auto list_chunks = [this, names] {
     *names = object_store_.list_children(key_);
     if (!names->empty()) object_store_.sync_records(key_);
   };
-  loop_.submit_work(
-      WorkLane::kRequest, list_chunks, [this, names, observer](const std::optional<Error>& error) {
-        if (error)
-          return loop_.schedule_callback(loop_.get_time() + kListingRetryDelay,
-                                         [this, observer] { restore_unlisted_payloads(observer); });
-        const std::set<TransferId> ids = std::exchange(unlisted_ids_, {});
-        for (const std::string& name : *names) {
-          const std::optional<SpillChunk> chunk = parse_chunk_name(name);
-          if (!chunk || !ids.contains(chunk->descriptor.id) || !has_payload(chunk->descriptor.id)) continue;
-          next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
-          Payload& payload = payloads_.at(chunk->descriptor.id);
-          if (payload.storage->get_descriptor() == chunk->descriptor &&
-              !payload.durable_ranges.contains_range(chunk->get_range()))
-            payload.add_chunk(*chunk);
-        }
-        for (const TransferId& id : ids) observer(id, {});
-      });
+  const auto add_chunks = [this, names] {
+    const std::set<TransferId> ids = std::exchange(unlisted_ids_, {});
+    for (const std::string& name : *names) {
+      const std::optional<SpillChunk> chunk = parse_chunk_name(name);
+      if (!chunk || !ids.contains(chunk->descriptor.id) || !has_payload(chunk->descriptor.id)) continue;
+      next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
+      Payload& payload = payloads_.at(chunk->descriptor.id);
+      if (payload.storage->get_descriptor() == chunk->descriptor &&
+          !payload.durable_ranges.contains_range(chunk->get_range()))
+        payload.add_chunk(*chunk);
+    }
+    for (const TransferId& id : ids) listing_observer_(id, {});
+  };
+  return {list_chunks, add_chunks};
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {
@@ -190,24 +198,21 @@ void SpillArea::remove_payload(const TransferId& id) {
 
 void SpillArea::remove_chunks(const std::vector<SpillChunk>& chunks) {
   obsolete_chunks_.insert(obsolete_chunks_.end(), chunks.begin(), chunks.end());
-  removal_timer_.arm_after(0s);
+  removal_job_.schedule_attempt();
 }
 
-void SpillArea::start_removal() {
-  if (obsolete_chunks_.empty() || std::exchange(is_removing_, true)) return;
+JobAttempt SpillArea::prepare_removal() {
+  if (obsolete_chunks_.empty()) return {};
   std::vector<BlockingJob> jobs;
   jobs.reserve(obsolete_chunks_.size());
   for (const SpillChunk& chunk : obsolete_chunks_)
     jobs.emplace_back([this, chunk] { object_store_.remove_record(chunk.format_key(key_)); });
-  loop_.submit_work(
-      WorkLane::kRequest, [this, jobs = std::move(jobs)] { object_store_.run_jobs(jobs); },
-      [this, chunk_count = std::ssize(obsolete_chunks_)](const std::optional<Error>& error) {
-        is_removing_ = false;
-        is_store_unavailable_ = error.has_value();
-        removal_timer_.arm_after(error ? kRemovalRetryDelay : 0s);
-        if (error) return spdlog::warn("removing records below {} will be retried: {}", key_, error->what());
-        obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
-      });
+  return {[this, jobs = std::move(jobs)] { object_store_.run_jobs(jobs); },
+          [this, chunk_count = std::ssize(obsolete_chunks_)] {
+            is_store_unavailable_ = false;
+            obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
+          },
+          [this](const Error&) { is_store_unavailable_ = true; }};
 }
 
 }  // namespace obt

@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "core/retried_job.h"
 #include "publication/spilled_payload.h"
 
 namespace obt {
@@ -13,7 +14,7 @@ namespace obt {
 class SpillArea {
  public:
   // Blocks while it lists the chunks.
-  SpillArea(EventLoop& loop, CustodyStore& local_store, ObjectStore& object_store,
+  SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& local_store, ObjectStore& object_store,
             const std::string& gateway_name);
 
   // Lists the chunks again if start-up found none, as on a bare mount point. Retries until it succeeds.
@@ -71,7 +72,8 @@ class SpillArea {
   void finish_write(ChunkWrite& write);
   void notify_waiters();
   void remove_chunks(const std::vector<SpillChunk>& chunks);  // Retries until it succeeds.
-  void start_removal();
+  JobAttempt prepare_listing();
+  JobAttempt prepare_removal();
 
   EventLoop& loop_;
   CustodyStore& local_store_;
@@ -79,17 +81,18 @@ class SpillArea {
   const std::string key_;
   std::map<TransferId, Payload> payloads_;
   std::set<TransferId> unlisted_ids_;
+  DiskIntegrity::ScrubObserver listing_observer_;
   std::vector<SharedWrite> queued_writes_;
   std::uint64_t next_serial_number_ = 0;
   std::set<std::uint64_t> unfinished_serial_numbers_;
   std::deque<Waiter> waiters_;
   std::uint64_t pending_bytes_ = 0;
   std::vector<SpillChunk> obsolete_chunks_;
-  bool is_removing_ = false;
   // From a failed write until a removal succeeds, writes fail at once, so that they do not delay commits.
   bool is_store_unavailable_ = false;
   Timer write_timer_{loop_, [this] { start_writes(); }};
-  Timer removal_timer_{loop_, [this] { start_removal(); }};
+  RetriedJob listing_job_;
+  RetriedJob removal_job_;
 };
 
 }  // namespace obt

@@ -1,25 +1,18 @@
 #include "publication/staging_cleaner.h"
 
-#include <spdlog/spdlog.h>
-
 namespace obt {
-namespace {
 
-constexpr Duration kCleanupRetryDelay = 10s;
-
-}  // namespace
-
-StagingCleaner::StagingCleaner(EventLoop& loop, ObjectStore& store)
-    : loop_(loop), store_(store), timer_(loop, [this] { start_cleanup(); }) {}
-
-void StagingCleaner::start_cleanup() {
-  loop_.submit_work(
-      WorkLane::kArchive, [this] { discard_stale_staging(); },
-      [this](const std::optional<Error>& error) {
-        if (error) spdlog::warn("cleanup of stale staging will be retried: {}", error->what());
-        timer_.arm_after(error ? kCleanupRetryDelay : kStagingCleanupInterval);
-      });
-}
+StagingCleaner::StagingCleaner(EventLoop& loop, ProblemRegistry& problems, ObjectStore& store)
+    : store_(store),
+      job_(loop, problems,
+           {.subject = kStagingKey,
+            .action = "discard stale staging",
+            .remedy = fmt::format("make {} writable", store.format_location(kStagingKey)),
+            .lane = WorkLane::kArchive},
+           [this] {
+             return JobAttempt{[this] { discard_stale_staging(); },
+                               [this] { job_.schedule_attempt(kStagingCleanupInterval); }};
+           }) {}
 
 void StagingCleaner::discard_stale_staging() {
   std::set<std::string> remaining_names;

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "core/event_loop.h"
+#include "core/retried_job.h"
 #include "object_store/object_store.h"
 
 namespace obt {
@@ -14,16 +14,15 @@ inline constexpr Duration kStagingCleanupInterval = 24h;
 
 class StagingCleaner {
  public:
-  StagingCleaner(EventLoop& loop, ObjectStore& store);
+  StagingCleaner(EventLoop& loop, ProblemRegistry& problems, ObjectStore& store);
 
-  void start_cleanup();  // Repeats every kStagingCleanupInterval.
+  void start_cleanup() { job_.schedule_attempt(); }  // Repeats every kStagingCleanupInterval.
 
  private:
   void discard_stale_staging();
 
-  EventLoop& loop_;
   ObjectStore& store_;
-  Timer timer_;
+  RetriedJob job_;
   std::set<std::string> listed_names_;
 };
 

@@ -136,7 +136,8 @@ TEST_P(ObjectStoreTest, DiscardsStagingOfAnEarlierProcessAtOnceAndOfOthersLater)
   const auto store = open_store("a");
   VirtualScheduler scheduler;
   SimulatedEventLoop loop(scheduler);
-  StagingCleaner cleaner(loop, *store);
+  ProblemRegistry problems;
+  StagingCleaner cleaner(loop, problems, *store);
   cleaner.start_cleanup();
   scheduler.run_for(1s);
   EXPECT_THAT(store->list_children(kStagingKey), ElementsAre(foreign.staging_name));

@@ -48,13 +48,13 @@ PublisherProcess::PublisherProcess(VirtualScheduler& scheduler, const ClusterCon
       open_custody_store({.directory = node.data_directory, .use_ingest_threads = false}, file_system, loop);
   if (node.role == Role::kArchive) {
     archive = open_archive(cluster.archive, node.name, file_system, random);
-    store = open_gateway_store(std::move(store), archive->get_object_store(), node, loop);
+    store = open_gateway_store(std::move(store), archive->get_object_store(), node, loop, problems);
   }
   store->visit_records(RecordTable::kCatalog, [this](ByteView /*key*/, ByteView value) {
     const auto manifest = decode_stored_value<Manifest>(value);
     outcomes[manifest.id] = {manifest, manifest.state, manifest.sequence};
   });
-  const PublisherEnvironment environment{cluster, self, loop, random, file_system, *store};
+  const PublisherEnvironment environment{cluster, self, loop, random, file_system, *store, problems};
   publisher =
       std::make_unique<Publisher>(environment, *this, archive ? archive->get_object_store() : nullptr);
 }

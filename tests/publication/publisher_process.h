@@ -57,6 +57,7 @@ class PublisherProcess final : public PublisherClient {
   void start_survey(const SurveyRequest& request) override;
 
   SimulatedEventLoop loop;
+  ProblemRegistry problems;
   std::unique_ptr<CustodyStore> store;
   std::unique_ptr<Archive> archive;
   std::unique_ptr<Publisher> publisher;

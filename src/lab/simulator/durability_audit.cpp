@@ -27,8 +27,9 @@ std::unique_ptr<CustodyStore> open_durable_copy(const SimulatedNode& node, Simul
   if (config.role != Role::kArchive) return store;
   disk.restore_snapshot(node.get_store_disk().take_durable_snapshot("/archive/spill"), "/spill");
   SeededRandom random(1);
+  static ProblemRegistry problems;  // It outlives the returned store.
   return open_gateway_store(std::move(store), create_directory_store({"/", config.name}, disk, random),
-                            config, loop);
+                            config, loop, problems);
 }
 
 bool has_corrupt_disk(const SimulationContext& context, NodeId node) {
