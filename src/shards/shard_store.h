@@ -29,6 +29,7 @@ struct ShardEntry {
 
   bool operator==(const ShardEntry&) const = default;
   OBT_FIELDS(object, content, put_time)
+  OBT_VERSION_1_FIELDS(object, content)
 };
 
 std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string& object);

@@ -10,7 +10,7 @@ using enum EventAction;
 using SimulatedStoreFaultTest = SimulatedFleet;
 OBT_TEST_BOTH_PROTOCOLS(SimulatedStoreFaultTest);
 
-TEST_P(SimulatedStoreFaultTest, RunningGatewayDetectsARestoreBeforeItRaisesThePosition) {
+TEST_P(SimulatedStoreFaultTest, RunningGatewayDetectsARestoreJustAfterAPublication) {
   add_pass(kStation, 1s, 40s);
   add_push(1000);
   add_push(1000, 8200ms);
@@ -44,6 +44,34 @@ TEST_P(SimulatedStoreFaultTest, PushOfAnEarlierChainKeepsItsOrderWhenTheLinkReco
     const Report report = run_fleet();
     EXPECT_THAT(report.rows[1].path, testing::EndsWith("/00000002/row-2.bin"));
     EXPECT_THAT(report.rows[2].path, testing::EndsWith("/00000003/row-3.bin"));
+  }
+}
+
+TEST_P(SimulatedStoreFaultTest, NodeLearnsOfMoreMissingFilesThanOneNoticeHolds) {
+  add_pass(kStation, 1s, 10s);
+  add_pass(kStation, 30s, 60s);
+  for (int count = 0; count < 300; ++count) add_push(100);
+  simulation_case.store_fault = {StoreFaultType::kRestore, 15s, 500ms};
+  simulation_case.must_drain = true;
+  run_fleet();
+}
+
+TEST_P(SimulatedStoreFaultTest, StoreOutageOfOneGatewayIsNoRollbackAndEndsWithEqualCatalogs) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pass(kStation, 1s, 60s);
+  for (int count = 0; count < 40; ++count) add_push(1000, count * 1s);
+  simulation_case.must_drain = true;
+  options.inspect_nodes = [](const SimulationContext&, const SimulatedNodes& nodes) {
+    for (const NodeId gateway : {kArchive, NodeId{kArchive + 1}}) {
+      Engine& engine = nodes.at(gateway).get_engine();
+      EXPECT_FALSE(engine.is_store_rolled_back());
+      for (const CatalogEvent& event : engine.get_catalog().wait_for_events(0, 100, 0s))
+        EXPECT_EQ(engine.get_catalog().read_status(event.status.id)->state, event.status.state);
+    }
+  };
+  for (const NodeId gateway : {kArchive, NodeId{kArchive + 1}}) {
+    simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, gateway, 10s, 15s}};
+    expect_all_visible();
   }
 }
 

@@ -103,7 +103,7 @@ def test_foreign_file_is_kept_and_named_in_the_reason(cluster):
 def test_occupied_stream_path_blocks_only_its_stream(cluster, is_link, tmp_path):
     paths = cluster.store / "objects/sat-01/s", cluster.get_data_directory("sat-01") / "inbox/s"
     for path in paths:
-        path.parent.mkdir(parents=True)
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.symlink_to(tmp_path / "unmounted") if is_link else path.touch()
     push = cluster.submit_file("a")
     cluster.run_command("archive-1", "put", tmp_path / "a", "shard")

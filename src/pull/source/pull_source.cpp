@@ -1,5 +1,6 @@
 #include "pull/source/pull_source.h"
 
+#include "archive/messages.h"
 #include "custody/bundle_receiver.h"
 #include "custody/custody_policy.h"
 
@@ -264,6 +265,10 @@ void PullSource::handle_lost_pull(const TransferId& id) {
 void PullSource::handle_log_advance(NodeId orbital_node, bool is_own_record) {
   if (unestimated_nodes_.erase(orbital_node) > 0) bookings_.request_estimate(orbital_node);
   if (!is_own_record) return;
+  // A station of an earlier release would break the signature of a ticket that contains the receipt.
+  const LogFollower<PullRecord>& follower = get_node(orbital_node).issuer.get_follower();
+  router_.send_message(
+      orbital_node, ReceiptUpdate{.new_receipts = {{follower.get_log().get_key(), follower.get_position()}}});
   for (const NodeId gateway : peers_.get_open_gateways())
     router_.send_message(gateway, PullLogNotice{orbital_node});
 }
