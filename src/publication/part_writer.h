@@ -1,13 +1,10 @@
 // Writes a byte stream to an object, and checks it against the expected size and hash.
 #pragma once
 
+#include "content/payload/part_index.h"
 #include "object_store/object_store.h"
 
 namespace obt {
-
-constexpr std::uint64_t compute_part_bytes(std::uint64_t object_bytes) {
-  return (object_bytes / (kMinimumPartBytes * kMaximumPartCount) + 1) * kMinimumPartBytes;
-}
 
 // These throw kInvalidArgument for other content than is expected.
 void check_content_limit(std::uint64_t size_bytes, std::uint64_t expected_bytes);

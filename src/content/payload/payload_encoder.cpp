@@ -8,6 +8,7 @@
 
 #include "content/payload/block_codec.h"
 #include "content/payload/byte_codecs.h"
+#include "content/payload/part_index_builder.h"
 #include "core/parallel_jobs.h"
 
 namespace obt {
@@ -36,6 +37,7 @@ class PayloadEncoder {
       if (file_.size_bytes > kMaximumPayloadBytes)
         throw Error(ErrorCode::kInvalidArgument, "the file exceeds the limit of {} bytes",
                     kMaximumPayloadBytes);
+      part_index_.scan_file_bytes(block.bytes.get_view());
       has_tensors |= block.type.has_value();
       if (!hasher_ && can_stay_verbatim(block)) {
         append_payload(block.bytes.get_view());
@@ -48,7 +50,10 @@ class PayloadEncoder {
         emit_oldest_block();
     }
     while (!pending_blocks_.empty()) emit_oldest_block();
-    if (hasher_) file_.sha256 = hasher_->get_digest();
+    if (hasher_) {
+      file_.sha256 = hasher_->get_digest();
+      append_payload(part_index_.finish_index(*file_.sha256));
+    }
     if (!has_tensors) file_.index.clear();
     return std::move(file_);
   }
@@ -56,7 +61,7 @@ class PayloadEncoder {
  private:
   struct PendingBlock {
     IndexedBlock entry;
-    std::future<void> hashing;
+    std::future<IndexedPart> hashing;
     std::future<EncodedBlock> encoding;
   };
 
@@ -70,7 +75,7 @@ class PayloadEncoder {
   }
 
   void end_verbatim_prefix() {
-    hasher_ = payload_bytes_ == 0 ? Sha256Hasher() : sink_.copy_hasher();
+    hasher_.emplace(payload_bytes_ == 0 ? Sha256Hasher() : sink_.copy_hasher(), payload_bytes_);
     is_indexed_ = payload_bytes_ == 0 && reader_.has_found_container();
     if (!is_indexed_) options_.copy.reset();
     if (options_.thread_count == 0 || reader_.is_at_end()) return;
@@ -89,7 +94,8 @@ class PayloadEncoder {
     pending_bytes_ += block.bytes.size();
     pending_blocks_.push_back(
         {{block.key, block.offset, static_cast<std::uint32_t>(block.bytes.size())},
-         start_job(hashing_pool_, [this, bytes = block.bytes] { hasher_->append_bytes(bytes.get_view()); }),
+         start_job(hashing_pool_,
+                   [this, bytes = block.bytes] { return hasher_->hash_block(bytes.get_view()); }),
          start_job(encoding_pool_, [this, block, twin] { return process_block(block, twin); })});
   }
 
@@ -104,7 +110,7 @@ class PayloadEncoder {
 
   void emit_oldest_block() {
     PendingBlock& pending = pending_blocks_.front();
-    pending.hashing.get();
+    IndexedPart states = pending.hashing.get();
     const EncodedBlock block = pending.encoding.get();
     pending.entry.crc = block.header.crc;
     pending.entry.payload_offset = payload_bytes_;
@@ -112,8 +118,10 @@ class PayloadEncoder {
     pending_bytes_ -= pending.entry.size_bytes;
     pending_blocks_.pop_front();
     file_.uses_base |= uses_base(block.header.method);
+    const std::uint64_t payload_offset = payload_bytes_;
     append_payload(encode_block_header(block.header));
     append_payload(block.body);
+    part_index_.add_block(block.header, {payload_offset, payload_bytes_}, std::move(states));
   }
 
   void append_payload(ByteView bytes) {
@@ -177,7 +185,8 @@ class PayloadEncoder {
   EncodedFile file_;
   bool is_indexed_ = false;
   std::uint64_t payload_bytes_ = 0;
-  std::optional<Sha256Hasher> hasher_;  // Absent during the verbatim prefix.
+  std::optional<BlockHasher> hasher_;  // Absent during the verbatim prefix.
+  PartIndexBuilder part_index_;
   std::deque<PendingBlock> pending_blocks_;
   std::size_t pending_bytes_ = 0;
   // Last, because their destructors wait for the running jobs.
