@@ -36,6 +36,7 @@ Both the station and each gateway do, when the planned pass ends, against the pl
 `no_signal` from `station_down`, but a dead station says nothing. So the gateway waits 15 s, longer than a dormant contact takes to
 close, and writes a provisional record that the station's replaces. Records are in the node's journal, in the table that does not
 advance the disk's position. The object store was rejected: the history matters most during its outages.
+The cost is about 2.2 kB of journal for each empty pass, summed over its three nodes, until each history reaches its limit.
 
 ## One cause, one problem
 

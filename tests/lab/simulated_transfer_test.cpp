@@ -117,18 +117,48 @@ TEST_P(SimulatedTransferTest, GatewayKeepsNoBuffersAfterTransfers) {
   EXPECT_LT(measure_heap_bytes(9 * kBytesPerSecond) - measure_heap_bytes(1), 40'000);
 }
 
-TEST_P(SimulatedTransferTest, EmptyPassesKeepMemoryAndDisksFlat) {
+struct FleetUsage {
+  std::int64_t disk_bytes = 0;
+  std::int64_t other_heap_bytes = 0;  // Without the pass histories, and the simulated disks.
+};
+
+FleetUsage measure_usage(SimulatedNodes& nodes) {
+  const auto get_heap_bytes = [] {
+    return static_cast<std::int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd);
+  };
+  FleetUsage usage{.other_heap_bytes = get_heap_bytes()};
+  for (auto& [id, node] : nodes) {
+    const std::int64_t heap_bytes = get_heap_bytes();
+    const PassHistory::Records records = node.get_engine().get_pass_history().get_records();
+    std::set<PassId> index;
+    for (const auto& [pass_id, pass] : records) index.insert(pass_id);
+    usage.other_heap_bytes -= get_heap_bytes() - heap_bytes;
+    usage.disk_bytes += node.get_disk().get_used_bytes();
+  }
+  usage.other_heap_bytes -= usage.disk_bytes;
+  return usage;
+}
+
+TEST_P(SimulatedTransferTest, EmptyPassesKeepMemoryAndDisksFlatExceptForTheBoundedHistory) {
   constexpr int kPassCount = 2000;
   for (int index = 0; index < kPassCount; ++index)
     add_pass(kStation + index % 2, index * 4s, index * 4s + 500ms);
   add_push(1000, (kPassCount - 2) * 4s);
-  std::vector<std::size_t> heap_bytes;  // The simulated disks are on the heap too.
-  heap_bytes.reserve(scenario.duration / 1s + 1);
-  options.inspect_nodes = [&](const SimulationContext&, const SimulatedNodes&) {
-    heap_bytes.push_back(mallinfo2().uordblks + mallinfo2().hblkhd);
+  scenario.events = {{(kPassCount - 8) * 4s + 3s, EventAction::kKill, kSatellite, 100ms}};
+  std::vector<FleetUsage> usages;
+  std::size_t stored_pass_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() == 200 * 4s || context.get_time() == (kPassCount - 10) * 4s)
+      usages.push_back(measure_usage(nodes));
+    if (context.get_time() == (kPassCount - 7) * 4s)
+      stored_pass_count = nodes.at(kSatellite).get_engine().get_pass_history().get_records().size();
   };
   expect_all_visible();
-  EXPECT_LT(heap_bytes.at((kPassCount - 10) * 4), heap_bytes.at(200 * 4) + 256 * kKibibyte);
+  ASSERT_EQ(usages.size(), 2);
+  EXPECT_LT(usages[1].other_heap_bytes - usages[0].other_heap_bytes, 256 * 1024);
+  EXPECT_LT(usages[1].disk_bytes - usages[0].disk_bytes,
+            kPassCount * 3 * 1024);  // Three nodes record each pass.
+  EXPECT_EQ(stored_pass_count, 1024);
 }
 
 TEST_P(SimulatedTransferTest, GatewayLearnsOfRefusalsAtSubmission) {
