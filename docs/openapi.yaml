@@ -41,6 +41,10 @@ paths:
         - $ref: "#/components/parameters/if_infeasible"
         - $ref: "#/components/parameters/priority"
         - $ref: "#/components/parameters/idempotency_key"
+        - name: keep_latest
+          in: query
+          description: Abandon the stream's pushes that have not started, except this many of the newest, this one included.
+          schema: {type: integer, minimum: 1}
       requestBody: {$ref: "#/components/requestBodies/Content"}
       responses: &submission_responses
         "200": &transfer {$ref: "#/components/responses/Transfer"}
@@ -83,7 +87,10 @@ paths:
   /v1/shards:
     get:
       summary: The shards in the order of their names, on an archive node.
-      parameters: [{name: prefix, in: query, schema: {type: string}}]
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: name, in: query, schema: {type: string}, description: Only this shard. 404 if it does not exist.}
+        - {name: deleted, in: query, schema: {type: boolean}, description: "List the deletions instead, oldest first, with `deletion_time`."}
       responses:
         "200":
           description: "`shards` has the reply of `POST /v1/shards` for each."
@@ -107,7 +114,30 @@ paths:
                   sha256: {type: string}
                   is_directory: {type: boolean}
                   payload_bytes: {type: integer, format: int64, description: The size after compression.}
+                  put_time: {type: string, format: date-time, nullable: true}
         default: *error
+  /v1/shards/content:
+    get:
+      summary: "A shard's bytes, or a directory's tar archive, with the headers of /v1/transfers/{id}/content."
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {description: The bytes, content: {application/octet-stream: {}}}
+        "206": {description: The range, content: {application/octet-stream: {}}}
+        default: *error
+  /v1/shards/delete:
+    post:
+      summary: Delete a shard. Pulls under way keep its content; 409 while one has yet to look it up.
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses: {"200": {description: The deleted shard.}, default: *error}
+  /v1/shards/prune:
+    post:
+      summary: Delete the shards below PREFIX/ that both `keep` and `older_than` allow. At least one of the two is required.
+      parameters:
+        - {name: prefix, in: query, required: true, schema: {type: string}}
+        - {name: keep, in: query, schema: {type: integer, default: 1}, description: The most recently put shards to keep.}
+        - {name: older_than, in: query, schema: {type: string, example: 30d}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+      responses: {"200": {description: "`shard_count`, their `size_bytes`, and the `shards`."}, default: *error}
   /v1/status:
     get:
       summary: The newest matching transfers, oldest first. An archive node lists the fleet's.
@@ -298,6 +328,22 @@ paths:
       responses:
         "200": {description: "`node`, `draining` and `remaining_bytes`; `pending` until the archive has recorded the drain", content: {application/json: {}}}
         default: *error
+  /v1/tokens:
+    get:
+      summary: This node's named tokens.
+      responses: {"200": {description: "`tokens`, each with `name`, `role`, `stream_prefixes` and `creation_time`."}, default: *error}
+    post:
+      summary: Create a token for this node.
+      parameters:
+        - &token_name {name: name, in: query, required: true, schema: {type: string, maxLength: 64}}
+        - {name: role, in: query, required: true, schema: {type: string, enum: [read, submit, admin]}}
+        - {name: stream_prefixes, in: query, schema: {type: string}, description: "Separated by commas. By default, all streams."}
+      responses: {"200": {description: "Its fields, and the secret as `token`, which is not shown again."}, default: *error}
+  /v1/tokens/revoke:
+    post:
+      summary: Reject a token from the next request on.
+      parameters: [*token_name]
+      responses: {"200": {description: The revoked token.}, default: *error}
   /v1/inhibit:
     post:
       summary: Stop all of this node's transmissions on space links, also after a restart.
@@ -340,7 +386,7 @@ paths:
         default: *error
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The API token in the node's key directory.}
+    token: {type: http, scheme: bearer, description: "The API token in the node's key directory, or one from /v1/tokens."}
   parameters:
     name: {name: name, in: query, required: true, schema: {type: string}, description: A push's file name or a shard's object name.}
     stream: {name: stream, in: query, required: true, schema: {type: string}}
@@ -370,7 +416,7 @@ components:
       description: The transfer.
       content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
     Error:
-      description: 400 bad input, 401 wrong token, 404 unknown, 409 conflict, 500 I/O error, 503 retry, 507 disk full.
+      description: 400 bad input, 401 wrong token, 403 not allowed for the token, 404 unknown, 409 conflict, 500 I/O error, 503 retry, 507 disk full.
       content: {application/json: {schema: {properties: {error: {type: string}}}}}
   schemas:
     Paging:
@@ -399,6 +445,8 @@ components:
         priority: {type: integer}
         deadline: {type: string, format: date-time, nullable: true}
         deadline_status: {type: string, enum: [none, on_track, infeasible, late]}
+        submitted_by: {type: string, description: The name of a token.}
+        abandoned_by: {type: string, description: "The name of a token, once abandoned, if this node knows it."}
         submit_time: {type: string, format: date-time}
         final_time: {type: string, format: date-time, nullable: true, description: Once final.}
         sequence: {type: integer, description: Once visible.}

@@ -15,6 +15,7 @@ void register_commands(Command root) {
   register_advise_command(root);
   register_init_command(root);
   register_node_commands(root);
+  register_token_commands(root);
 
   const Command plan = root.add_subcommand("plan", "Compute, import, check, load and forecast contact plans");
   register_plan_passes_command(plan);

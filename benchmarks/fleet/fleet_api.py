@@ -1,8 +1,10 @@
 """Access to a fleet through its public interfaces: cluster.toml, the HTTP API and the `obt` command."""
 
 import argparse
+import functools
 import http.client
 import json
+import ssl
 import subprocess
 import time
 import tomllib
@@ -76,13 +78,24 @@ class Fleet:
             raise UnavailableError(f"{node}: {result.stderr.decode()}")
         return dict(json.loads(result.stdout))
 
+    @functools.cached_property
+    def tls_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.directory / "keys" / "api_ca.pem")
+
+    def create_connection(self, node: str) -> http.client.HTTPConnection:
+        """`obt keygen` issues a certificate for exactly the nodes that serve TLS."""
+        address = self.nodes[node]["api"]
+        if not (self.directory / "keys" / node / "api_certificate.pem").exists():
+            return http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)
+        return http.client.HTTPSConnection(address, timeout=REQUEST_TIMEOUT_SECONDS, context=self.tls_context)
+
     def send_request(
         self, node: str, method: str, path: str, body: Sequence[memoryview] = (), /, **parameters: object
     ) -> Record:
         """Returns the reply, which has the key `error` if the node rejected the request."""
         token = (self.directory / "keys" / node / "api_token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Length": str(sum(map(len, body)))}
-        connection = http.client.HTTPConnection(self.nodes[node]["api"], timeout=REQUEST_TIMEOUT_SECONDS)
+        connection = self.create_connection(node)
         try:
             connection.request(method, f"{path}?{urlencode(parameters, quote_via=quote)}", body, headers)
             response = connection.getresponse()

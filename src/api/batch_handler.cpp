@@ -43,11 +43,12 @@ class ReplyList {
 
 BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   std::erase_if(parameters, [](const auto& parameter) { return parameter.second.empty(); });
-  check_parameter_names(parameters,
-                        list_submission_parameters({"direction", "directory", "content", "node", "prefix"}));
-  BatchItem item{.submission = parse_submission(parameters)};
+  check_parameter_names(parameters, list_submission_parameters({"direction", "directory", "content",
+                                                                "keep_latest", "node", "prefix"}));
+  const auto direction = parse_parameter(parameters, "direction", parse_enum<Direction, kDirectionNames>);
+  BatchItem item{.submission = read_submission(call, parameters, direction)};
   validate_stream_name(item.submission.stream);
-  if (parse_parameter(parameters, "direction", parse_enum<Direction, kDirectionNames>) == Direction::kPush) {
+  if (direction == Direction::kPush) {
     validate_file_name(item.submission.name);
     item.content = parse_hex(get_parameter(parameters, "content"));
     item.submission.size_bytes = item.content->size();

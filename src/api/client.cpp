@@ -1,5 +1,7 @@
 #include "api/client.h"
 
+#include <unistd.h>
+
 #include "api/parameters.h"
 #include "plan/plan_file.h"
 #include "security/key_files.h"
@@ -20,15 +22,26 @@ std::string load_client_token(const ClusterConfig& cluster, const NodeConfig& no
                                             : load_api_token(cluster, node);
 }
 
+// A training job's user may be unable to read the node's key directory.
+std::string find_ca_bundle(const ClusterConfig& cluster, const NodeConfig& node) {
+  if (const char* path = std::getenv("OBT_CA_BUNDLE"); path != nullptr && *path != '\0') return path;
+  for (const Path& path : {get_key_paths(cluster, node).api_authority, get_authority_path(cluster)}) {
+    if (access(path.c_str(), R_OK) == 0) return path;
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig& node) {
-  return fmt::format("http://{}/#token={}", node.api, load_client_token(cluster, node));
+  return fmt::format("{}/#token={}", node.get_api_url(), load_client_token(cluster, node));
 }
 
 ApiClient::ApiClient(const ClusterConfig& cluster, const NodeConfig& node)
     : cluster_(cluster),
-      http_("node " + node.name, node.api, load_client_token(cluster, node), kUploadTimeout) {}
+      http_({"node " + node.name, node.get_api_url(), load_client_token(cluster, node),
+             find_ca_bundle(cluster, node)},
+            kUploadTimeout) {}
 
 void ApiClient::set_cancellation_check(std::function<bool()> is_cancelled) {
   http_.set_cancellation_check(std::move(is_cancelled));
@@ -39,7 +52,9 @@ std::string ApiClient::perform_call(const HttpCall& call) {
   if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
   const Json document = Json::parse(result.body, nullptr, false);
   if (!document.contains("error")) {
-    throw Error(ErrorCode::kIo, "unexpected HTTP status {} for {}", result.status, call.target.path);
+    throw Error(
+        to_error_code(result.status) == ErrorCode::kUnavailable ? ErrorCode::kUnavailable : ErrorCode::kIo,
+        "unexpected HTTP status {} for {}", result.status, call.target.path);
   }
   throw Error(to_error_code(result.status), "{}", document["error"].get<std::string>());
 }
@@ -132,8 +147,21 @@ ContactPlan ApiClient::get_plan() {
   return {plan["version"], parse_plan_text(plan["csv"].get<std::string>(), cluster_).get_contacts()};
 }
 
-void ApiClient::download_content(const std::string& id, std::uint64_t offset, const ByteSink& sink) {
-  perform_call({.target = {get_transfer_path(id) + "/content"},
+// The node reads every name record before it answers, so the request has no timeout.
+Json ApiClient::list_shards(const QueryParameters& query) {
+  return std::move(Json::parse(perform_call({.target = {"/v1/shards", query}}))["shards"]);
+}
+
+void ApiClient::download_content(const Json& file, std::uint64_t offset, const ByteSink& sink) {
+  if (file.contains("object")) {
+    // The node decodes a compressed shard from its start, before it can send the bytes at `offset`.
+    perform_call({.target = {"/v1/shards/content", {{"name", file["object"]}}},
+                  .sink = sink,
+                  .response_offset = offset,
+                  .stall_timeout = kResponseTimeout + std::chrono::seconds(offset / kMebibyte)});
+    return;
+  }
+  perform_call({.target = {get_transfer_path(file["id"]) + "/content"},
                 .sink = sink,
                 .response_offset = offset,
                 .stall_timeout = kResponseTimeout});

@@ -16,7 +16,7 @@ std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig&
 // unreachable or the connection breaks. A refusal is not an error: it is a transfer in state "refused".
 class ApiClient {
  public:
-  // Reads the token from OBT_TOKEN, or else from the node's key directory.
+  // Takes the token from OBT_TOKEN and the CA from OBT_CA_BUNDLE, or else from the node's key directory.
   ApiClient(const ClusterConfig& cluster, const NodeConfig& node);
 
   // Polled at least once a second during a request. Returning true ends the request with kUnavailable.
@@ -44,7 +44,9 @@ class ApiClient {
   void stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink);
   Json get_json(const std::string& path, const QueryParameters& query = {});
   Json post_json(const std::string& path, const QueryParameters& query = {});
-  void download_content(const std::string& id, std::uint64_t offset, const ByteSink& sink);
+  Json list_shards(const QueryParameters& query);
+  void download_content(const Json& file, std::uint64_t offset,
+                        const ByteSink& sink);  // A transfer or a shard.
 
  private:
   std::string perform_call(const HttpCall& call);  // Returns the response body.

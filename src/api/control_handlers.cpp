@@ -33,9 +33,10 @@ HttpResponse abandon_transfer(const ApiCall& call) {
   const bool targets_predecessors = get_boolean_parameter(call.query, "predecessors");
   if (call.get_transfer().is_missing && !targets_predecessors) return delete_file(call);
   const TransferId id = call.get_transfer().id;
+  const Abandonment request(id, call.token.name);
   auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
-    targets_predecessors ? engine.abandon_predecessors(id, callbacks...)
-                         : engine.abandon_transfer(id, callbacks...);
+    targets_predecessors ? engine.abandon_predecessors(request, callbacks...)
+                         : engine.abandon_transfer(request, callbacks...);
   });
   if (!is_final(status.state)) {
     status = call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status);

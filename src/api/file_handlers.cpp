@@ -1,5 +1,4 @@
 // Requests for published files: pushes on an archive node, the inbox on an orbital node.
-#include "api/byte_range.h"
 #include "api/handlers.h"
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
@@ -7,9 +6,6 @@
 
 namespace obt {
 namespace {
-
-constexpr unsigned kPreconditionFailed = 412;
-constexpr unsigned kRangeNotSatisfiable = 416;
 
 enum class FileState { kVisible, kRecovered, kDeleted };
 constexpr std::array<std::string_view, 3> kFileStateNames = {"visible", "recovered", "deleted"};
@@ -83,6 +79,7 @@ CatalogQuery parse_file_query(const ApiCall& call) {
 
 HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::vector<TransferStatus> files) {
   std::erase_if(files, [](const TransferStatus& file) { return is_supply_stream(file.stream); });
+  call.erase_uncovered_transfers(files);
   std::ranges::sort(files, {}, [](const TransferStatus& file) {
     return std::tie(file.node_name, file.stream, file.sequence);
   });
@@ -115,38 +112,14 @@ HttpResponse list_files(const ApiCall& call) {
 }
 
 HttpResponse download_content(const ApiCall& call) {
-  HttpResponse response{.content_type = "application/octet-stream"};
   const TransferStatus status = call.get_transfer();
   if (status.state == TransferState::kFailed && status.direction == Direction::kPush && status.content) {
-    response.write_body = create_failed_push_reader(call, status);
-    return response;
+    return {.content_type = "application/octet-stream",
+            .write_body = create_failed_push_reader(call, status)};
   }
   const TransferStatus file = get_existing_file(call);
-  const std::uint64_t size_bytes = file.content->size_bytes;
-  const std::string entity_tag = '"' + format_hex(file.content->sha256) + '"';
-  const RangeHeaders& headers = call.request.range_headers;
-  if (!satisfies_if_match(headers, entity_tag))
-    return make_json_response({{"error", "If-Match does not name ETag " + entity_tag}}, kPreconditionFailed);
-  const std::optional<Range> requested_range = headers.if_range.empty() || headers.if_range == entity_tag
-                                                   ? parse_range_header(headers.range, size_bytes)
-                                                   : std::nullopt;
-  if (requested_range && requested_range->empty()) {
-    response = make_json_response({{"error", fmt::format("the range is outside size_bytes={}", size_bytes)}},
-                                  kRangeNotSatisfiable);
-    response.headers["Content-Range"] = fmt::format("bytes */{}", size_bytes);
-    return response;
-  }
-  const Range range = requested_range.value_or(Range{0, size_bytes});
-  response.headers = {{"Accept-Ranges", "bytes"}, {"ETag", entity_tag}};
-  if (requested_range) {
-    response.status = kPartialContent;
-    response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range.begin, range.end - 1, size_bytes);
-  }
-  response.body_bytes = range.size();
-  response.write_body = [files = call.get_published_files(), file, range](const ByteSink& sink) {
-    files.read_file(file, range, sink);
-  };
-  return response;
+  return make_content_response(call.request, *file.content,
+                               std::bind_front(&PublishedFiles::read_file, call.get_published_files(), file));
 }
 
 HttpResponse verify_content(const ApiCall& call) {
@@ -181,8 +154,7 @@ HttpResponse delete_file(const ApiCall& call) {
 }
 
 HttpResponse prune_files(const ApiCall& call) {
-  if (const std::string& name = call.request.target.empty_parameter; !name.empty())
-    throw Error(ErrorCode::kInvalidArgument, "parameter '{}' is empty", name);
+  reject_empty_parameter(call.request.target);
   const bool selects_vanished = get_boolean_parameter(call.query, "vanished");
   if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
     throw Error(ErrorCode::kInvalidArgument,

@@ -5,6 +5,8 @@
 namespace obt {
 namespace {
 
+constexpr unsigned kPreconditionFailed = 412;
+constexpr unsigned kRangeNotSatisfiable = 416;
 constexpr Duration kCatchUpTimeout = 20s;
 constexpr Duration kCatchUpCheckInterval = 20ms;
 // An archive node learns of a transfer from a node in contact, or from another gateway, within this time.
@@ -88,6 +90,11 @@ CatalogQuery ApiCall::get_page_query() const {
   return page_query;
 }
 
+void ApiCall::erase_uncovered_transfers(std::vector<TransferStatus>& statuses) const {
+  std::erase_if(statuses,
+                [this](const TransferStatus& status) { return !token.covers_stream(status.stream); });
+}
+
 JsonWriter ApiCall::describe_paging(const CatalogPage& page) {
   JsonWriter document;
   document.add_field("truncated", page.is_truncated);
@@ -124,6 +131,34 @@ HttpResponse make_json_response(const JsonWriter& document, unsigned status) {
 
 HttpResponse make_json_response(const Json& document, unsigned status) {
   return {.status = status, .body = format_json(document) + '\n'};
+}
+
+HttpResponse make_content_response(const HttpRequest& request, const Content& content,
+                                   std::function<void(Range, const ByteSink&)> read_range) {
+  HttpResponse response{.content_type = "application/octet-stream"};
+  const std::uint64_t size_bytes = content.size_bytes;
+  const std::string entity_tag = '"' + format_hex(content.sha256) + '"';
+  const RangeHeaders& headers = request.range_headers;
+  if (!satisfies_if_match(headers, entity_tag))
+    return make_json_response({{"error", "If-Match does not name ETag " + entity_tag}}, kPreconditionFailed);
+  const std::optional<Range> requested_range = headers.if_range.empty() || headers.if_range == entity_tag
+                                                   ? parse_range_header(headers.range, size_bytes)
+                                                   : std::nullopt;
+  if (requested_range && requested_range->empty()) {
+    response = make_json_response({{"error", fmt::format("the range is outside size_bytes={}", size_bytes)}},
+                                  kRangeNotSatisfiable);
+    response.headers["Content-Range"] = fmt::format("bytes */{}", size_bytes);
+    return response;
+  }
+  const Range range = requested_range.value_or(Range{0, size_bytes});
+  response.headers = {{"Accept-Ranges", "bytes"}, {"ETag", entity_tag}};
+  if (requested_range) {
+    response.status = kPartialContent;
+    response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range.begin, range.end - 1, size_bytes);
+  }
+  response.body_bytes = range.size();
+  response.write_body = std::bind_front(std::move(read_range), range);
+  return response;
 }
 
 HttpResponse make_listing_response(JsonWriter document, const char* name,

@@ -17,6 +17,7 @@ struct ApiCall {
   const HttpRequest& request;
   const QueryParameters& query;
   std::string id_text;  // The {id} of the path.
+  ApiToken token;
 
   NodeSnapshot get_snapshot() const;
   // Runs `operation` on the engine. Returns the status, or throws the error, that it calls back with.
@@ -28,6 +29,8 @@ struct ApiCall {
   TransferStatus get_transfer() const;  // Throws kNotFound.
   CatalogQuery get_page_query() const;  // From `node`, `stream`, `name`, `before` and `limit`.
   PublishedFiles get_published_files() const { return {node.get_catalog(), node.open_file_store()}; }
+  void erase_uncovered_transfers(
+      std::vector<TransferStatus>& statuses) const;  // By the token's stream prefixes.
   static JsonWriter describe_paging(const CatalogPage& page);
 };
 
@@ -37,6 +40,9 @@ std::string read_body_text(const HttpRequest& request, std::uint64_t maximum_byt
 
 HttpResponse make_json_response(const Json& document, unsigned status = 200);
 HttpResponse make_json_response(const JsonWriter& document, unsigned status = 200);
+// Applies the Range, If-Range and If-Match headers. read_range runs after the ApiCall has ended.
+HttpResponse make_content_response(const HttpRequest& request, const Content& content,
+                                   std::function<void(Range, const ByteSink&)> read_range);
 // Streams `document` with the array `name`. describe_status runs after the ApiCall has ended.
 HttpResponse make_listing_response(JsonWriter document, const char* name,
                                    std::vector<TransferStatus> statuses,
@@ -45,8 +51,18 @@ HttpResponse make_listing_response(JsonWriter document, const char* name,
 // submission_handlers.cpp
 HttpResponse push_file(const ApiCall& call);
 HttpResponse pull_shard(const ApiCall& call);
+
+// shard_handlers.cpp
 HttpResponse put_shard(const ApiCall& call);
 HttpResponse show_shards(const ApiCall& call);
+HttpResponse download_shard(const ApiCall& call);
+HttpResponse delete_shard(const ApiCall& call);
+HttpResponse prune_shards(const ApiCall& call);
+
+// token_handlers.cpp
+HttpResponse create_token(const ApiCall& call);
+HttpResponse list_tokens(const ApiCall& call);
+HttpResponse revoke_token(const ApiCall& call);
 
 // batch_handler.cpp
 HttpResponse submit_batch(const ApiCall& call);

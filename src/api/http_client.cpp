@@ -21,6 +21,7 @@ struct CallState {
   const std::function<bool()>& is_cancelled;
   std::string response_body;
   std::exception_ptr exception;  // An exception must not propagate through libcurl.
+  std::array<char, CURL_ERROR_SIZE> error_text{};
   MonotonicTime activity_time = std::chrono::steady_clock::now();
   std::uint64_t skipped_bytes = 0;
 
@@ -100,28 +101,46 @@ void configure_upload(CURL* handle, std::optional<std::uint64_t> body_bytes, cur
   if (*body_bytes <= kMaximumEagerBodyBytes) curl_slist_append(headers, "Expect:");
 }
 
+Error make_call_error(const HttpEndpoint& endpoint, const CallState& state, CURLcode result) {
+  const std::string_view detail = state.error_text.data();
+  if (result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE) {
+    return {ErrorCode::kUnauthorized,
+            "cannot verify the certificate of {} at {}: {}. OBT_CA_BUNDLE names the CA to trust, such as the "
+            "api_ca.pem of `obt keygen`",
+            endpoint.name, endpoint.url, detail};
+  }
+  std::string cause = curl_easy_strerror(state.is_stalled() ? CURLE_OPERATION_TIMEDOUT : result);
+  if (result != CURLE_ABORTED_BY_CALLBACK && !detail.empty()) cause += fmt::format(" ({})", detail);
+  if (result == CURLE_SSL_CONNECT_ERROR)
+    cause += ". The node may lack its certificate from `obt keygen`, or run a version without TLS";
+  return {ErrorCode::kUnavailable, "no complete response from {} at {}: {}", endpoint.name, endpoint.url,
+          cause};
+}
+
 }  // namespace
 
-HttpClient::HttpClient(std::string server_name, std::string address, std::string token,
-                       Duration upload_timeout)
-    : server_name_(std::move(server_name)),
-      address_(std::move(address)),
-      token_(std::move(token)),
+HttpClient::HttpClient(HttpEndpoint endpoint, Duration upload_timeout)
+    : endpoint_(std::move(endpoint)),
       upload_timeout_ms_(static_cast<int>(upload_timeout / 1ms)),
       handle_(create_curl_handle()) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
   CURL* handle = handle_.get();
   CallState state{handle, call, is_cancelled_};
-  const CurlHeaderList headers(curl_slist_append(nullptr, ("Authorization: Bearer " + token_).c_str()),
-                               curl_slist_free_all);
+  const CurlHeaderList headers(
+      curl_slist_append(nullptr, ("Authorization: Bearer " + endpoint_.token).c_str()), curl_slist_free_all);
   curl_easy_reset(handle);  // Keeps the connection.
   set_callbacks(state);
   detect_dead_server(handle, &upload_timeout_ms_);
-  curl_easy_setopt(handle, CURLOPT_URL, ("http://" + address_ + format_target(call.target)).c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, (endpoint_.url + format_target(call.target)).c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, call.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // The token must not go to the proxy that http_proxy names.
+  // The proxy that http_proxy names could read the token. The one that https_proxy names only tunnels TLS.
+  if (!endpoint_.url.starts_with("https://")) curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  if (!endpoint_.ca_bundle_path.empty())
+    curl_easy_setopt(handle, CURLOPT_CAINFO, endpoint_.ca_bundle_path.c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, state.error_text.data());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
@@ -130,11 +149,9 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
   if (call.source) configure_upload(handle, call.body_bytes, headers.get());
 
   const CURLcode result = curl_easy_perform(handle);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
   if (state.exception) std::rethrow_exception(state.exception);
-  if (result != CURLE_OK) {
-    throw Error(ErrorCode::kUnavailable, "no complete response from {} at {}: {}", server_name_, address_,
-                curl_easy_strerror(state.is_stalled() ? CURLE_OPERATION_TIMEDOUT : result));
-  }
+  if (result != CURLE_OK) throw make_call_error(endpoint_, state, result);
   return {get_response_status(handle), std::move(state.response_body)};
 }
 

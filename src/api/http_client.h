@@ -22,19 +22,25 @@ struct HttpResult {
   std::string body;
 };
 
+struct HttpEndpoint {
+  std::string name;  // For error messages.
+  std::string url;   // Without a trailing slash.
+  std::string token;
+  std::string ca_bundle_path;  // Trusted in addition to the system's CAs. May be empty.
+};
+
 class HttpClient {
  public:
-  // server_name appears in error messages. A call fails once the server has taken no byte of its request for
-  // upload_timeout.
-  HttpClient(std::string server_name, std::string address, std::string token, Duration upload_timeout);
+  // A call fails once the server has taken no byte of its request for upload_timeout.
+  HttpClient(HttpEndpoint endpoint, Duration upload_timeout);
 
   void set_cancellation_check(std::function<bool()> is_cancelled) { is_cancelled_ = std::move(is_cancelled); }
-  HttpResult perform_call(const HttpCall& call);  // Throws kUnavailable without a complete response.
+  // Throws kUnauthorized if the server's certificate is not verified, and kUnavailable without a complete
+  // response.
+  HttpResult perform_call(const HttpCall& call);
 
  private:
-  std::string server_name_;
-  std::string address_;
-  std::string token_;
+  HttpEndpoint endpoint_;
   int upload_timeout_ms_;
   std::function<bool()> is_cancelled_ = [] { return false; };
   std::unique_ptr<void, void (*)(void*)> handle_;

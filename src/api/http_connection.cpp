@@ -1,13 +1,10 @@
 #include "api/http_connection.h"
 
-#include <poll.h>
-
-#include <boost/asio/read.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
 #include "api/json.h"
-#include "core/units.h"
+#include "api/socket_stream.h"
 
 namespace obt {
 namespace {
@@ -18,79 +15,6 @@ namespace http = beast::http;
 constexpr std::size_t kBodyReadBytes = 128 * kKibibyte;
 constexpr std::uint32_t kMaximumHeaderBytes = 64 * kKibibyte;
 constexpr Duration kIdleTimeout = 60s;
-constexpr Duration kLingerTimeout = 2s;  // For each kLingerBytes, so that a trickle holds no connection.
-constexpr std::size_t kLingerBytes = 64 * kKibibyte;
-
-// Beast's SyncStream on a blocking socket. Asio's own synchronous calls have no timeout.
-class SocketStream {
- public:
-  explicit SocketStream(int socket) : socket_(socket) {}
-
-  void set_read_timeout(std::optional<Duration> timeout) {
-    read_deadline_.reset();
-    if (timeout) read_deadline_ = std::chrono::steady_clock::now() + *timeout;
-  }
-
-  void set_reset_on_close(bool should_reset) const {
-    const linger option{.l_onoff = should_reset};
-    setsockopt(socket_, SOL_SOCKET, SO_LINGER, &option, sizeof option);
-  }
-
-  bool is_connected() const { return !wait_for_event(POLLRDHUP, 0s); }
-
-  template <typename Buffers>
-  std::size_t read_some(const Buffers& buffers, beast::error_code& error) {
-    if (read_deadline_ && !wait_for_event(POLLIN, *read_deadline_ - std::chrono::steady_clock::now())) {
-      error = boost::asio::error::timed_out;
-      return 0;
-    }
-    const boost::asio::mutable_buffer buffer = beast::buffers_front(buffers);
-    const ssize_t result = recv(socket_, buffer.data(), buffer.size(), 0);
-    if (result != 0) return check_result(result, error);
-    error = boost::asio::error::eof;
-    return 0;
-  }
-
-  template <typename Buffers>
-  std::size_t write_some(const Buffers& buffers, beast::error_code& error) {
-    std::vector<iovec> vectors;
-    for (const boost::asio::const_buffer buffer : beast::buffers_range_ref(buffers)) {
-      vectors.push_back({const_cast<void*>(buffer.data()), buffer.size()});
-    }
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    return check_result(sendmsg(socket_, &message, MSG_NOSIGNAL), error);
-  }
-
-  // Beast's type traits require the throwing overloads, but never call them.
-  template <typename Buffers>
-  std::size_t read_some(const Buffers& buffers);
-  template <typename Buffers>
-  std::size_t write_some(const Buffers& buffers);
-
-  // Closing with unread input would reset the connection before the client has read the response.
-  void discard_input() {
-    shutdown(socket_, SHUT_WR);
-    Bytes scratch(kLingerBytes);
-    for (beast::error_code error; !error;) {
-      set_read_timeout(kLingerTimeout);
-      boost::asio::read(*this, boost::asio::buffer(scratch), error);
-    }
-  }
-
- private:
-  static std::size_t check_result(ssize_t result, beast::error_code& error) {
-    error.assign(result < 0 ? errno : 0, beast::system_category());
-    return std::max<ssize_t>(result, 0);
-  }
-
-  bool wait_for_event(short event, Duration timeout) const {
-    pollfd descriptor{.fd = socket_, .events = event};
-    return timeout >= 0s && poll(&descriptor, 1, static_cast<int>(timeout / 1ms)) > 0;
-  }
-
-  int socket_;
-  std::optional<MonotonicTime> read_deadline_;
-};
 
 struct InvalidRequest {
   http::status status;
@@ -134,7 +58,8 @@ class Exchange {
                           std::string(header[http::field::if_match])},
         .body_bytes = remaining_bytes_,
         .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
-        .is_connected = [this] { return stream_.is_connected(); }};
+        .is_connected = [this] { return stream_.is_connected(); },
+        .is_encrypted = stream_.is_encrypted()};
   }
 
   bool write_response(HttpResponse response) {
@@ -158,7 +83,11 @@ class Exchange {
       message.prepare_payload();
       http::write(stream_, message);
     }
-    if (!is_body_read()) stream_.discard_input();
+    if (!is_body_read()) {
+      stream_.discard_input();
+    } else if (!message.keep_alive()) {
+      stream_.close_output();
+    }
     return message.keep_alive();
   }
 
@@ -284,8 +213,10 @@ class Exchange {
 
 }  // namespace
 
-void serve_requests(int socket, const HttpServer::Handler& handler) {
+void serve_requests(int socket, SSL_CTX* tls_context, const HttpServer::Handler& handler) {
   SocketStream stream(socket);
+  stream.set_read_timeout(kIdleTimeout);
+  if (tls_context != nullptr && stream.is_tls_handshake_next()) stream.accept_tls(tls_context);
   beast::flat_buffer buffer(2 * kBodyReadBytes);
   for (bool is_reusable = true; is_reusable;) {
     Exchange exchange(stream, buffer);

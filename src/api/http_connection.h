@@ -5,7 +5,8 @@
 
 namespace obt {
 
-// Answers requests on the socket until the connection ends or is idle for a minute.
-void serve_requests(int socket, const HttpServer::Handler& handler);
+// Answers requests on the socket until the connection ends or is idle for a minute. Unless tls_context is
+// null, the client may begin with a TLS handshake.
+void serve_requests(int socket, SSL_CTX* tls_context, const HttpServer::Handler& handler);
 
 }  // namespace obt

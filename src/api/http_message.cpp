@@ -10,8 +10,16 @@ namespace obt {
 namespace {
 
 constexpr std::pair<ErrorCode, unsigned> kErrorStatuses[] = {
-    {ErrorCode::kInvalidArgument, 400}, {ErrorCode::kUnauthorized, 401}, {ErrorCode::kNotFound, 404},
-    {ErrorCode::kAlreadyExists, 409},   {ErrorCode::kUnavailable, 503},  {ErrorCode::kStorageExhausted, 507}};
+    {ErrorCode::kInvalidArgument, 400},
+    {ErrorCode::kUnauthorized, 401},
+    {ErrorCode::kNotFound, 404},
+    {ErrorCode::kAlreadyExists, 409},
+    {ErrorCode::kUnavailable, 503},
+    {ErrorCode::kStorageExhausted, 507},
+    // Only for clients. A reverse proxy sends 502 or 504 if it does not reach the node.
+    {ErrorCode::kUnauthorized, 403},
+    {ErrorCode::kUnavailable, 502},
+    {ErrorCode::kUnavailable, 504}};
 
 std::string decode_component(std::string text) {
   const char* end = uriUnescapeInPlaceExA(text.data(), /*plusToSpace=*/URI_TRUE, URI_BR_DONT_TOUCH);

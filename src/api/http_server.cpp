@@ -30,8 +30,10 @@ FileDescriptor open_listener(const std::string& text) {
 
 }  // namespace
 
-HttpServer::HttpServer(SystemEventLoop& loop, const std::string& address, Handler handler)
+HttpServer::HttpServer(SystemEventLoop& loop, const std::string& address, TlsContextGetter get_tls_context,
+                       Handler handler)
     : loop_(loop),
+      get_tls_context_(std::move(get_tls_context)),
       handler_(std::move(handler)),
       listener_(open_listener(address)),
       pool_("obt-api", kMaximumConnectionCount) {
@@ -66,7 +68,7 @@ void HttpServer::accept_connection() {
 
 void HttpServer::serve_connection(int descriptor) {
   try {
-    serve_requests(descriptor, handler_);
+    serve_requests(descriptor, get_tls_context_().get(), handler_);
   } catch (const Error& error) {
     spdlog::warn("API response aborted: {}", error.what());
   } catch (const std::exception& error) {

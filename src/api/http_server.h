@@ -2,6 +2,8 @@
 // block, and a server without connections has no thread.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <set>
 
 #include "api/byte_range.h"
@@ -21,6 +23,7 @@ struct HttpRequest {
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
   ByteSource read_body;
   std::function<bool()> is_connected;
+  bool is_encrypted = false;
 };
 
 struct HttpResponse {
@@ -36,9 +39,12 @@ struct HttpResponse {
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
+  using TlsContextGetter =
+      std::function<std::shared_ptr<SSL_CTX>()>;  // Called for each connection. Null: no TLS.
 
   // `loop` accepts the connections. It must not run before or after the server's lifetime.
-  HttpServer(SystemEventLoop& loop, const std::string& address, Handler handler);
+  HttpServer(SystemEventLoop& loop, const std::string& address, TlsContextGetter get_tls_context,
+             Handler handler);
   ~HttpServer();  // Closes the connections and waits for their handlers.
 
  private:
@@ -46,6 +52,7 @@ class HttpServer {
   void serve_connection(int descriptor);
 
   SystemEventLoop& loop_;
+  TlsContextGetter get_tls_context_;
   Handler handler_;
   FileDescriptor listener_;
   bool has_logged_exhaustion_ = false;

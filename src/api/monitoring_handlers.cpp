@@ -57,7 +57,9 @@ FleetView collect_fleet_view(const ApiCall& call) {
 }
 
 Overview collect_overview(const ApiCall& call) {
-  return build_overview(collect_fleet_view(call), call.node.get_catalog());
+  Overview overview = build_overview(collect_fleet_view(call), call.node.get_catalog());
+  if (call.token.is_restricted()) overview.problems.erase_examples();  // They name other streams.
+  return overview;
 }
 
 std::optional<CatalogSearch> parse_search(const ApiCall& call) {
@@ -113,13 +115,15 @@ HttpResponse show_overview(const ApiCall& call) {
   const PassQuery query{.participants = parse_participants(call),
                         .since = snapshot.time - kRecentPassDuration,
                         .limit = kTimelinePassCount};
+  std::vector<TransferStatus> newest_pushes = list_newest_pushes(call.node.get_catalog());
+  call.erase_uncovered_transfers(newest_pushes);
   return make_json_response({{"node", self.name},
                              {"role", to_string(self.role)},
                              {"time", snapshot.time},
                              {"counts", describe_state_counts(overview.counts)},
                              {"single_copy_bytes", overview.single_copy_bytes},
                              {"problems", describe_problems(overview.problems, overview.get_node_name)},
-                             {"nodes", describe_nodes(overview, list_newest_pushes(call.node.get_catalog()))},
+                             {"nodes", describe_nodes(overview, newest_pushes)},
                              {"passes", describe_timeline(overview, query, query_passes(call, query))}});
 }
 

@@ -23,6 +23,11 @@ void check_parameter_names(const QueryParameters& query, const std::vector<std::
   }
 }
 
+void reject_empty_parameter(const HttpTarget& target) {
+  if (!target.empty_parameter.empty())
+    throw Error(ErrorCode::kInvalidArgument, "parameter '{}' is empty", target.empty_parameter);
+}
+
 std::string get_parameter(const QueryParameters& query, const std::string& name) {
   const auto entry = query.find(name);
   return entry == query.end() ? "" : entry->second;
@@ -60,6 +65,7 @@ QueryParameters format_submission(const Submission& submission) {
           {"if_infeasible",
            std::string(kInfeasiblePolicyNames.at(static_cast<std::size_t>(submission.if_infeasible)))},
           {"priority", std::to_string(submission.priority)},
+          {"keep_latest", submission.keep_latest > 0 ? std::to_string(submission.keep_latest) : ""},
           {"idempotency_key", submission.idempotency_key}};
 }
 
@@ -70,6 +76,9 @@ Submission parse_submission(const QueryParameters& query) {
                         .priority = get_integer_parameter<std::int32_t>(query, "priority", 0),
                         .idempotency_key = get_parameter(query, "idempotency_key")};
   reject_reserved_name(submission.stream);
+  submission.keep_latest = get_integer_parameter<std::uint32_t>(query, "keep_latest", 0);
+  if (submission.keep_latest == 0 && query.contains("keep_latest"))
+    throw Error(ErrorCode::kInvalidArgument, "keep_latest=0 is invalid: the new push counts as 1");
   if (const std::string prefix = get_parameter(query, "prefix"); !prefix.empty()) {
     if (!prefix.ends_with('/') || !submission.name.starts_with(prefix) ||
         parse_restore_path(submission.name)) {

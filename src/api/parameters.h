@@ -13,6 +13,7 @@ namespace obt {
 inline constexpr unsigned kRefusedHttpStatus = 422;
 
 void check_parameter_names(const QueryParameters& query, const std::vector<std::string_view>& known_names);
+void reject_empty_parameter(const HttpTarget& target);  // For operations that an absent parameter widens.
 std::string get_parameter(const QueryParameters& query, const std::string& name);  // Empty if absent.
 std::string get_required_parameter(const QueryParameters& query, const std::string& name);
 bool get_boolean_parameter(const QueryParameters& query, const std::string& name);  // False if absent.

@@ -1,6 +1,8 @@
 #include "api/router.h"
 
-#include "api/handlers.h"
+#include <spdlog/spdlog.h>
+
+#include "api/authorization.h"
 
 namespace obt {
 namespace {
@@ -12,6 +14,7 @@ struct Route {
   std::vector<std::string_view> parameter_names;
 };
 
+constexpr unsigned kForbidden = 403;
 // Paths under kProtectedPrefix need the token. The others change nothing and reveal no transfer.
 constexpr std::string_view kProtectedPrefix = "/v1/";
 constexpr std::string_view kTransferPrefix = "/v1/transfers/";
@@ -23,10 +26,13 @@ const Route kRoutes[] = {
     {"GET", "/v1/overview", show_overview, {"node", "search"}},
     {"GET", "/v1/passes", list_passes, {"node", "search", "within", "order", "limit", "pass"}},
     {"GET", "/v1/links", list_links},
-    {"POST", "/v1/pushes", push_file, list_submission_parameters({"directory"})},
+    {"POST", "/v1/pushes", push_file, list_submission_parameters({"directory", "keep_latest"})},
     {"POST", "/v1/pulls", pull_shard, list_submission_parameters({"node", "prefix"})},
     {"POST", "/v1/batches", submit_batch},
-    {"GET", "/v1/shards", show_shards, {"prefix"}},
+    {"GET", "/v1/shards", show_shards, {"prefix", "name", "deleted"}},
+    {"GET", "/v1/shards/content", download_shard, {"name"}},
+    {"POST", "/v1/shards/delete", delete_shard, {"name"}},
+    {"POST", "/v1/shards/prune", prune_shards, {"prefix", "keep", "older_than", "dry_run"}},
     {"POST", "/v1/shards", put_shard, {"name", "directory"}},
     {"GET",
      "/v1/status",
@@ -47,24 +53,47 @@ const Route kRoutes[] = {
     {"POST", "/v1/plan", load_plan, {"allow_empty"}},
     {"POST", "/v1/decommission", decommission_node, {"node"}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},
+    {"GET", "/v1/tokens", list_tokens},
+    {"POST", "/v1/tokens", create_token, {"name", "role", "stream_prefixes"}},
+    {"POST", "/v1/tokens/revoke", revoke_token, {"name"}},
     {"POST", "/v1/inhibit", set_inhibited, {"cancel"}},
 };
 
-void check_token(const NodeRuntime& node, std::string_view authorization) {
+ApiToken authenticate_request(const NodeRuntime& node, std::string_view authorization) {
   constexpr std::string_view kScheme = "bearer ";
-  if (to_lower_case(authorization).starts_with(kScheme) &&
-      node.is_valid_token(authorization.substr(kScheme.size()))) {
-    return;
+  if (to_lower_case(authorization).starts_with(kScheme)) {
+    if (std::optional<ApiToken> token = node.find_token(authorization.substr(kScheme.size())))
+      return *std::move(token);
   }
-  throw Error(ErrorCode::kUnauthorized, "the request does not carry the API token of node {}",
+  throw Error(ErrorCode::kUnauthorized, "the request does not carry a valid API token of node {}",
               node.get_self().name);
 }
 
-HttpResponse dispatch_request(NodeRuntime& node, const HttpRequest& request) {
+// Monitoring sends no token, so it needs no certificate. The dashboard's page would send one.
+void check_encryption(const NodeRuntime& node, const HttpRequest& request) {
+  const std::string& path = request.target.path;
+  if (request.is_encrypted || !node.get_self().serves_tls() || path == "/health" || path == "/metrics")
+    return;
+  throw Error(ErrorCode::kInvalidArgument, "node {} serves {} only over TLS: use https://",
+              node.get_self().name, path);
+}
+
+// A transfer names its own token, so its submission is logged only if it is forbidden.
+void log_request(const ApiCall& call, unsigned status) {
+  const std::string& path = call.request.target.path;
+  const bool is_change = call.request.method == "POST" && path != "/v1/pushes" && path != "/v1/pulls" &&
+                         path != "/v1/batches" && !path.ends_with("/verify");
+  if (call.token.name.empty() || (!is_change && status != kForbidden)) return;
+  spdlog::info("event=api_request token={} method={} target={} status={}", call.token.name,
+               call.request.method, escape_text(format_target(call.request.target)), status);
+}
+
+HttpResponse dispatch_request(ApiCall& call) {
+  const HttpRequest& request = call.request;
+  check_encryption(call.node, request);
   std::string path = request.target.path;
   const bool is_protected = path.starts_with(kProtectedPrefix);
-  if (is_protected) check_token(node, request.authorization);
-  ApiCall call{node, request, request.target.query};
+  if (is_protected) call.token = authenticate_request(call.node, request.authorization);
   if (path.starts_with(kTransferPrefix)) {
     const std::size_t id_index = kTransferPrefix.size();
     call.id_text = path.substr(id_index, path.find('/', id_index) - id_index);
@@ -72,7 +101,10 @@ HttpResponse dispatch_request(NodeRuntime& node, const HttpRequest& request) {
   }
   for (const Route& route : kRoutes) {
     if (route.method != request.method || route.path != path) continue;
-    if (is_protected) check_parameter_names(call.query, route.parameter_names);
+    if (is_protected) {
+      check_parameter_names(call.query, route.parameter_names);
+      authorize_request(call, route.path);
+    }
     return route.handler(call);
   }
   throw Error(ErrorCode::kNotFound, "the API has no operation {} {}", request.method, request.target.path);
@@ -81,11 +113,17 @@ HttpResponse dispatch_request(NodeRuntime& node, const HttpRequest& request) {
 }  // namespace
 
 HttpResponse route_request(NodeRuntime& node, const HttpRequest& request) {
+  ApiCall call{node, request, request.target.query};
+  HttpResponse response;
   try {
-    return dispatch_request(node, request);
+    response = dispatch_request(call);
+  } catch (const ForbiddenError& error) {
+    response = make_json_response({{"error", error.what()}}, kForbidden);
   } catch (const Error& error) {
-    return make_json_response({{"error", error.what()}}, to_http_status(error.get_code()));
+    response = make_json_response({{"error", error.what()}}, to_http_status(error.get_code()));
   }
+  log_request(call, response.status);
+  return response;
 }
 
 }  // namespace obt

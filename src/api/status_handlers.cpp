@@ -65,6 +65,7 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("counts", describe_state_counts(overview.counts));
   document.add_field("problems", describe_problems(overview.problems, overview.get_node_name));
   if (!call.query.contains("before")) document.add_field("nodes", describe_node_states(overview));
+  call.erase_uncovered_transfers(page.statuses);
   return make_listing_response(std::move(document), "transfers", std::move(page.statuses),
                                [overview = std::move(overview)](const TransferStatus& status) {
                                  return describe_current_transfer(status, overview,
@@ -98,6 +99,7 @@ HttpResponse list_events(const ApiCall& call) {
   });
   std::vector<JsonWriter> entries;
   for (const CatalogEvent& event : events) {
+    if (!call.token.covers_stream(event.status.stream)) continue;
     entries.emplace_back(describe_transfer(event.status, call.get_name_lookup()))
         .add_field("cursor", event.cursor);
   }

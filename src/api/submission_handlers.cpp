@@ -1,4 +1,4 @@
-// Requests that bring data into the system: push, pull and put.
+// Requests that bring data into the system: push and pull.
 #include "api/submission_steps.h"
 #include "content/containers/input_stream.h"
 #include "content/payload/byte_codecs.h"
@@ -47,18 +47,10 @@ HttpResponse make_submission_response(const ApiCall& call, const TransferStatus&
                             status.state == TransferState::kRefused ? kRefusedHttpStatus : 200);
 }
 
-Json describe_shard(const ShardEntry& shard) {
-  return {{"object", shard.object},
-          {"size_bytes", shard.content.size_bytes},
-          {"sha256", format_hex(shard.content.sha256)},
-          {"is_directory", shard.content.is_directory},
-          {"payload_bytes", shard.content.payload_bytes}};
-}
-
 }  // namespace
 
 HttpResponse push_file(const ApiCall& call) {
-  Submission submission = parse_submission(call.query);
+  Submission submission = read_submission(call, call.query, Direction::kPush);
   submission.size_bytes = call.request.body_bytes;
   InputStream body(call.request.read_body);
   submission.is_compressible = has_compressible_start(body, submission.size_bytes.value_or(0));
@@ -72,7 +64,7 @@ HttpResponse push_file(const ApiCall& call) {
 }
 
 HttpResponse pull_shard(const ApiCall& call) {
-  Submission submission = parse_submission(call.query);
+  Submission submission = read_submission(call, call.query, Direction::kPull);
   const NodeId destination = get_pull_destination(call);
   prepare_pull(call, submission);
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
@@ -81,26 +73,6 @@ HttpResponse pull_shard(const ApiCall& call) {
   });
   check_pull_reply(status, submission, destination);
   return make_submission_response(call, status);
-}
-
-HttpResponse put_shard(const ApiCall& call) {
-  const std::string object = get_required_parameter(call.query, "name");
-  validate_object_name(object);
-  if (object.starts_with(kRestorePrefix))
-    throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
-                object, kRestorePrefix);
-  const Content content =
-      call.node.get_archive().put_shard({object, get_boolean_parameter(call.query, "directory"),
-                                         call.request.read_body, count_encoder_threads()});
-  return make_json_response(describe_shard({object, content}));
-}
-
-HttpResponse show_shards(const ApiCall& call) {
-  Json shards = Json::array();
-  for (const ShardEntry& shard :
-       list_shards(*call.node.get_archive().get_object_store(), get_parameter(call.query, "prefix")))
-    shards.push_back(describe_shard(shard));
-  return make_json_response({{"shards", std::move(shards)}});
 }
 
 }  // namespace obt

@@ -1,5 +1,6 @@
 #include "api/submission_steps.h"
 
+#include "api/authorization.h"
 #include "transfer/command_log.h"
 
 namespace obt {
@@ -94,6 +95,15 @@ void prepare_pull(const ApiCall& call, Submission& submission) {
   if (path ? is_gateway && is_unknown_push(call, *path)
            : !is_gateway || !call.node.get_archive().find_shard(submission.name))
     throw Error(ErrorCode::kNotFound, "{}", explain_unknown_push(submission.name));
+}
+
+Submission read_submission(const ApiCall& call, const QueryParameters& parameters, Direction direction) {
+  Submission submission = parse_submission(parameters);
+  authorize_submission(call.token, direction, submission);
+  if (direction == Direction::kPull && submission.keep_latest > 0)
+    throw Error(ErrorCode::kInvalidArgument, "keep_latest applies only to pushes");
+  submission.token_name = call.token.name;
+  return submission;
 }
 
 PushStart begin_push(const ApiCall& call, const Submission& submission) {

@@ -6,6 +6,8 @@
 
 namespace obt {
 
+// Parses `parameters`, and checks them against the token's stream prefixes.
+Submission read_submission(const ApiCall& call, const QueryParameters& parameters, Direction direction);
 PushStart begin_push(const ApiCall& call, const Submission& submission);
 void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content);

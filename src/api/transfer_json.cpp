@@ -1,5 +1,7 @@
 #include "api/transfer_json.h"
 
+#include "security/api_tokens.h"
+
 namespace obt {
 namespace {
 
@@ -60,6 +62,9 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   transfer.add_field("deadline_status",
                      kDeadlineStatusNames.at(static_cast<std::size_t>(status.deadline_status)));
   transfer.add_field("submit_time", get_creation_time(status.id));
+  transfer.add_field("submitted_by", status.submitted_by.empty() ? kNodeTokenName : status.submitted_by);
+  if (status.state == TransferState::kAbandoned && !status.abandoned_by.empty())
+    transfer.add_field("abandoned_by", status.abandoned_by);
   if (is_final(status.state)) {
     transfer.add_field("final_time", status.final_time);
   } else {

@@ -2,6 +2,7 @@
 #include "archive/archive_identity.h"
 #include "cli/commands.h"
 #include "cli/file_selector.h"
+#include "cli/shard_commands.h"
 #include "cli/standard_output.h"
 #include "cli/text_format.h"
 #include "config/text_file.h"
@@ -31,6 +32,10 @@ std::string format_deletions(const char* verb, const Json& files) {
 }
 
 ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
+  if (std::ranges::any_of(options.selectors, [&](const std::string& selector) {
+        return parse_shard_selector(session, selector).has_value();
+      }))
+    return remove_shards(session, options.selectors);
   std::vector<std::string> ids;  // All are resolved first, because a deletion changes `latest`.
   for (const std::string& selector : options.selectors) {
     if (!is_transfer_id(selector) && !parse_selector(session, selector).contains("sequence")) {
@@ -47,6 +52,9 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
 }
 
 ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
+  if (const auto prefix = parse_shard_selector(session, options.selector);
+      prefix && !options.selects_vanished)
+    return prune_shards(session, *prefix, options.parameters, options.is_dry_run);
   QueryParameters query = parse_selector(session, options.selector, options.parameters);
   if (query.contains("sequence"))
     throw UsageError(fmt::format("selector '{}' names one file; `obt rm` deletes it", options.selector));
@@ -146,8 +154,8 @@ std::string format_store(const GlobalOptions& options) {
 }
 
 void register_archive_commands(Command root) {
-  register_rm(root.add_subcommand("rm", "Delete visible files"));
-  register_prune(root.add_subcommand("prune", "Delete old visible files by count and age"));
+  register_rm(root.add_subcommand("rm", "Delete visible files or shards"));
+  register_prune(root.add_subcommand("prune", "Delete old visible files or shards by count and age"));
   Command archive = root.add_subcommand("archive", "Administer the archive's store");
   register_format(
       archive.add_subcommand("format", "Give the store an identity, and write it to the cluster file"));

@@ -15,6 +15,7 @@ Json pull_data_set(ClientSession& session, const Submission& submission, const J
 // In the order of their names, with numbers compared by value.
 Json list_shards(ClientSession& session, const std::string& prefix);
 
-void register_shards_command(Command root);
+bool has_shard_content(const Path& path,
+                       const Json& shard);  // Whether `path` is a file with its size and hash.
 
 }  // namespace obt

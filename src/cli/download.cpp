@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/standard_output.h"
+#include "cli/text_format.h"
 #include "content/tar_unpacker.h"
 #include "core/parallel_jobs.h"
 #include "manifest/hash_chain.h"
@@ -74,7 +75,7 @@ class Download {
     std::optional<MonotonicTime> deadline;
     while (offset_ == 0 || offset_ < transfer_["size_bytes"]) {
       try {
-        return client_.download_content(transfer_["id"], offset_, [&](ByteView bytes) {
+        return client_.download_content(transfer_, offset_, [&](ByteView bytes) {
           sink(bytes);
           skip_bytes(bytes);
           deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
@@ -92,7 +93,7 @@ class Download {
   void check_digest() const {
     if (is_intact()) return;
     throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
-                transfer_.value("path", transfer_["name"].get<std::string>()),
+                transfer_.value("path", transfer_.value("name", transfer_.value("object", ""))),
                 format_hex(hasher_.get_digest()), transfer_["sha256"].get<std::string>());
   }
 
@@ -180,10 +181,32 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   file_system.sync_directory(directory);
 }
 
-void download_to_standard_output(ApiClient& client, const Json& transfer) {
-  Download download(client, transfer);
-  download.fetch_remainder(write_standard_output, [] { return false; });
-  download.check_digest();
+void check_destination(const Path& destination, const Json& file, bool should_replace) {
+  if (!std::filesystem::exists(destination)) return;
+  const bool can_replace = file["is_directory"] != true && !std::filesystem::is_directory(destination);
+  if (can_replace && should_replace) return;
+  throw Error(ErrorCode::kAlreadyExists, "{} exists: choose another destination, or {}", destination.string(),
+              can_replace ? "replace it with --force" : "delete it first");
+}
+
+ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
+                      bool should_replace) {
+  if (target == "-") {
+    Download download(session.client, file);
+    download.fetch_remainder(write_standard_output, [] { return false; });
+    download.check_digest();
+    return ExitStatus::kSuccess;
+  }
+  validate_file_name(name);
+  const bool is_parent = !target.has_filename() || std::filesystem::is_directory(target);
+  const Path destination = is_parent ? target / name : target;
+  check_destination(destination, file, should_replace);
+  download_to_path(session.client, file, destination,
+                   should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
+  file["destination"] = destination;
+  session.print_result(file,
+                       format_table({{destination, format_bytes(file["size_bytes"]), "sha256 verified"}}));
+  return ExitStatus::kSuccess;
 }
 
 }  // namespace obt

@@ -1,14 +1,18 @@
-// Fetches a visible file and checks it against its manifest's SHA-256.
+// Fetches a visible file or a shard, and checks it against its SHA-256.
 #pragma once
 
-#include "api/client.h"
+#include "cli/client_session.h"
 
 namespace obt {
 
 // `destination` appears only complete and verified. A directory is unpacked, and is never replaced.
 void download_to_path(ApiClient& client, const Json& transfer, const Path& destination,
                       RenameMode rename_mode);
-// Writes a directory as its tar archive. Throws after the last byte if the hash differs.
-void download_to_standard_output(ApiClient& client, const Json& transfer);
+// Throws kAlreadyExists unless download_to_path() may write `destination`.
+void check_destination(const Path& destination, const Json& file, bool should_replace);
+// `obt get` for one file. `target` is its new path, a directory that receives it as `name`, or "-". Standard
+// output gets a directory as its tar archive, and the call throws after the last byte if the hash differs.
+ExitStatus fetch_file(ClientSession& session, Json file, const std::string& name, const Path& target,
+                      bool should_replace);
 
 }  // namespace obt

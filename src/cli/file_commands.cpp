@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/download.h"
 #include "cli/file_selector.h"
+#include "cli/shard_commands.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
 #include "core/parallel_jobs.h"
@@ -44,6 +45,8 @@ Json select_files(ClientSession& session, const FileOptions& options, std::uint6
 }
 
 ExitStatus run_ls(ClientSession& session, const FileOptions& options) {
+  if (const auto prefix = parse_shard_selector(session, options.selector))
+    return print_shards(session, *prefix, options.filters.at("state") == "deleted");
   if (session.use_json && !is_transfer_id(options.selector)) {
     QueryParameters query = parse_selector(session, options.selector, options.filters);
     if (options.limit) query["limit"] = std::to_string(*options.limit);
@@ -70,32 +73,12 @@ Json select_download(ClientSession& session, const FileOptions& options) {
   return transfer;
 }
 
-void check_destination(const Path& destination, const Json& file, bool should_replace) {
-  if (!std::filesystem::exists(destination)) return;
-  const bool can_replace = file["is_directory"] != true && !std::filesystem::is_directory(destination);
-  if (can_replace && should_replace) return;
-  throw Error(ErrorCode::kAlreadyExists, "{} exists: choose another destination, or {}", destination.string(),
-              can_replace ? "replace it with --force" : "delete it first");
-}
-
 ExitStatus run_get(ClientSession& session, const FileOptions& options) {
-  Json file = select_download(session, options);
-  if (options.destination == "-") {
-    download_to_standard_output(session.client, file);
-    return ExitStatus::kSuccess;
-  }
-  const std::string name = Path(get_file_name(file)).filename();
-  validate_file_name(name);
-  const bool is_parent =
-      !options.destination.has_filename() || std::filesystem::is_directory(options.destination);
-  const Path destination = is_parent ? options.destination / name : options.destination;
-  check_destination(destination, file, options.should_replace);
-  download_to_path(session.client, file, destination,
-                   options.should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
-  file["destination"] = destination;
-  session.print_result(file,
-                       format_table({{destination, format_bytes(file["size_bytes"]), "sha256 verified"}}));
-  return ExitStatus::kSuccess;
+  if (const auto name = parse_shard_selector(session, options.selector))
+    return fetch_shards(session, *name, options.destination, options.should_replace);
+  const Json file = select_download(session, options);
+  return fetch_file(session, file, Path(get_file_name(file)).filename(), options.destination,
+                    options.should_replace);
 }
 
 // Returns null for a file that was deleted after it was listed.

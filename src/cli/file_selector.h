@@ -8,7 +8,7 @@ namespace obt {
 inline constexpr const char* kSelectorHelp =
     "A selector is a transfer id, a path that `obt ls` or `obt status` printed, or its leading components:\n"
     "NODE/STREAM/SEQUENCE/NAME on an archive node, STREAM/SEQUENCE/NAME on an orbital node.\n"
-    "SEQUENCE may be `latest`.\n";
+    "SEQUENCE may be `latest`. For ls, get, rm and prune, shards/NAME and shards/PREFIX/ select shards.\n";
 
 bool is_transfer_id(std::string_view text);
 // Returns `filters` with the selector's components as parameters of /v1/files.

@@ -3,6 +3,7 @@
 
 #include "api/router.h"
 #include "cli/commands.h"
+#include "cli/rotation_check.h"
 #include "cli/standard_output.h"
 #include "platform/logging.h"
 #include "platform/process_settings.h"
@@ -14,6 +15,7 @@ namespace {
 struct KeygenOptions {
   bool should_rotate = false;
   bool should_retire = false;
+  bool is_forced = false;
 };
 
 struct ServeOptions {
@@ -40,13 +42,16 @@ Json generate_keys(const GlobalOptions& global_options, const ClusterConfig& clu
 Json update_keys(const GlobalOptions& global_options, const KeygenOptions& options) {
   const ClusterConfig cluster = global_options.load_cluster();
   constexpr std::string_view kDistribute = "Copy each node's key directory to it and send it SIGHUP.";
+  const auto check_distribution = [&](KeyState state) {
+    if (!options.is_forced) check_distributed_keys(cluster, state);
+  };
   if (options.should_retire) {
-    return {
-        {"step", "retired"},
-        {"message", fmt::format("Retired {} previous keys. {}", retire_previous_keys(cluster), kDistribute)}};
+    return {{"step", "retired"},
+            {"message", fmt::format("Retired {} previous keys. {}",
+                                    retire_previous_keys(cluster, check_distribution), kDistribute)}};
   }
   if (!options.should_rotate) return generate_keys(global_options, cluster);
-  if (rotate_keys(cluster) == RotationStep::kStaged) {
+  if (rotate_keys(cluster, check_distribution) == RotationStep::kStaged) {
     return {
         {"step", "staged"},
         {"message", fmt::format("Staged new keys. {} Then run `obt keygen --rotate` again.", kDistribute)}};
@@ -69,7 +74,7 @@ ExitStatus run_serve(const GlobalOptions& global_options, const ServeOptions& op
                    {global_options.cluster_path, options.trace_path, options.clock_offset_path,
                     options.sync_delay_seconds});
   const NodeConfig& self = node.get_self();
-  HttpServer server(node.get_loop(), self.api,
+  HttpServer server(node.get_loop(), self.api, std::bind_front(&NodeRuntime::get_tls_context, &node),
                     [&](const HttpRequest& request) { return route_request(node, request); });
   spdlog::info("event=started role={} listen={} api={}", to_string(self.role), self.listen, self.api);
   node.get_loop().run_until_stopped();
@@ -82,6 +87,9 @@ void register_keygen(Command command) {
   command.add_flag("--rotate", &options->should_rotate,
                    "Take the next step of a key rotation: stage, then activate");
   command.add_flag("--retire", &options->should_retire, "End a rotation: stop accepting the previous keys");
+  command.add_flag(
+      "--force", &options->is_forced,
+      "Take the step although some nodes have not confirmed the previous one; this may lock them out");
   command.set_footer("Existing keys are kept. A node needs only KEY_DIRECTORY/NAME/.");
   command.set_action([options](const GlobalOptions& global_options) {
     if (options->should_rotate && options->should_retire) throw UsageError("--rotate excludes --retire");
@@ -107,8 +115,9 @@ void register_serve(Command command) {
                   "For the lab: lengthens each sync of the disk")
       .set_value_name("SECONDS");
   command.set_footer(
-      "Logs JSON lines to standard error. SIGTERM stops the node. SIGHUP reloads the keys, the API token, "
+      "Logs JSON lines to standard error. SIGTERM stops the node. SIGHUP reloads the keys, the API token "
       "and\n"
+      "certificate, and "
       "added nodes and changed addresses in cluster.toml.\n"
       "Example: obt serve --cluster cluster.toml --node sat-01");
   command.set_action(
@@ -118,7 +127,8 @@ void register_serve(Command command) {
 }  // namespace
 
 void register_node_commands(Command root) {
-  register_keygen(root.add_subcommand("keygen", "Create the missing keys and API tokens of the cluster"));
+  register_keygen(
+      root.add_subcommand("keygen", "Create the missing keys, API tokens and certificates of the cluster"));
   register_serve(root.add_subcommand("serve", "Run one node in the foreground"));
 }
 

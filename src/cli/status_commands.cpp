@@ -124,9 +124,11 @@ ExitStatus run_wait(ClientSession& session, const WaitOptions& options) {
 }
 
 std::string format_event(const Json& event) {
-  return format_table({{event["cursor"].dump(), event["final_time"].is_null() ? "-" : event["final_time"],
-                        event["state"], event["id"], event["node"], event["direction"], event["stream"],
-                        event["name"], event.value("path", event["reason"])}});
+  return format_table(
+      {{event["cursor"].dump(), event["final_time"].is_null() ? "-" : event["final_time"], event["state"],
+        event["id"], event["node"], event["direction"], event["stream"], event["name"],
+        "token=" + event.value("abandoned_by", event.value("submitted_by", "-")),
+        event.value("path", event["reason"])}});
 }
 
 // Prints the next page of events and returns its cursor.

@@ -32,8 +32,16 @@ void SubmissionOptions::add_options(Command command) {
   command.add_option("--priority", &priority, "A higher priority is sent first").show_default();
 }
 
+void SubmissionOptions::add_push_options(Command command) {
+  command
+      .add_option("--keep-latest", &keep_latest,
+                  "Abandon the stream's pushes that have not started, except the newest N, this one included")
+      .set_value_name("N")
+      .set_range(1, 1'000'000);
+}
+
 Submission SubmissionOptions::create_submission() const {
-  Submission submission{.stream = stream, .priority = priority};
+  Submission submission{.stream = stream, .priority = priority, .keep_latest = keep_latest};
   submission.if_infeasible = parse_enum<InfeasiblePolicy, kInfeasiblePolicyNames>(if_infeasible);
   if (!deadline.empty()) submission.deadline = parse_option("--deadline", deadline, parse_deadline);
   return submission;

@@ -11,8 +11,10 @@ struct SubmissionOptions {
   std::string deadline;
   std::string if_infeasible = "queue";
   std::int32_t priority = 0;
+  std::uint32_t keep_latest = 0;
 
   void add_options(Command command);
+  void add_push_options(Command command);
   Submission create_submission() const;  // A relative deadline counts from this call.
 };
 

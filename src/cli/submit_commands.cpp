@@ -3,6 +3,8 @@
 
 #include "cli/commands.h"
 #include "cli/data_sets.h"
+#include "cli/shard_commands.h"
+#include "cli/shard_progress.h"
 #include "cli/submission_options.h"
 #include "cli/text_format.h"
 #include "cli/transfer_text.h"
@@ -51,10 +53,11 @@ struct SubmitOptions {
 
 // Replaces `transfer` with its state after the wait, if there is one.
 ExitStatus finish_submission(ClientSession& session, Json& transfer,
-                             std::optional<MonotonicTime> wait_deadline) {
+                             std::optional<MonotonicTime> wait_deadline, bool shows_progress = true) {
   const ExitStatus status = get_exit_status(transfer, ExitStatus::kSuccess);
   if (!wait_deadline || status != ExitStatus::kSuccess) return status;
-  if (Json outcome = wait_for_transfer(session, transfer["id"], *wait_deadline); !outcome.is_null()) {
+  if (Json outcome = wait_for_transfer(session, transfer["id"], *wait_deadline, shows_progress);
+      !outcome.is_null()) {
     transfer = std::move(outcome);
   }
   return get_exit_status(transfer, ExitStatus::kTimeout);
@@ -116,10 +119,13 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
   }
   ExitStatus status = ExitStatus::kSuccess;
   std::set<std::string> blocked_nodes;  // A failed pull blocks the later ones of its stream.
+  std::optional<ShardProgress> progress;
+  if (wait_deadline && shards.is_array()) progress.emplace("Finished", transfers.size());
   for (Json& transfer : transfers) {
     const bool is_blocked = blocked_nodes.contains(transfer["node"]);
-    status =
-        std::max(status, finish_submission(session, transfer, is_blocked ? std::nullopt : wait_deadline));
+    status = std::max(
+        status, finish_submission(session, transfer, is_blocked ? std::nullopt : wait_deadline, !progress));
+    if (progress && is_final_or_failed(transfer)) progress->add_shards(1);
     if (transfer["state"] == "failed") blocked_nodes.insert(transfer["node"]);
   }
   session.print_result({{"transfers", transfers}},
@@ -170,6 +176,7 @@ void register_push(Command command) {
   SubmitOptions& options = set_client_action(command, run_push);
   command.add_option("path", &options.path, "A file, a directory, or - for standard input").set_required();
   options.add_options(command);
+  options.common.add_push_options(command);
   command.add_option("--name", &options.name,
                      "The name in the archive; by default the path's last component");
   command.set_footer(

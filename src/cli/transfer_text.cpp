@@ -101,6 +101,8 @@ std::string format_transfer_details(const Json& transfer, const std::string& nod
     rows.push_back({"deadline", describe_time(transfer["deadline"], now) + ": " +
                                     transfer["deadline_status"].get<std::string>()});
   }
+  if (transfer.contains("submitted_by")) rows.push_back({"submitted by", transfer["submitted_by"]});
+  if (transfer.contains("abandoned_by")) rows.push_back({"abandoned by", transfer["abandoned_by"]});
   rows.push_back({"state", describe_state(transfer)});
   if (transfer["state"] == "failed") {
     // The reply to a submission lacks the command, and comes from a node that can abandon the transfer.

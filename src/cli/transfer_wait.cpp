@@ -20,6 +20,7 @@ MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
 
 class ProgressBar {
  public:
+  explicit ProgressBar(bool is_requested) : is_enabled_(is_requested && isatty(STDERR_FILENO) != 0) {}
   ~ProgressBar() { draw_line(""); }
 
   bool is_enabled() const { return is_enabled_; }
@@ -32,7 +33,7 @@ class ProgressBar {
   }
 
  private:
-  bool is_enabled_ = isatty(STDERR_FILENO) != 0;
+  const bool is_enabled_;
 };
 
 }  // namespace
@@ -55,8 +56,9 @@ ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status) {
                                                                            : pending_status;
 }
 
-Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline) {
-  const ProgressBar progress_bar;
+Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline,
+                       bool shows_progress) {
+  const ProgressBar progress_bar(shows_progress);
   const Duration poll_timeout = progress_bar.is_enabled() ? kProgressInterval : kLongPollTimeout;
   session.client.set_cancellation_check([deadline] { return get_time() - kFinalResponseTimeout > deadline; });
   Json transfer;

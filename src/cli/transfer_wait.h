@@ -10,7 +10,8 @@ MonotonicTime parse_wait_deadline(const std::string& timeout);
 
 // Returns the transfer once it is final or failed, or at `deadline`. Keeps waiting while the node restarts.
 // An archive node may not have heard of the transfer yet; then the result at the deadline is null.
-Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline);
+Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline,
+                       bool shows_progress = true);
 
 bool is_final_or_failed(const Json& transfer);  // `transfer` may be null.
 

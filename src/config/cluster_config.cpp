@@ -1,5 +1,7 @@
 #include "config/cluster_config.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
@@ -122,6 +124,35 @@ HostPort parse_host_port(std::string_view text) {
     throw Error(ErrorCode::kInvalidArgument, "'{}' is not HOST:PORT with a port of 1 to 65535", text);
   }
   return {std::string(host), port};
+}
+
+ApiUrl parse_api_url(std::string_view text) {
+  ApiUrl url{.address = std::string(text)};
+  if (const std::size_t index = text.find("://"); index != text.npos) {
+    url.scheme = to_lower_case(text.substr(0, index));
+    const std::string_view remainder = text.substr(index + 3);
+    if ((url.scheme != "http" && url.scheme != "https") || remainder.find_first_of("@?#, ") != text.npos)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "'{}' is not https://HOST[:PORT][/PATH] or the same with http://", text);
+    url.address = remainder.substr(0, remainder.find('/'));
+    url.path = remainder.substr(url.address.size());
+    url.path.erase(url.path.find_last_not_of('/') + 1);
+    if (url.address.ends_with(']') || url.address.find(':') == text.npos)
+      url.address += url.scheme == "http" ? ":80" : ":443";
+  }
+  parse_host_port(url.address);
+  return url;
+}
+
+bool NodeConfig::serves_tls() const {
+  if (!api_scheme.empty() || api.empty()) return api_scheme == "https";
+  const std::string host = to_lower_case(parse_host_port(api).host);
+  if (in_addr address{}; inet_pton(AF_INET, host.c_str(), &address) == 1) return !host.starts_with("127.");
+  return host != "localhost" && host != "::1";
+}
+
+std::string NodeConfig::get_api_url() const {
+  return api_url.empty() ? (serves_tls() ? "https://" : "http://") + api : api_url;
 }
 
 void validate_node_name(std::string_view name) {

@@ -26,6 +26,11 @@ struct NodeConfig {
   std::string ground_address;  // Where ground peers reach this node. Empty: `listen`.
   TransmitPolicy transmit = TransmitPolicy::kAlways;
   bool uses_compression = true;  // Of an orbital node's pushes.
+  std::string api_scheme;        // "http", "https", or empty if `api` was written without one.
+  std::string api_url;           // Where clients reach the API, such as a reverse proxy. Empty: at `api`.
+
+  bool serves_tls() const;          // By default, unless `api` is a loopback address.
+  std::string get_api_url() const;  // Without a trailing slash.
 };
 
 struct LinkConfig {
@@ -70,6 +75,12 @@ struct HostPort {
   std::uint16_t port = 0;
 };
 
+struct ApiUrl {
+  std::string scheme;   // In lower case. Empty for plain HOST:PORT.
+  std::string address;  // HOST:PORT
+  std::string path;     // Without a trailing slash.
+};
+
 std::string_view to_string(Role role);
 std::string_view to_string(LinkProtocol protocol);
 std::string_view to_string(TransmitPolicy policy);
@@ -81,6 +92,7 @@ LinkProtocol parse_ground_protocol(std::string_view text);
 TransmitPolicy parse_transmit_policy(std::string_view text);
 std::size_t parse_mtu(std::string_view text);
 HostPort parse_host_port(std::string_view text);
+ApiUrl parse_api_url(std::string_view text);
 void validate_node_name(std::string_view name);
 
 // Makes every path absolute. Throws kInvalidArgument with the file, line and cause.

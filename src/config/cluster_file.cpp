@@ -16,6 +16,11 @@ std::string parse_address(const std::string& text) {
   return text;
 }
 
+std::string normalize_api_url(const std::string& text) {
+  const ApiUrl url = parse_api_url(text.find("://") == text.npos ? "https://" + text : text);
+  return url.scheme + "://" + url.address + url.path;
+}
+
 NodeId parse_node_id(std::string_view text) {
   constexpr NodeId kMaximumId = std::numeric_limits<NodeId>::max();
   const double id = parse_number(text);
@@ -95,8 +100,8 @@ class ClusterReader {
 
   void read_node(const toml::table& table) {
     const TomlSection section(
-        table, {"name", "id", "role", "listen", "api", "data_directory", "storage_bytes", "backhaul_mbps",
-                "space_address", "ground_address", "transmit", "compression"});
+        table, {"name", "id", "role", "listen", "api", "api_url", "data_directory", "storage_bytes",
+                "backhaul_mbps", "space_address", "ground_address", "transmit", "compression"});
     NodeConfig node;
     node.name = section.parse_required("name", [](const std::string& name) {
       validate_node_name(name);
@@ -105,7 +110,11 @@ class ClusterReader {
     node.id = section.parse_required("id", parse_node_id);
     node.role = section.parse_required("role", parse_role);
     node.listen = section.parse_required("listen", parse_address);
-    node.api = section.parse_required("api", parse_address);
+    const ApiUrl api = section.parse_required("api", parse_api_url);
+    if (!api.path.empty()) throw section.create_error("api", "has a path, which only `api_url` may have");
+    node.api = api.address;
+    node.api_scheme = api.scheme;
+    node.api_url = section.parse_optional("api_url", normalize_api_url).value_or("");
     node.data_directory = read_path(section, "data_directory", "data/" + node.name);
     node.storage_bytes = section.parse_optional("storage_bytes", parse_byte_size);
     node.backhaul = section.parse_optional("backhaul_mbps", parse_mbps);
@@ -166,12 +175,14 @@ std::string format_string_key(std::string_view key, std::string_view value) {
 }
 
 std::string format_node(const NodeConfig& node) {
-  std::string text = "\n[[nodes]]\n" + format_string_key("name", node.name) +
-                     fmt::format("id = {}\n", node.id) + format_string_key("role", to_string(node.role)) +
-                     format_string_key("listen", node.listen) + format_string_key("api", node.api) +
-                     format_string_key("data_directory", node.data_directory.string()) +
-                     format_string_key("space_address", node.space_address) +
-                     format_string_key("ground_address", node.ground_address);
+  std::string text =
+      "\n[[nodes]]\n" + format_string_key("name", node.name) + fmt::format("id = {}\n", node.id) +
+      format_string_key("role", to_string(node.role)) + format_string_key("listen", node.listen) +
+      format_string_key("api", node.api_scheme.empty() ? node.api : node.api_scheme + "://" + node.api) +
+      format_string_key("api_url", node.api_url) +
+      format_string_key("data_directory", node.data_directory.string()) +
+      format_string_key("space_address", node.space_address) +
+      format_string_key("ground_address", node.ground_address);
   if (node.transmit != TransmitPolicy::kAlways)
     text += format_string_key("transmit", to_string(node.transmit));
   if (node.storage_bytes) text += fmt::format("storage_bytes = {}\n", *node.storage_bytes);

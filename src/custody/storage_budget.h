@@ -21,6 +21,7 @@ class StorageBudget {
   StorageBudget(NodeContext& context, Ledger& ledger);
 
   std::uint64_t get_capacity_bytes() const;  // The lesser of storage_bytes and what the disk allows.
+  std::uint64_t get_disk_capacity_bytes() const;
   std::uint64_t get_used_bytes() const;
   std::uint64_t get_free_bytes() const;
   std::uint64_t get_evictable_bytes() const {
@@ -48,7 +49,6 @@ class StorageBudget {
     return direction == Direction::kPull ? evictable_pulls_ : evictable_pushes_;
   }
   bool evict_ranges(std::uint64_t size_bytes);
-  std::uint64_t get_disk_capacity_bytes() const;
 
   NodeContext& context_;
   Ledger& ledger_;

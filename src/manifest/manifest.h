@@ -91,6 +91,9 @@ struct Manifest {
   std::optional<BaseFile> offered_base;  // Of a pull's request: the reply may be a delta against this file.
   std::uint32_t prefix_bytes = 0;        // See remove_object_prefix().
   bool is_unknown_push = false;          // Of a restore's reply: no push has had that path, or may get it.
+  std::string submitted_by;              // The name of an API token. Empty for the node's own.
+  std::string abandoned_by;              // The name of an API token. Empty if unknown.
+  bool is_superseded = false;            // It was abandoned by a later push with keep_latest.
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
@@ -101,7 +104,8 @@ struct Manifest {
   bool operator==(const Manifest&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
-             position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push)
+             position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
+             submitted_by, abandoned_by, is_superseded)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

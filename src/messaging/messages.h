@@ -175,8 +175,9 @@ struct FinalNotice {
   std::uint64_t sequence = 0;
   WallTime time;
   std::optional<Receipt> receipt;  // From a gateway: of the log that has the outcome, at or after its record.
+  std::string abandoned_by;
 
-  OBT_FIELDS(id, orbital_node, state, sequence, time, receipt)
+  OBT_FIELDS(id, orbital_node, state, sequence, time, receipt, abandoned_by)
 };
 
 struct ManifestList {

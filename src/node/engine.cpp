@@ -93,21 +93,21 @@ class NodeEngine final : public Engine {
     get_endpoint("pull").submit_pull(orbital_node, submission, std::move(callback),
                                      std::move(error_callback));
   }
-  void abandon_transfer(const TransferId& id, StatusCallback callback,
+  void abandon_transfer(const Abandonment& request, StatusCallback callback,
                         ErrorCallback error_callback) override {
-    get_endpoint("abandon").abandon_transfer(id, std::move(callback), std::move(error_callback));
+    get_endpoint("abandon").abandon_transfer(request, std::move(callback), std::move(error_callback));
   }
-  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+  void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override {
-    const std::optional<TransferStatus> status = catalog_.find_status(id);
+    const std::optional<TransferStatus> status = catalog_.find_status(request.id);
     if (status && !is_final(status->state) && status->direction == Direction::kPush && !status->position) {
       throw Error(
           ErrorCode::kInvalidArgument,
           "the position of push {} is not known, because its manifest has not arrived or is from release "
           "0.2.0; abandon its predecessors by their ids",
-          to_string(id));
+          to_string(request.id));
     }
-    get_endpoint("abandon").abandon_predecessors(id, std::move(callback), std::move(error_callback));
+    get_endpoint("abandon").abandon_predecessors(request, std::move(callback), std::move(error_callback));
   }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));

@@ -65,10 +65,10 @@ class Engine {
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                            ErrorCallback error_callback) = 0;
   // The status is final if this node can decide alone; otherwise its reason says that the request is pending.
-  virtual void abandon_transfer(const TransferId& id, StatusCallback callback,
+  virtual void abandon_transfer(const Abandonment& request, StatusCallback callback,
                                 ErrorCallback error_callback) = 0;
   // Abandons whatever is not final before the transfer in its stream. The transfer itself continues.
-  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback,
+  virtual void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                                     ErrorCallback error_callback) = 0;
   // Archive nodes only. Completes with the error of the object store, if any.
   virtual void decommission_node(NodeId node, EventLoop::Completion completion) = 0;

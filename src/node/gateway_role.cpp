@@ -136,15 +136,18 @@ void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission,
                                std::move(error_callback));
 }
 
-void GatewayRole::abandon_transfer(const TransferId& id, StatusCallback callback,
+void GatewayRole::abandon_transfer(const Abandonment& request, StatusCallback callback,
                                    ErrorCallback error_callback) {
-  executor_.submit_command({CommandType::kAbandon, id}, std::move(callback), std::move(error_callback));
+  executor_.submit_command(
+      {.type = CommandType::kAbandon, .id = request.id, .token_name = request.token_name},
+      std::move(callback), std::move(error_callback));
 }
 
-void GatewayRole::abandon_predecessors(const TransferId& id, StatusCallback callback,
+void GatewayRole::abandon_predecessors(const Abandonment& request, StatusCallback callback,
                                        ErrorCallback error_callback) {
-  executor_.submit_command({CommandType::kAbandonPredecessors, id}, std::move(callback),
-                           std::move(error_callback));
+  executor_.submit_command(
+      {.type = CommandType::kAbandonPredecessors, .id = request.id, .token_name = request.token_name},
+      std::move(callback), std::move(error_callback));
 }
 
 void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,

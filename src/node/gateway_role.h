@@ -26,8 +26,9 @@ class GatewayRole final : public TransferEndpoint {
 
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                    ErrorCallback error_callback) override;
-  void abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback error_callback) override;
-  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+  void abandon_transfer(const Abandonment& request, StatusCallback callback,
+                        ErrorCallback error_callback) override;
+  void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override;
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));

@@ -42,9 +42,9 @@ class TransferEndpoint : public NodeRole {
  public:
   virtual void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                            ErrorCallback error_callback) = 0;
-  virtual void abandon_transfer(const TransferId& id, StatusCallback callback,
+  virtual void abandon_transfer(const Abandonment& request, StatusCallback callback,
                                 ErrorCallback error_callback) = 0;
-  virtual void abandon_predecessors(const TransferId& id, StatusCallback callback,
+  virtual void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                                     ErrorCallback error_callback) = 0;
   virtual void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                             ErrorCallback error_callback) = 0;

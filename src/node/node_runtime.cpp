@@ -63,7 +63,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
       signals_({SIGTERM, SIGINT, SIGHUP}),
       directory_lock_(lock_data_directory(file_system_, self_)),
       cluster_(std::move(cluster)),
-      api_token_(load_api_token(cluster_, self_)),
+      credentials_(load_api_credentials(cluster_, self_)),
       keys_(load_keys_and_removed_nodes(file_system_, cluster_, self_)),
       trace_(options_.trace_path.empty() ? nullptr : std::make_unique<TraceFileWriter>(options_.trace_path)),
       link_threads_(cluster_, self, loop_, [this] {
@@ -121,10 +121,18 @@ std::shared_ptr<ObjectStore> NodeRuntime::open_file_store() {
   return create_directory_store({self_.data_directory, self_.name}, file_system_, random_);
 }
 
-bool NodeRuntime::is_valid_token(std::string_view token) const {
+std::optional<ApiToken> NodeRuntime::find_token(std::string_view secret) const {
   const std::lock_guard lock(configuration_mutex_);
-  return token.size() == api_token_.size() &&
-         sodium_memcmp(token.data(), api_token_.data(), token.size()) == 0;
+  const std::string& node_token = credentials_.node_token;
+  if (secret.size() == node_token.size() &&
+      sodium_memcmp(secret.data(), node_token.data(), secret.size()) == 0)
+    return ApiToken{kNodeTokenName, TokenRole::kAdmin};
+  return tokens_.find_token(secret);
+}
+
+std::shared_ptr<SSL_CTX> NodeRuntime::get_tls_context() const {
+  const std::lock_guard lock(configuration_mutex_);
+  return credentials_.tls_context;
 }
 
 void NodeRuntime::run_on_engine(const std::function<void(Engine&)>& operation) {
@@ -156,26 +164,26 @@ void NodeRuntime::load_clock_offset() {
 
 void NodeRuntime::reload_configuration() {
   const auto cluster = std::make_shared<ClusterConfig>();
-  const auto api_token = std::make_shared<std::string>();
+  const auto credentials = std::make_shared<ApiCredentials>();
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, cluster, api_token] {
+      [this, cluster, credentials] {
         *cluster = load_cluster_config(options_.cluster_path);
         KeySet keys = load_keys_and_removed_nodes(file_system_, *cluster, self_);
         read_cluster([&](const ClusterConfig& current) {
           check_nodes_retained(current, *cluster);
           check_transports_retained(current, *cluster, self_.id);
         });
-        *api_token = load_api_token(*cluster, self_);
+        *credentials = load_api_credentials(*cluster, self_);
         keys_.replace_keys(std::move(keys));
       },
-      [this, cluster, api_token](const std::optional<Error>& error) {
+      [this, cluster, credentials](const std::optional<Error>& error) {
         if (error) return spdlog::error("configuration not reloaded: {}", error->what());
-        apply_configuration(std::move(*cluster), std::move(*api_token));
+        apply_configuration(std::move(*cluster), std::move(*credentials));
       });
 }
 
-void NodeRuntime::apply_configuration(ClusterConfig cluster, std::string api_token) {
+void NodeRuntime::apply_configuration(ClusterConfig cluster, ApiCredentials credentials) {
   {
     const std::lock_guard lock(configuration_mutex_);
     // Copy assignment keeps references to the nodes valid unless a node was added.
@@ -183,7 +191,8 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, std::string api_tok
     cluster_.links = std::move(cluster.links);
     cluster_.archive.id = cluster.archive.id;
     cluster_.space_mtu = cluster.space_mtu;
-    api_token_ = std::move(api_token);
+    if (!credentials.tls_context) credentials.tls_context = credentials_.tls_context;
+    credentials_ = std::move(credentials);
   }
   link_threads_.set_cluster(cluster_);
   engine_->handle_cluster_change();

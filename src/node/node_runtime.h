@@ -10,6 +10,8 @@
 #include "platform/signal_descriptor.h"
 #include "platform/system_event_loop.h"
 #include "platform/system_random.h"
+#include "security/api_credentials.h"
+#include "security/api_tokens.h"
 #include "security/key_files.h"
 
 namespace obt {
@@ -40,7 +42,9 @@ class NodeRuntime {
   FileSystem& get_file_system() { return file_system_; }
   Archive& get_archive();                          // Throws unless this is an archive node.
   std::shared_ptr<ObjectStore> open_file_store();  // The archive's store, or the one that holds the inbox.
-  bool is_valid_token(std::string_view token) const;
+  TokenStore& get_token_store() { return tokens_; }
+  std::optional<ApiToken> find_token(std::string_view secret) const;
+  std::shared_ptr<SSL_CTX> get_tls_context() const;
 
   // Returns reader(cluster), with reloads excluded.
   auto read_cluster(const auto& reader) const {
@@ -78,7 +82,7 @@ class NodeRuntime {
   void handle_signal();
   void load_clock_offset();
   void reload_configuration();
-  void apply_configuration(ClusterConfig cluster, std::string api_token);
+  void apply_configuration(ClusterConfig cluster, ApiCredentials credentials);
 
   NodeOptions options_;
   NodeConfig self_;
@@ -87,7 +91,8 @@ class NodeRuntime {
   FileDescriptor directory_lock_;
   mutable std::mutex configuration_mutex_;  // Guards the next two members, which only the loop changes.
   ClusterConfig cluster_;
-  std::string api_token_;
+  ApiCredentials credentials_;
+  TokenStore tokens_{file_system_, self_.data_directory / "api_tokens"};
   NodeKeyRing keys_;
   SystemRandom random_;
   SystemEventLoop loop_;

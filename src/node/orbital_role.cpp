@@ -23,6 +23,11 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     if (entry.direction != Direction::kPush) return;
     downlink_.add_new_push(entry);
     notices_.add_push(entry);
+    stale_pushes_.add_push(entry);
+  });
+  statuses_.attribution_observers.add_observer([this](TransferStatus& status) {
+    if (const CustodyEntry* entry = agent_.ledger.find_entry(status.id))
+      status.abandoned_by = entry->manifest->abandoned_by;
   });
   chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });
   agent_.router.add_handler<FinalNotice>(
@@ -50,9 +55,11 @@ void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission,
   inbox_.submit_pull(submission, callback);
 }
 
-void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback) {
+void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback callback, ErrorCallback) {
+  const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   const bool is_open = entry != nullptr && !entry->is_closed();
+  if (is_open) record_abandoning_token(*entry, request.token_name);
   if (is_open && entry->direction == Direction::kPull) {
     inbox_.abandon_pull(*entry);
     statuses_.reply_when_final(id, std::move(callback));
@@ -63,7 +70,8 @@ void OrbitalRole::abandon_transfer(const TransferId& id, StatusCallback callback
 }
 
 // The archive abandons the pushes that this disk lacks.
-void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback callback, ErrorCallback) {
+void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallback callback, ErrorCallback) {
+  const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   if (entry == nullptr || entry->is_closed()) return statuses_.reply_when_durable(id, std::move(callback));
   std::vector<CustodyEntry*> predecessors;
@@ -71,8 +79,10 @@ void OrbitalRole::abandon_predecessors(const TransferId& id, StatusCallback call
     if (entry->direction == Direction::kPull && !inbox_.is_proven_predecessor(*other, *entry)) continue;
     if (!other->is_closed()) predecessors.push_back(other);
   }
-  for (CustodyEntry* other : predecessors)
+  for (CustodyEntry* other : predecessors) {
+    record_abandoning_token(*other, request.token_name);
     entry->direction == Direction::kPush ? abandon_push(*other) : inbox_.abandon_pull(*other);
+  }
   if (entry->direction == Direction::kPush)
     registry_.revise_manifest(*entry, [](Manifest& manifest) { manifest.abandons_predecessors = true; });
   statuses_.reply_when_durable(id, std::move(callback));
@@ -92,6 +102,22 @@ void OrbitalRole::abandon_push(CustodyEntry& entry) {
   statuses_.publish_outcome(
       {.manifest = *entry.manifest, .state = TransferState::kAbandoned, .time = agent_.get_wall_time()});
   agent_.ledger.release_payload(entry);
+}
+
+void OrbitalRole::record_abandoning_token(CustodyEntry& entry, const std::string& token_name) {
+  if (!token_name.empty())
+    registry_.revise_manifest(entry, [&](Manifest& manifest) { manifest.abandoned_by = token_name; });
+}
+
+// The new push needs the space now, also if the archive has yet to decide the outcome of this one.
+void OrbitalRole::supersede_push(CustodyEntry& entry, const std::string& token_name) {
+  registry_.revise_manifest(entry, [&](Manifest& manifest) {
+    manifest.abandoned_by = token_name;
+    manifest.is_superseded = true;
+  });
+  abandon_push(entry);
+  if (!agent_.ledger.get_held_ranges(entry).empty()) agent_.ledger.release_payload(entry);
+  if (is_released(entry.id)) bases_.release_transfer(entry.id);
 }
 
 void OrbitalRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
@@ -141,8 +167,9 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
   CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
   if (entry == nullptr) return;
   if (entry->direction == Direction::kPush) {
-    statuses_.finalize_status(describe_manifest(*entry->manifest), notice.state, notice.sequence,
-                              notice.time);
+    TransferStatus status = describe_manifest(*entry->manifest);
+    if (status.abandoned_by.empty()) status.abandoned_by = notice.abandoned_by;
+    statuses_.finalize_status(std::move(status), notice.state, notice.sequence, notice.time);
     push_failures_.erase(notice.id);
     if (notice.state == TransferState::kVisible) bases_.mark_visible(notice.id, notice.sequence);
   }

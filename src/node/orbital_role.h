@@ -24,8 +24,9 @@ class OrbitalRole final : public TransferEndpoint {
   PushIntake& get_push_intake() { return intake_; }
   void submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
                    ErrorCallback error_callback) override;
-  void abandon_transfer(const TransferId& id, StatusCallback callback, ErrorCallback error_callback) override;
-  void abandon_predecessors(const TransferId& id, StatusCallback callback,
+  void abandon_transfer(const Abandonment& request, StatusCallback callback,
+                        ErrorCallback error_callback) override;
+  void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override;
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
@@ -60,6 +61,8 @@ class OrbitalRole final : public TransferEndpoint {
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry);
   void abandon_push(CustodyEntry& entry);
+  void record_abandoning_token(CustodyEntry& entry, const std::string& token_name);
+  void supersede_push(CustodyEntry& entry, const std::string& token_name);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void apply_final_notice(const FinalNotice& notice);
   void handle_command(const TransferCommand& command);
@@ -85,8 +88,9 @@ class OrbitalRole final : public TransferEndpoint {
   Inbox inbox_;
   ChainWriter chain_{agent_.context, agent_.peers, agent_.router};
   BaseCache bases_;
-  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,
-                     statuses_,      schedule_,    registry_,      bases_};
+  StalePushes stale_pushes_{agent_.ledger, std::bind_front(&OrbitalRole::supersede_push, this)};
+  PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,       statuses_,
+                     schedule_,      registry_,    bases_,         stale_pushes_};
   BaseReporter base_reporter_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                               catalog_,       registry_,    bases_};
   BaseSupplier base_supplier_;

@@ -1,1 +1,1 @@
-add_layer(security LAYERS platform PACKAGES libsodium)
+add_layer(security LAYERS platform PACKAGES libsodium openssl)

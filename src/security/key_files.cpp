@@ -14,21 +14,6 @@ constexpr std::string_view kFormatLine = "obt-keys 1";
 constexpr std::array<std::string_view, 4> kStateNames = {"active", "staged", "previous", "retired"};
 constexpr std::size_t kMinimumTokenLength = 16;
 
-void check_private_file(const Path& path) {
-  using std::filesystem::perms;
-  std::error_code error;
-  const perms permissions = std::filesystem::status(path, error).permissions();
-  if (error == std::errc::no_such_file_or_directory) {
-    throw Error(ErrorCode::kNotFound, "{} does not exist; create it with `obt keygen`", path.string());
-  }
-  if (error) throw Error(ErrorCode::kIo, "cannot read {}: {}", path.string(), error.message());
-  if ((permissions & (perms::group_all | perms::others_all)) != perms::none) {
-    throw Error(ErrorCode::kUnauthorized,
-                "{0} has permissions {1:o}, so other users can access it; run `chmod 600 {0}`", path.string(),
-                static_cast<unsigned>(permissions));
-  }
-}
-
 // The error omits the line, which may hold a secret.
 KeyRecord parse_key_record(std::string_view line) {
   KeyRecord record;
@@ -54,9 +39,27 @@ std::vector<PublicKey> select_node_keys(const std::vector<KeyRecord>& records, b
 
 }  // namespace
 
+void check_private_file(const Path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms permissions = std::filesystem::status(path, error).permissions();
+  if (error == std::errc::no_such_file_or_directory) {
+    throw Error(ErrorCode::kNotFound, "{} does not exist; create it with `obt keygen`", path.string());
+  }
+  if (error) throw Error(ErrorCode::kIo, "cannot read {}: {}", path.string(), error.message());
+  if ((permissions & (perms::group_all | perms::others_all)) != perms::none) {
+    throw Error(ErrorCode::kUnauthorized,
+                "{0} has permissions {1:o}, so other users can access it; run `chmod 600 {0}`", path.string(),
+                static_cast<unsigned>(permissions));
+  }
+}
+
+Path get_authority_path(const ClusterConfig& cluster) { return cluster.key_directory / "api_ca.pem"; }
+
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node) {
   const Path directory = cluster.key_directory / node.name;
-  return {directory / "secret_keys", directory / "public_keys", directory / "api_token"};
+  return {directory / "secret_keys",         directory / "public_keys", directory / "api_token",
+          directory / "api_certificate.pem", directory / "api_key.pem", directory / "api_ca.pem"};
 }
 
 std::string format_key_records(const std::vector<KeyRecord>& records) {

@@ -21,12 +21,17 @@ struct KeyPaths {
   Path secret_keys;
   Path public_keys;
   Path api_token;
+  Path api_certificate;
+  Path api_key;
+  Path api_authority;  // A copy of get_authority_path().
 };
 
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node);
+Path get_authority_path(const ClusterConfig& cluster);  // The certificate that API clients trust.
 std::string format_key_records(const std::vector<KeyRecord>& records);
 
 // These throw an Error that names the file and the remedy. A secret that other users can access is refused.
+void check_private_file(const Path& path);
 std::vector<KeyRecord> read_key_records(const Path& path);  // Sorted by node, then by state.
 std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const NodeConfig& node);
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node);

@@ -7,7 +7,7 @@
 #include "core/error.h"
 #include "core/file_operations.h"
 #include "platform/posix_file_system.h"
-#include "security/key_files.h"
+#include "security/certificates.h"
 
 namespace obt {
 namespace {
@@ -56,6 +56,20 @@ class KeyDirectory {
     return true;
   }
 
+  void update_certificate(const NodeConfig& node) {
+    const KeyPaths paths = get_key_paths(cluster_, node);
+    const CertifiedKey authority = ensure_authority();
+    const std::set<std::string> hosts = list_api_hosts(node);
+    if (is_certificate_outdated({read_text(paths.api_certificate), read_text(paths.api_key)},
+                                authority.certificate, hosts)) {
+      const CertifiedKey server = issue_server_certificate(authority, hosts);
+      write_private_file(paths.api_key, server.private_key, false);
+      write_private_file(paths.api_certificate, server.certificate, false);
+    }
+    if (read_text(paths.api_authority) != authority.certificate)
+      write_private_file(paths.api_authority, authority.certificate, false);
+  }
+
   // Applies `edit` to the secret keys of every node. It returns whether it changed them.
   void edit_secret_keys(const std::function<bool(std::vector<KeyRecord>&)>& edit) {
     for (const NodeConfig& node : cluster_.nodes) {
@@ -92,6 +106,23 @@ class KeyDirectory {
     return file_system_.get_status(path).value_or(FileStatus{}).size_bytes > 0;
   }
   bool has_key(const NodeConfig& node) { return has_content(get_key_paths(cluster_, node).secret_keys); }
+
+  std::string read_text(const Path& path) {
+    return has_content(path) ? std::string(as_text(read_whole_file(file_system_, path))) : "";
+  }
+
+  CertifiedKey ensure_authority() {
+    const Path certificate_path = get_authority_path(cluster_);
+    const Path key_path = cluster_.key_directory / "api_ca_key.pem";
+    if (!has_content(certificate_path)) {
+      const CertifiedKey authority = create_certificate_authority();
+      write_private_file(key_path, authority.private_key, true);
+      write_private_file(certificate_path, authority.certificate, true);
+      std::filesystem::permissions(certificate_path, perms::group_read | perms::others_read,
+                                   std::filesystem::perm_options::add);
+    }
+    return {read_text(certificate_path), read_text(key_path)};
+  }
 
   // Only a file that replaces secrets in use is synced: another run can recreate every other file.
   void write_secret_keys(const NodeConfig& node, const std::vector<KeyRecord>& records) {
@@ -142,24 +173,33 @@ std::size_t generate_missing_keys(const ClusterConfig& cluster) {
   std::size_t created_count = 0;
   for (const NodeConfig& node : cluster.nodes) created_count += directory.create_missing_secrets(node);
   directory.update_public_keys();
+  for (const NodeConfig& node : cluster.nodes) {
+    if (node.serves_tls()) directory.update_certificate(node);
+  }
   return created_count;
 }
 
-RotationStep rotate_keys(const ClusterConfig& cluster) {
+RotationStep rotate_keys(const ClusterConfig& cluster, const DistributionChecker& check_distribution) {
   KeyDirectory directory(cluster);
   // Outdated public lists mean that staging was interrupted, so no node can have loaded its result.
   const bool is_staged =
       !directory.update_public_keys() && std::ranges::all_of(cluster.nodes, [&](const NodeConfig& node) {
         return has_staged_key(read_secret_keys(cluster, node));
       });
+  if (is_staged && check_distribution) check_distribution(KeyState::kStaged);
   directory.edit_secret_keys(is_staged ? activate_staged_key : stage_key);
   return is_staged ? RotationStep::kActivated : RotationStep::kStaged;
 }
 
-std::size_t retire_previous_keys(const ClusterConfig& cluster) {
+std::size_t retire_previous_keys(const ClusterConfig& cluster,
+                                 const DistributionChecker& check_distribution) {
   std::size_t retired_count = 0;
   KeyDirectory directory(cluster);
   directory.update_public_keys();  // Fails on an incomplete directory before any key is deleted.
+  const bool has_previous_key = std::ranges::any_of(cluster.nodes, [&](const NodeConfig& node) {
+    return std::ranges::count(read_secret_keys(cluster, node), KeyState::kPrevious, &KeyRecord::state) > 0;
+  });
+  if (has_previous_key && check_distribution) check_distribution(KeyState::kActive);
   directory.edit_secret_keys([&](std::vector<KeyRecord>& records) {
     const std::size_t previous_count = retired_count;
     for (KeyRecord& record : records) {

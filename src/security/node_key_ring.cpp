@@ -75,6 +75,14 @@ KeyId NodeKeyRing::get_key_id() const {
   return derive_key_id(keys_.own_keys.front().get_public_key());
 }
 
+std::vector<KeyId> NodeKeyRing::list_accepted_key_ids() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<KeyId> ids;
+  for (const KeyPair& key : std::span(keys_.own_keys).subspan(1))
+    ids.push_back(derive_key_id(key.get_public_key()));
+  return ids;
+}
+
 Signature NodeKeyRing::sign_message(ByteView message) const {
   const std::lock_guard lock(mutex_);
   return keys_.own_keys.front().sign_message(message);

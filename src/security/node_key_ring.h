@@ -44,6 +44,7 @@ class NodeKeyRing final : public KeyRing {
   std::vector<PairKey> get_pair_keys(NodeId peer) const override;
   std::uint64_t get_generation() const override { return generation_; }
   KeyId get_key_id() const override;
+  std::vector<KeyId> list_accepted_key_ids() const override;
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;

@@ -42,6 +42,7 @@ std::string_view to_string(ReasonCode code) {
     case kOutOfOrder: return "out_of_order";
     case kTransmitterInhibited: return "transmitter_inhibited";
     case kNodeDecommissioned: return "node_decommissioned";
+    case kSuperseded: return "superseded";
     case kUnknown: break;
   }
   // clang-format on

@@ -44,7 +44,8 @@ enum class ReasonCode {
   kOutOfOrder,
   kTransmitterInhibited,
   kNodeDecommissioned,
-  kMaximum = kNodeDecommissioned,
+  kSuperseded,
+  kMaximum = kSuperseded,
 };
 
 std::string_view to_string(ReasonCode code);

@@ -106,6 +106,8 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
   background_ids_.erase(status.id);
   if (status.deadline) deadlines_.erase({*status.deadline, status.id});
   set_final_time(status, final_time);
+  if (status.state == TransferState::kAbandoned && status.abandoned_by.empty())
+    attribution_observers.notify_observers(status);
   track_failure(status);
   spdlog::log(status.state == TransferState::kVisible ? spdlog::level::debug : spdlog::level::info,
               "event=transfer_final id={} state={} sequence={}", to_string(status.id),
@@ -142,7 +144,7 @@ void StatusPublisher::finalize_status(TransferStatus status, TransferState state
                                       WallTime time) {
   clear_progress(status);
   status.state = state;
-  status.reason = explain_final_state(state);
+  status.reason = explain_final_state(status);
   if (state == TransferState::kVisible) status.sequence = sequence;
   if (state == TransferState::kVisible || state == TransferState::kRecovered)
     status.path = format_visible_path(context_.cluster, status);
@@ -182,7 +184,8 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
                            status->state,
                            status->sequence,
                            *status->final_time,
-                           issue_receipt ? issue_receipt(*status) : std::nullopt};
+                           issue_receipt ? issue_receipt(*status) : std::nullopt,
+                           status->abandoned_by};
   if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 

@@ -42,6 +42,8 @@ class StatusPublisher {
 
   ObserverList<const TransferStatus&> update_observers;  // Pending transfers only.
   ObserverList<const TransferStatus&> final_observers;
+  // They may set the abandoned_by that a final status lacks.
+  ObserverList<TransferStatus&> attribution_observers;
   // Gateways set it. It returns the receipt for a final notice, or nullopt to withhold the notice.
   std::function<std::optional<Receipt>(const TransferStatus&)> issue_receipt;
 

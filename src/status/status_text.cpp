@@ -14,7 +14,10 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .priority = manifest.priority,
           .deadline = manifest.deadline,
           .position = manifest.position,
-          .prefix_bytes = manifest.prefix_bytes};
+          .prefix_bytes = manifest.prefix_bytes,
+          .submitted_by = manifest.submitted_by,
+          .abandoned_by = manifest.abandoned_by,
+          .is_superseded = manifest.is_superseded};
 }
 
 TransferStatus describe_outcome(const PublicationOutcome& outcome) {
@@ -39,12 +42,14 @@ void set_final_time(TransferStatus& status, WallTime final_time) {
   }
 }
 
-Reason explain_final_state(TransferState state) {
-  switch (state) {
+Reason explain_final_state(const TransferStatus& status) {
+  switch (status.state) {
     case TransferState::kRecovered:
       return {ReasonCode::kOutOfOrder,
               "the file is intact, but it would be out of order: its stream has continued without it"};
     case TransferState::kAbandoned:
+      if (status.is_superseded)
+        return {ReasonCode::kSuperseded, "superseded by a newer push with --keep-latest"};
       return {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
     case TransferState::kRefused:
       return {ReasonCode::kRefusedByNode,
@@ -94,7 +99,7 @@ TransferStatus copy_with_missing_flag(TransferStatus status, bool is_missing) {
   status.is_missing = is_missing;
   status.reason = is_missing
                       ? Reason{ReasonCode::kObjectMissing, "it was published, but the archive has lost it"}
-                      : explain_final_state(status.state);
+                      : explain_final_state(status);
   return status;
 }
 

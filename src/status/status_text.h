@@ -15,7 +15,7 @@ inline constexpr std::string_view kAbandonmentReason = "abandonment is requested
 TransferStatus describe_manifest(const Manifest& manifest);
 TransferStatus describe_outcome(const PublicationOutcome& outcome);
 void set_final_time(TransferStatus& status, WallTime final_time);  // And the fields that follow from it.
-Reason explain_final_state(TransferState state);
+Reason explain_final_state(const TransferStatus& status);
 // Lists or clears the problem for a call of PublisherClient::handle_store_error().
 void report_store_error(ProblemRegistry& problems, const std::string& subject,
                         const std::optional<Error>& error);

@@ -55,6 +55,7 @@ NodeSummary StorageMonitor::summarize_node() const {
           .problems = context_.problems.list_problems(kReportedExampleCount),
           .version = OBT_VERSION,
           .key_id = context_.keys.get_key_id(),
+          .accepted_key_ids = context_.keys.list_accepted_key_ids(),
           .growth_bytes_per_second = growth_bytes_per_second_,
           .push_totals = get_push_totals()};
 }

@@ -19,6 +19,16 @@ struct Submission {
   std::string idempotency_key;  // Empty: none.
   // Of a push. It is then admitted by its payload as that grows, and not by size_bytes in advance.
   bool is_compressible = false;
+  std::uint32_t keep_latest = 0;  // Of a push: see StalePushes. 0: it supersedes nothing.
+  std::string token_name;
+};
+
+struct Abandonment {
+  Abandonment(const TransferId& transfer_id, std::string name = "")
+      : id(transfer_id), token_name(std::move(name)) {}
+
+  TransferId id;
+  std::string token_name;
 };
 
 using StatusCallback = std::function<void(const TransferStatus&)>;

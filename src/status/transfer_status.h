@@ -42,12 +42,15 @@ struct TransferStatus {
   ChainPosition position;
   bool is_order_unproven = false;
   std::uint32_t prefix_bytes = 0;  // As in Manifest.
+  std::string submitted_by;        // These three are as in Manifest.
+  std::string abandoned_by;
+  bool is_superseded = false;
 
   bool operator==(const TransferStatus&) const = default;
   OBT_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority, deadline, state,
              reason, custody_bytes, single_copy_bytes, custodians, blocking_predecessor, eta, deadline_status,
              remote_update_time, final_time, sequence, path, node_name, is_missing, is_deleted, position,
-             is_order_unproven, prefix_bytes)
+             is_order_unproven, prefix_bytes, submitted_by, abandoned_by, is_superseded)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, name, content, idempotency_key, priority,
                        deadline, state, reason, custody_bytes, single_copy_bytes, custodians,
                        blocking_predecessor, eta, deadline_status, remote_update_time, final_time, sequence,

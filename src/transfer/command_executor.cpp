@@ -11,6 +11,10 @@ CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, 
                     std::bind_front(&CommandExecutor::update_entry, this));
   log_.transfer_observers.add_observer(std::bind_front(&CommandExecutor::handle_logged_commands, this));
   log_.append_observers.add_observer(std::bind_front(&CommandExecutor::notify_gateways, this));
+  statuses_.attribution_observers.add_observer([this](TransferStatus& status) {
+    if (const LoggedCommand* command = log_.find_command(status.id, kAbandon))
+      status.abandoned_by = command->token_name;
+  });
   statuses_.final_observers.add_observer(
       [this](const TransferStatus& status) { log_.erase_commands(status.id); });
   router_.add_handler<CommandList>(std::bind_front(&CommandExecutor::handle_command_list, this));

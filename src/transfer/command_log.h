@@ -31,8 +31,9 @@ struct LoggedCommand {
   std::string node_name;
   ServiceRecord service;    // If it is submitted with version 0, it gets the next version of node_name.
   std::uint64_t nonce = 0;  // Set by CommandLog, which recognizes it after an append whose reply was lost.
+  std::string token_name;
 
-  OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce)
+  OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name)
 };
 
 struct CommandRecord {

@@ -1,5 +1,6 @@
 #include "transfer/transfer_factory.h"
 
+#include "security/api_tokens.h"
 #include "store/node_records.h"
 
 namespace obt {
@@ -26,7 +27,8 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
           .deadline = submission.deadline,
           .if_infeasible = submission.if_infeasible,
           .priority = submission.priority,
-          .prefix_bytes = submission.prefix_bytes};
+          .prefix_bytes = submission.prefix_bytes,
+          .submitted_by = submission.token_name == kNodeTokenName ? "" : submission.token_name};
 }
 
 std::uint64_t TransferFactory::allocate_submission_index() {

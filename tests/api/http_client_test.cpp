@@ -21,7 +21,7 @@ std::string start_listening(int socket) {
 TEST(HttpClientTest, UploadTimesOutWhenTheServerStopsReading) {
   constexpr Duration kUploadTimeout = 1s;
   const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
-  HttpClient client("node sat-01", start_listening(listener.get()), "token", kUploadTimeout);
+  HttpClient client({"node sat-01", "http://" + start_listening(listener.get()), "token"}, kUploadTimeout);
   const auto get_elapsed_time = [start = std::chrono::steady_clock::now()] {
     return std::chrono::steady_clock::now() - start;
   };

@@ -2,7 +2,9 @@
 
 #include <fstream>
 
+#include "config/text_file.h"
 #include "core/temporary_directory.h"
+#include "security/api_credentials.h"
 #include "security/key_files.h"
 #include "security/key_generation.h"
 
@@ -71,6 +73,27 @@ TEST_F(KeyTest, AddingANodeKeepsExistingSecretsAndUpdatesPublicLists) {
   EXPECT_EQ(keys.get_pair_keys(4).at(0), NodeKeyRing(load_keys(4)).get_pair_keys(1).at(0));
   EXPECT_TRUE(is_accepted(earlier_keys, load_keys(2)));
   EXPECT_EQ(load_api_token(cluster, cluster.nodes[0]), token);
+}
+
+TEST_F(KeyTest, ApiBeyondLoopbackGetsACertificateThatFollowsItsHostAndAuthority) {
+  NodeConfig& node = cluster.nodes[0];
+  const auto generate_certificate = [&](const char* address) {
+    node.api = address;
+    generate_missing_keys(cluster);
+    return load_api_credentials(cluster, node).tls_context ? read_text_file(get_paths(1).api_certificate)
+                                                           : "";
+  };
+  for (const char* address : {"127.0.0.2:1", "[::1]:1", "LocalHost:1"})
+    EXPECT_EQ(generate_certificate(address), "");
+  std::set<std::string> certificates{""};
+  for (const char* address : {"192.0.2.1:1", "[2001:db8::1]:1", "0.0.0.0:1", "127.example:1"}) {
+    EXPECT_TRUE(certificates.insert(generate_certificate(address)).second) << address;
+    EXPECT_FALSE(certificates.insert(generate_certificate(address)).second) << address;
+  }
+  std::filesystem::remove(get_authority_path(cluster));
+  EXPECT_TRUE(certificates.insert(generate_certificate("127.example:1")).second);
+  node.api_scheme = "http";
+  EXPECT_EQ(generate_certificate("192.0.2.1:1"), "");
 }
 
 TEST_F(KeyTest, DeletingADirectoryRevokesItsKey) {

@@ -73,7 +73,7 @@ def test_pending_transfers_outlive_their_signing_key(cluster, tmp_path, should_r
     cluster.run_command("sat-01", "abandon", push_path(cluster, path)["id"])
     transfer_id = push_path(cluster, path)["id"]
     for option in ("--rotate", "--rotate", "--retire"):
-        run_obt("keygen", option, "--cluster", cluster.cluster_file)
+        run_obt("keygen", option, "--force", "--cluster", cluster.cluster_file)
     if should_restart:
         cluster.kill_node("sat-01")
         cluster.restart_node("sat-01")
@@ -88,7 +88,7 @@ def test_pull_outlives_the_key_that_signed_its_reply(start_cluster, tmp_path):
     transfer_id = cluster.run_json("sat-01", "pull", "shard", "--stream", "shards")["id"]
     wait_until(lambda: any(transfer["size_bytes"] for transfer in list_transfers(cluster, "gs-01")))
     for option in ("--rotate", "--rotate", "--retire"):
-        run_obt("keygen", option, "--cluster", cluster.cluster_file)
+        run_obt("keygen", option, "--force", "--cluster", cluster.cluster_file)
     reload_nodes(cluster, ["archive-1"])
     # Without the emulator's addresses, the contact has an uplink.
     cluster.cluster_file.write_text(re.sub(r"space_address = .*", "", cluster.cluster_file.read_text()))

@@ -67,7 +67,7 @@ def test_stream_waits_for_the_station_that_holds_a_lost_file_across_a_key_rotati
     hide_file(fleet, "b")
     remove_path(fleet.get_data_directory("sat-01"))
     for option in ("--rotate", "--rotate", "--retire"):
-        run_obt("keygen", option, "--cluster", fleet.cluster_file)
+        run_obt("keygen", option, "--force", "--cluster", fleet.cluster_file)
     submit_blocked_file(fleet, "c")
 
     fleet.start_nodes("gs-01")

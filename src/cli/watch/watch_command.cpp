@@ -215,6 +215,7 @@ void register_watch_command(Command root) {
       .set_value_name("GLOB");
   command.add_flag("--recursive", &options.is_recursive, "Also search nested run directories");
   options.common.add_options(command);
+  options.common.add_push_options(command);
   command
       .add_option("--state", &options.state_path,
                   "Records what was pushed or skipped (default: DIRECTORY/.obt-watch-STREAM)")

@@ -87,7 +87,9 @@ void ShardCollector::start_pass() {
 }
 
 void ShardCollector::update_problem(NodeId silent_gateway, const std::optional<Error>& error) {
-  if (!error && (silent_gateway == kNoNode || !collection_.has_retirements()))
+  const bool may_have_work =
+      collection_.has_retirements() || (error && error->get_code() == ErrorCode::kMalformedData);
+  if (!may_have_work || (!error && silent_gateway == kNoNode))
     return context_.problems.clear_problem(kShardCollectionBlocked);
   const std::string name = context_.get_name(silent_gateway);
   context_.problems.report_problem(

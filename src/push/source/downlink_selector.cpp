@@ -18,6 +18,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
                                    Ledger& ledger, ClaimTracker& claims, FlowTable& flows,
                                    TransferSchedule& schedule, StationBypass& bypass)
     : loop_(context.loop),
+      obstacles_(context.link_obstacles),
       peers_(peers),
       router_(router),
       ledger_(ledger),
@@ -35,6 +36,7 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
   peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
   schedule_.withholding_observers.add_observer([this] { offer_all_entries(); });
   bypass.change_observers.add_observer([this] { offer_all_entries(); });
+  context.link_obstacles.change_observers.add_observer([this] { offer_all_entries(); });
   schedule_.order_observers.add_observer([this] {
     for (const NodeId station : list_stations()) flows_.get_flow(station).update_ranks();
   });
@@ -51,6 +53,8 @@ std::vector<NodeId> DownlinkSelector::list_stations() const {
 
 // Sending blind puts ranges in doubt, so it must not compete with a contact that is known to work.
 bool DownlinkSelector::is_usable(NodeId station) const {
+  // An inhibited link would discard the ranges, which would count as sent.
+  if (obstacles_.is_inhibited()) return false;
   return !schedule_.is_withheld(station) && !bypass_.is_avoided(station) &&
          (peers_.is_open(station) || peers_.get_open_peers().empty());
 }

@@ -33,6 +33,7 @@ class DownlinkSelector {
   void resend_missing_manifests(NodeId gateway, const CustodySignal& gateway_reply);
 
   EventLoop& loop_;
+  const LinkObstacles& obstacles_;
   PeerTable& peers_;
   MessageRouter& router_;
   Ledger& ledger_;

@@ -7,6 +7,7 @@ constexpr Duration kStoragePollInterval = 20ms;
 // How long a push waits for storage: for a recount of the inbox, and during a pass for releases.
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
+constexpr Duration kRemovalTimeout = 30s;  // For the file system to free the payloads of abandoned pushes.
 
 std::uint64_t compute_required_bytes(const Content& content) {
   if (content.size_bytes > kMaximumPayloadBytes)
@@ -18,7 +19,7 @@ std::uint64_t compute_required_bytes(const Content& content) {
 
 PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage,
                        ChainWriter& chain, StatusPublisher& statuses, TransferSchedule& schedule,
-                       TransferRegistry& registry, BaseCache& bases)
+                       TransferRegistry& registry, BaseCache& bases, StalePushes& stale_pushes)
     : context_(context),
       peers_(peers),
       storage_(storage),
@@ -26,7 +27,8 @@ PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudg
       statuses_(statuses),
       schedule_(schedule),
       registry_(registry),
-      bases_(bases) {}
+      bases_(bases),
+      stale_pushes_(stale_pushes) {}
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
   Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
@@ -38,7 +40,7 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
                       .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
-  request_storage({manifest, context_.get_time(), grant_callback, callback});
+  request_storage({manifest, context_.get_time(), grant_callback, callback, submission});
 }
 
 PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manifest manifest) {
@@ -61,7 +63,8 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
                    [this, writer, callback](const TransferStatus& status) {
                      cancel_push(writer);
                      callback(status);
-                   }});
+                   },
+                   uploads_.at(writer).submission});
 }
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
@@ -71,6 +74,7 @@ void PushIntake::commit_push(const Writer& writer, const StatusCallback& callbac
   if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback))
     return bases_.release_transfer(manifest.id);
 
+  stale_pushes_.abandon_stale_pushes(submission);  // In the same commit as the new push.
   bases_.commit_upload(manifest, writer->take_index());
   context_.counters.pushed_file_bytes += manifest.content->size_bytes;
   context_.counters.pushed_payload_bytes += manifest.content->payload_bytes;
@@ -111,21 +115,39 @@ void PushIntake::serve_storage_requests() {
   if (!storage_requests_.empty()) storage_timer_.arm_after(kStoragePollInterval);
 }
 
+// Stale pushes stay until the commit, so that a failed upload costs none of them. The upload may therefore
+// exceed storage_bytes by their size. Only a disk without that space makes it abandon some now, and wait for
+// their removal.
+bool PushIntake::claim_stale_storage(StorageRequest& request, std::uint64_t additional_bytes) {
+  const std::uint64_t stale_bytes = stale_pushes_.count_stale_bytes(request.submission);
+  const std::uint64_t total_bytes =
+      storage_.get_used_bytes() - storage_.get_evictable_bytes() + additional_bytes;
+  if (stale_bytes == 0 || total_bytes > storage_.get_capacity_bytes() + stale_bytes) return false;
+  if (total_bytes <= storage_.get_disk_capacity_bytes())
+    return storage_.evict_until_free(storage_.get_obtainable_bytes());
+  if (!std::exchange(request.has_abandoned_pushes, true))
+    stale_pushes_.abandon_stale_pushes(request.submission, total_bytes - storage_.get_disk_capacity_bytes());
+  return false;
+}
+
 // Returns false if the request is to wait.
-bool PushIntake::serve_storage_request(const StorageRequest& request) {
+bool PushIntake::serve_storage_request(StorageRequest& request) {
   const Manifest& manifest = request.manifest;
   const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
+  const std::uint64_t additional_bytes = subtract_saturating(size_bytes, reserved_bytes);
   if (size_bytes <= kMaximumPayloadBytes &&
-      storage_.evict_until_free(subtract_saturating(size_bytes, reserved_bytes))) {
+      (storage_.evict_until_free(additional_bytes) || claim_stale_storage(request, additional_bytes))) {
     storage_.set_upload_bytes(manifest.id, size_bytes);
     request.grant_callback();
     return true;
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
   const bool can_fit = size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
-  if (can_fit &&
-      context_.get_time() - request.start_time < (is_in_pass ? kStorageTimeoutInContact : kStorageTimeout)) {
+  const Duration timeout = request.has_abandoned_pushes ? kRemovalTimeout
+                           : is_in_pass                 ? kStorageTimeoutInContact
+                                                        : kStorageTimeout;
+  if (can_fit && context_.get_time() - request.start_time < timeout) {
     return false;
   }
   const TransferId id = registry_.record_refusal(

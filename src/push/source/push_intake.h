@@ -5,6 +5,7 @@
 
 #include "push/bases/base_cache.h"
 #include "push/source/chain_writer.h"
+#include "push/source/stale_pushes.h"
 #include "transfer/transfer_registry.h"
 
 namespace obt {
@@ -15,7 +16,7 @@ class PushIntake {
 
   PushIntake(NodeContext& context, const PeerTable& peers, StorageBudget& storage, ChainWriter& chain,
              StatusPublisher& statuses, TransferSchedule& schedule, TransferRegistry& registry,
-             BaseCache& bases);
+             BaseCache& bases, StalePushes& stale_pushes);
 
   void begin_push(const Submission& submission, const std::function<void(PushStart)>& callback);
   void extend_push(const Writer& writer, std::uint64_t total_bytes,
@@ -36,13 +37,16 @@ class PushIntake {
     MonotonicTime start_time;
     std::function<void()> grant_callback;
     StatusCallback refusal_callback;
+    Submission submission;
+    bool has_abandoned_pushes = false;
   };
 
   Writer start_upload(const Submission& submission, Manifest manifest);
   bool refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback);
   void request_storage(StorageRequest request);
   void serve_storage_requests();
-  bool serve_storage_request(const StorageRequest& request);
+  bool serve_storage_request(StorageRequest& request);
+  bool claim_stale_storage(StorageRequest& request, std::uint64_t additional_bytes);
 
   NodeContext& context_;
   const PeerTable& peers_;
@@ -52,6 +56,7 @@ class PushIntake {
   TransferSchedule& schedule_;
   TransferRegistry& registry_;
   BaseCache& bases_;
+  StalePushes& stale_pushes_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;
   Timer storage_timer_{context_.loop, [this] { serve_storage_requests(); }};

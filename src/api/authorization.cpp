@@ -1,0 +1,65 @@
+#include "api/authorization.h"
+
+#include <fmt/format.h>
+
+#include "manifest/restore_path.h"
+
+namespace obt {
+namespace {
+
+bool is_any_of(std::string_view path, std::initializer_list<std::string_view> paths) {
+  return std::ranges::count(paths, path) > 0;
+}
+
+// An operation that is not named here needs `read` for GET, and otherwise `admin`.
+TokenRole get_required_role(const ApiCall& call, std::string_view path) {
+  if (path.starts_with("/v1/tokens")) return TokenRole::kAdmin;
+  if (call.request.method == "GET" || path == "/v1/transfers/{id}/verify") return TokenRole::kRead;
+  const bool frees_inbox_space = call.node.get_self().role == Role::kOrbital &&
+                                 is_any_of(path, {"/v1/transfers/{id}/delete", "/v1/prune"});
+  const bool is_submission = is_any_of(path, {"/v1/pushes", "/v1/pulls", "/v1/batches", "/v1/shards",
+                                              "/v1/transfers/{id}/abandon", "/v1/transfers/{id}/priority"});
+  return is_submission || frees_inbox_space ? TokenRole::kSubmit : TokenRole::kAdmin;
+}
+
+ForbiddenError make_prefix_error(const ApiToken& token, std::string_view subject) {
+  return ForbiddenError(fmt::format("token '{}' is limited to the prefixes [{}], which do not cover {}",
+                                    token.name, fmt::join(token.stream_prefixes, ", "), subject));
+}
+
+void check_prefix(const ApiToken& token, std::string_view kind, const std::string& name) {
+  if (!token.covers_stream(name)) throw make_prefix_error(token, fmt::format("{} '{}'", kind, name));
+}
+
+}  // namespace
+
+void authorize_request(const ApiCall& call, std::string_view route_path) {
+  const ApiToken& token = call.token;
+  const std::string operation = fmt::format("{} {}", call.request.method, route_path);
+  const TokenRole required_role = get_required_role(call, route_path);
+  if (token.role < required_role) {
+    throw ForbiddenError(fmt::format("token '{}' has the role {}, but {} needs {}", token.name,
+                                     to_string(token.role), operation, to_string(required_role)));
+  }
+  if (!token.is_restricted()) return;
+  if (!call.id_text.empty()) {
+    if (!token.covers_stream(call.get_transfer().stream))
+      throw make_prefix_error(token, "the stream of transfer " + call.id_text);
+  } else if (call.query.contains("stream")) {
+    check_prefix(token, "stream", call.query.at("stream"));
+  } else if (required_role == TokenRole::kRead || route_path == "/v1/batches") {
+    return;
+  } else if (route_path.starts_with("/v1/shards")) {
+    check_prefix(token, "shard", get_parameter(call.query, call.query.contains("name") ? "name" : "prefix"));
+  } else {
+    throw make_prefix_error(token, operation + " without a stream");
+  }
+}
+
+void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission) {
+  check_prefix(token, "stream", submission.stream);
+  if (const auto path = parse_restore_path(submission.name); path && direction == Direction::kPull)
+    check_prefix(token, "stream", path->stream);
+}
+
+}  // namespace obt

@@ -1,0 +1,139 @@
+// Requests for the shards in an archive node's store.
+#include <thread>
+
+#include "api/handlers.h"
+#include "manifest/restore_path.h"
+#include "pull/source/shard_collector.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kCollectorLockTimeout = 10min;
+constexpr std::size_t kShardsPerDeletion = 1000;
+
+JsonWriter describe_shard(const ShardEntry& shard) {
+  JsonWriter document;
+  document.add_field("object", shard.object);
+  document.add_field("size_bytes", shard.content.size_bytes);
+  document.add_field("sha256", format_hex(shard.content.sha256));
+  document.add_field("is_directory", shard.content.is_directory);
+  document.add_field("payload_bytes", shard.content.payload_bytes);
+  document.add_field("put_time", shard.put_time);
+  return document;
+}
+
+// deletion_times is empty, or has an element for each shard.
+HttpResponse make_shard_listing(JsonWriter document, std::vector<ShardEntry> shards,
+                                std::vector<WallTime> deletion_times = {}) {
+  return {.write_body = [document = std::move(document), shards = std::move(shards),
+                         deletion_times = std::move(deletion_times)](const ByteSink& sink) {
+    const auto describe_element = [&](std::size_t index) {
+      JsonWriter element = describe_shard(shards[index]);
+      if (!deletion_times.empty()) element.add_field("deletion_time", deletion_times[index]);
+      return element;
+    };
+    document.write_with_array("shards", shards.size(), describe_element, sink);
+  }};
+}
+
+ObjectStore& get_store(const ApiCall& call) { return *call.node.get_archive().get_object_store(); }
+
+ShardEntry get_named_shard(const ApiCall& call) {
+  const std::string object = get_required_parameter(call.query, "name");
+  validate_object_name(object);
+  if (std::optional<ShardEntry> shard = find_shard_entry(get_store(call), object)) return *std::move(shard);
+  throw Error(ErrorCode::kNotFound, "the archive has no shard '{}'", object);
+}
+
+HttpResponse list_deleted_shards(const ApiCall& call) {
+  const std::string prefix = get_parameter(call.query, "prefix");
+  const std::string object = get_parameter(call.query, "name");
+  std::vector<ShardEntry> shards;
+  std::vector<WallTime> deletion_times;
+  for (Retirement& deletion : list_shard_deletions(get_store(call))) {
+    for (ShardEntry& shard : deletion.entries) {
+      if (!shard.object.starts_with(prefix) || (!object.empty() && shard.object != object)) continue;
+      shards.push_back(std::move(shard));
+      deletion_times.push_back(deletion.deletion_time.value_or(WallTime()));
+    }
+  }
+  return make_shard_listing({}, std::move(shards), std::move(deletion_times));
+}
+
+}  // namespace
+
+HttpResponse put_shard(const ApiCall& call) {
+  ShardUpload upload{.object = get_required_parameter(call.query, "name"),
+                     .is_directory = get_boolean_parameter(call.query, "directory"),
+                     .source = call.request.read_body,
+                     .thread_count = count_encoder_threads(),
+                     .time = std::chrono::system_clock::now()};
+  upload.wait_for_lock = [&call, elapsed = Duration()]() mutable {
+    std::this_thread::sleep_for(kCancellationCheckInterval);
+    elapsed += kCancellationCheckInterval;
+    return elapsed < kCollectorLockTimeout && call.request.is_connected();
+  };
+  validate_object_name(upload.object);
+  if (upload.object.starts_with(kRestorePrefix))
+    throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
+                upload.object, kRestorePrefix);
+  return make_json_response(
+      describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));
+}
+
+HttpResponse show_shards(const ApiCall& call) {
+  if (get_boolean_parameter(call.query, "deleted")) return list_deleted_shards(call);
+  if (call.query.contains("name")) return make_shard_listing({}, {get_named_shard(call)});
+  return make_shard_listing({}, list_shards(get_store(call), get_parameter(call.query, "prefix")));
+}
+
+HttpResponse download_shard(const ApiCall& call) {
+  const Content content = get_named_shard(call).content;
+  return make_content_response(call.request, content,
+                               std::bind_front(read_shard_file, std::ref(get_store(call)), content));
+}
+
+HttpResponse delete_shard(const ApiCall& call) {
+  const ShardEntry shard = get_named_shard(call);
+  call.wait_until_caught_up();
+  if (const auto pulls = list_unresolved_pulls(call.node.get_catalog()); pulls.contains(shard.object)) {
+    throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
+                to_string(pulls.at(shard.object)), shard.object);
+  }
+  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now());
+  return make_json_response(describe_shard(shard));
+}
+
+HttpResponse prune_shards(const ApiCall& call) {
+  reject_empty_parameter(call.request.target);
+  if (!call.query.contains("keep") && !call.query.contains("older_than"))
+    throw Error(ErrorCode::kInvalidArgument, "a retention rule needs keep, older_than or both");
+  std::string prefix = get_required_parameter(call.query, "prefix");
+  if (prefix.ends_with('/')) prefix.pop_back();
+  validate_object_name(prefix);
+  const WallTime time = std::chrono::system_clock::now();
+  ShardRetentionRule rule{get_integer_parameter(call.query, "keep", RetentionRule().kept_count)};
+  if (call.query.contains("older_than"))
+    rule.put_before = time - parse_parameter(call.query, "older_than", parse_age);
+  const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
+
+  call.wait_until_caught_up();
+  std::vector<ShardEntry> shards = select_expired_shards(list_shards(get_store(call), prefix + '/'), rule);
+  const auto pulls = list_unresolved_pulls(call.node.get_catalog());
+  std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
+  for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {
+    if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    delete_shards(get_store(call),
+                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)),
+                  time);
+  }
+  std::uint64_t size_bytes = 0;
+  for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;
+  JsonWriter document;
+  document.add_field("dry_run", is_dry_run);
+  document.add_field("shard_count", shards.size());
+  document.add_field("size_bytes", size_bytes);
+  return make_shard_listing(std::move(document), std::move(shards));
+}
+
+}  // namespace obt

@@ -1,0 +1,53 @@
+// A node's named API tokens.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "core/file_system.h"
+#include "core/units.h"
+
+namespace obt {
+
+enum class TokenRole { kRead, kSubmit, kAdmin };  // Each role includes those before it.
+inline constexpr std::array<std::string_view, 3> kTokenRoleNames = {"read", "submit", "admin"};
+inline constexpr const char* kNodeTokenName = "api_token";  // Of the token in the node's key directory.
+
+constexpr std::string_view to_string(TokenRole role) {
+  return kTokenRoleNames.at(static_cast<std::size_t>(role));
+}
+
+struct ApiToken {
+  std::string name;
+  TokenRole role = TokenRole::kRead;
+  std::vector<std::string> stream_prefixes;  // Empty: every stream.
+  WallTime creation_time;
+
+  bool is_restricted() const { return !stream_prefixes.empty(); }
+  bool covers_stream(std::string_view stream) const;
+};
+
+// Stores only the hashes of the secrets. Thread-safe. A change is durable when its method returns.
+class TokenStore {
+ public:
+  TokenStore(FileSystem& file_system, Path path);  // A damaged file is logged, and grants no access.
+
+  std::string create_token(const ApiToken& token);  // Returns the secret. Throws kAlreadyExists.
+  ApiToken revoke_token(const std::string& name);   // Throws kNotFound.
+  std::vector<ApiToken> list_tokens() const;        // Sorted by name.
+  std::optional<ApiToken> find_token(std::string_view secret) const;
+
+ private:
+  using TokensByHash = std::map<std::string, ApiToken>;
+
+  TokensByHash copy_tokens() const;
+  void save_tokens(TokensByHash tokens);
+
+  FileSystem& file_system_;
+  const Path path_;
+  std::mutex change_mutex_;   // Orders the changes, and is held during their I/O.
+  mutable std::mutex mutex_;  // Guards tokens_.
+  TokensByHash tokens_;
+};
+
+}  // namespace obt

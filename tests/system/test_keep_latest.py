@@ -1,0 +1,137 @@
+"""--keep-latest of push and watch."""
+
+from command_support import (
+    FUTURE_CONTACT,
+    get_token_header,
+    list_transfers,
+    open_connection,
+    push_path,
+    write_random_file,
+)
+from lab_support import wait_until
+
+CHECKPOINT_BYTES = 1_000_000
+SMALL_STORAGE = {"sat-01": "storage_bytes = 2500000"}
+
+
+def push_step(cluster, directory, step, *arguments, size_bytes=CHECKPOINT_BYTES, **options):
+    return push_path(
+        cluster, write_random_file(directory / f"step-{step}", size_bytes), *arguments, **options
+    )
+
+
+def list_states(cluster, node="sat-01"):
+    return [transfer["state"] for transfer in list_transfers(cluster, node)]
+
+
+def test_newest_pushes_take_the_space_of_stale_ones(start_cluster, tmp_path):
+    cluster = start_cluster(node_settings=SMALL_STORAGE)
+    cluster.run_command("sat-01", "inhibit")
+    push_step(cluster, tmp_path, 0, stream="other", size_bytes=100)
+    transfers = [push_step(cluster, tmp_path, step, "--keep-latest", 2) for step in range(1, 6)]
+    assert list_states(cluster) == ["queued", *["abandoned"] * 3, "queued", "queued"]
+
+    cluster.run_command("sat-01", "inhibit", "--cancel")
+    cluster.run_command("archive-1", "wait", transfers[-1]["id"], "--timeout", 60)
+    files = cluster.run_json("archive-1", "ls", "sat-01/checkpoints")["files"]
+    assert [file["name"] for file in files] == ["step-4", "step-5"]
+    for node in ("sat-01", "archive-1"):
+        assert cluster.run_json(node, "status", transfers[0]["id"])["reason_code"] == "superseded"
+
+
+def test_push_that_is_not_accepted_abandons_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT, node_settings=SMALL_STORAGE)
+    push_step(cluster, tmp_path, 1)
+    push_step(cluster, tmp_path, 2, "--idempotency-key", "second")
+    push_path(cluster, tmp_path / "step-2", "--idempotency-key", "second", "--keep-latest", 1)
+    push_step(cluster, tmp_path, 3, expected_status=3)
+    push_step(cluster, tmp_path, 4, "--keep-latest", 2, size_bytes=2_000_000, expected_status=3)
+    push_step(
+        cluster,
+        tmp_path,
+        5,
+        "--keep-latest",
+        1,
+        "--deadline",
+        "1s",
+        "--if-infeasible",
+        "refuse",
+        expected_status=3,
+    )
+    cluster.run_command(
+        "sat-01", "push", tmp_path / "step-1", "--stream", "s", "--keep-latest", 0, expected_status=2
+    )
+
+    def get_used_bytes():
+        return cluster.run_json("sat-01", "status")["storage"]["used_bytes"]
+
+    upload = open_connection(cluster, "sat-01")
+    headers = get_token_header(cluster, "sat-01") | {"Content-Length": str(CHECKPOINT_BYTES + 1)}
+    upload.request(
+        "POST",
+        "/v1/pushes?stream=checkpoints&name=x&keep_latest=1",
+        (tmp_path / "step-1").read_bytes(),
+        headers,
+    )
+    wait_until(lambda: get_used_bytes() > 2_500_000)
+    upload.close()
+    wait_until(lambda: get_used_bytes() < 2_500_000)
+    assert list_states(cluster)[:2] == ["queued", "queued"]
+
+
+def test_stale_pushes_free_their_space_after_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(node_settings=SMALL_STORAGE)
+    cluster.run_command("sat-01", "inhibit")
+    for step in (1, 2):
+        push_step(cluster, tmp_path, step)
+    cluster.kill_node("sat-01")
+    cluster.restart_node("sat-01")
+    transfer = push_step(cluster, tmp_path, 3, "--keep-latest", 1)
+    wait_until(lambda: cluster.run_json("sat-01", "status")["storage"]["used_bytes"] < 1_500_000)
+    cluster.run_command("sat-01", "inhibit", "--cancel")
+    cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", 60)
+    wait_until(lambda: list_states(cluster) == ["abandoned", "abandoned", "visible"])
+
+
+def test_push_under_way_finishes(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,3600,10,10,0,10,1"])
+    first = push_step(cluster, tmp_path, 1, "--keep-latest", 1, size_bytes=4_000_000)
+    wait_until(lambda: cluster.run_json("sat-01", "status", first["id"])["custody_bytes"] > 0)
+    cluster.run_command("sat-01", "inhibit")
+    last = [push_step(cluster, tmp_path, step, "--keep-latest", 1, size_bytes=1000) for step in (2, 3)][-1]
+    cluster.run_command("sat-01", "inhibit", "--cancel")
+    cluster.run_command("archive-1", "wait", last["id"], "--timeout", 60)
+    assert list_states(cluster, "archive-1") == ["visible", "abandoned", "visible"]
+
+
+def test_missed_pass_does_not_start_every_push(start_cluster, tmp_path):
+    cluster = start_cluster(
+        contacts=FUTURE_CONTACT, plan=["sat-01,gs-01,0,3600,200,50"], node_settings=SMALL_STORAGE
+    )
+    for step in range(5):
+        wait_until(
+            lambda step=step: (
+                push_step(cluster, tmp_path, step, "--keep-latest", 1, expected_status=None)["state"]
+                != "refused"
+            )
+        )
+
+
+def test_watch_keeps_the_latest_checkpoint(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    for step in range(3):
+        write_random_file(tmp_path / f"output/step-{step}/weights")
+        (tmp_path / f"output/step-{step}/done").touch()
+    cluster.run_command(
+        "sat-01",
+        "watch",
+        tmp_path / "output",
+        "--marker",
+        "done",
+        "--stream",
+        "s",
+        "--keep-latest",
+        1,
+        "--once",
+    )
+    assert list_states(cluster) == ["abandoned", "abandoned", "queued"]
