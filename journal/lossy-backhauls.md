@@ -35,7 +35,8 @@ queue select BBR. BBR's own losses say nothing about the path, so the host's def
 The package loads `tcp_bbr`, which any process may then select, and now applies its buffer limits at installation instead of the next boot.
 
 A gateway that only received had no round trip estimate, so its timeout was 1 s, less than one retransmission can take at 600 ms. It now uses the kernel's
-round trip, and counts segments that arrive out of order as hearing the peer.
+round trip, and counts segments that arrive out of order as hearing the peer. With a gateway on 23e9e9e, a new station
+carried 46 Mbit/s at 150 ms, but only 10 at 600 ms.
 
 ## Weakness
 

@@ -35,6 +35,8 @@ fewest reports.
 With that alone the result was 0.24. A few long reports were lost, which started MTU probes that filled the uplink for 16 s;
 and the first probe of 25% overflowed the downlink's queue, whose losses took seconds to report. Packets now take at most 150
 ms, and probes are 4%. Passes of 20 s, with the first 3 s blind, then gave 0.931 at 300 Mbit/s and 0.915 at 1,200.
+A pass of 80 s gives 0.932 at 1,200 (`link_sweep compact 1 late_slow`). Margins of 1, 2 and 2.5 give 0.769, 0.930 and 0.924 there,
+and none helps the short pass.
 
 If the plan says 20 Mbit/s for such an uplink and a pull is waiting, the station fills a deep buffer with minutes of data before
 its first report arrives. Nothing prevents that.
