@@ -3,6 +3,7 @@
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
 #include "publication/payload_file.h"
+#include "status/status_text.h"
 
 namespace obt {
 namespace {
@@ -149,7 +150,9 @@ HttpResponse verify_content(const ApiCall& call) {
 HttpResponse delete_file(const ApiCall& call) {
   const TransferStatus file = get_published_transfer(call);
   call.node.get_catalog().wait_until_durable();
-  if (!file.is_deleted) call.get_published_files().delete_files({&file, 1});
+  const bool has_reappeared = file.is_deleted && file.direction == Direction::kPush &&
+                              call.node.open_file_store()->find_absent_objects({format_file_key(file)}).empty();
+  if (!file.is_deleted || has_reappeared) call.get_published_files().delete_files({&file, 1});
   return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup()));
 }
 
@@ -181,6 +184,7 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
+    published_files.visit_reappeared_files(query, delete_batch);
     published_files.visit_expired_files(query, rule, delete_batch);
   }
   JsonWriter document;

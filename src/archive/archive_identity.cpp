@@ -9,10 +9,6 @@
 namespace obt {
 namespace {
 
-constexpr const char* kIdentityKey = "identity/archive";
-// The name of its child is a second copy of the id, in case the identity record is lost or unreadable.
-constexpr const char* kIdCopiesKey = "identity/ids";
-constexpr const char* kEpochsKey = "identity/epochs";
 
 struct IdentityRecord {
   ArchiveIds ids;

@@ -7,6 +7,11 @@
 
 namespace obt {
 
+inline constexpr const char* kIdentityKey = "identity/archive";
+// The name of its child is a second copy of the id, in case the identity record is lost or unreadable.
+inline constexpr const char* kIdCopiesKey = "identity/ids";
+inline constexpr const char* kEpochsKey = "identity/epochs";
+
 // Random. An archive has one; earlier releases added those of the archives that it replaced.
 using ArchiveIds = std::vector<std::uint64_t>;
 

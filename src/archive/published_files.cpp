@@ -47,6 +47,15 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
 
 }  // namespace
 
+std::set<std::string> list_deleted_keys(ObjectStore& store) {
+  std::set<std::string> keys;
+  for (const std::string& name : store.list_children(kDeletionLogKey)) {
+    const auto record = load_intact_record<DeletionRecord>(store, fmt::format("{}/{}", kDeletionLogKey, name));
+    if (record) keys.insert(record->keys.begin(), record->keys.end());
+  }
+  return keys;
+}
+
 void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
   std::vector<std::string> keys;
   keys.reserve(files.size());
@@ -88,11 +97,11 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
   return result;
 }
 
-void PublishedFiles::visit_stream(const CatalogStream& stream,
+void PublishedFiles::visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
                                   const std::function<bool(std::vector<TransferStatus>)>& visitor) const {
   std::uint64_t before_sequence = UINT64_MAX;
   for (std::size_t limit = 1;; limit = std::min(10 * limit, kMaximumBatchSize)) {
-    std::vector<TransferStatus> files = catalog_.list_files(stream, before_sequence, limit);
+    std::vector<TransferStatus> files = catalog_.list_files(stream, before_sequence, limit, freshness);
     if (files.empty()) return;
     before_sequence = files.back().sequence;
     mark_absent_files(files);
@@ -111,7 +120,7 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
                   "--vanished` if it was deleted deliberately",
                   file->path);
     }
-    visit_stream(stream, [&](std::vector<TransferStatus> files) {
+    visit_stream(stream, Catalog::Freshness::kCurrent, [&](std::vector<TransferStatus> files) {
       if (query.file_name.empty() || query.file_name == get_file_name(files.front()))
         latest_files.push_back(std::move(files.front()));
       return false;
@@ -162,14 +171,26 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
 }
 
 void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  query.is_deleted = false;
+  visit_contradicted_files(std::move(query), visitor);
+}
+
+void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
+  query.is_deleted = true;
+  visit_contradicted_files(std::move(query), visitor);
+}
+
+void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {
   if (query.direction == Direction::kPush) apply_new_deletions();
   query.limit = kMaximumBatchSize;
   for (bool has_more = true; has_more;) {
     CatalogPage page = catalog_.list_statuses(query);
     has_more = page.is_truncated;
     if (has_more) query.before = page.statuses.front().id;
+    for (TransferStatus& file : page.statuses) file.is_deleted = false;
     mark_absent_files(page.statuses);
-    std::erase_if(page.statuses, std::not_fn(&TransferStatus::is_deleted));
+    std::erase_if(page.statuses, [&](const TransferStatus& file) { return file.is_deleted == query.is_deleted; });
     if (!page.statuses.empty()) visitor(std::move(page.statuses));
   }
 }
@@ -179,7 +200,8 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
   const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
     std::uint64_t newer_count = 0;
-    visit_stream(stream, [&](std::vector<TransferStatus> files) {
+    // An outdated list keeps more files, never fewer.
+    visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
       for (TransferStatus& file : files) {
         // The publishing node's clock may have been behind.
@@ -236,13 +258,24 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   }
   if (files.front().direction == Direction::kPull) {
     remove_objects(*store_, record.keys);
-    return catalog_.apply_change({.deleted_ids = record.ids});
+    try {
+      catalog_.apply_change({.deleted_ids = record.ids});
+    } catch (const Error& error) {  // Listings of an inbox omit absent files also without this change.
+      spdlog::warn("event=deletion_not_recorded error={}", error.what());
+    }
+    return;
   }
   LogSegment<DeletionRecord> segment;
-  while (!segment.is_appended) {
+  for (bool has_freed_space = false; !segment.is_appended;) {
     const LogPosition end = apply_new_deletions();
     require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
-    segment = deletions_->append_record(end, record);
+    try {
+      segment = deletions_->append_record(end, record);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
+      // A full store accepts no restore either. After a crash here, the files count as vanished.
+      remove_objects(*store_, record.keys);
+    }
   }
   apply_new_deletions();
   finish_deletion(*store_, deletions_->format_key(segment.end.next_index - 1), std::move(record));

@@ -17,6 +17,8 @@ struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
 
+std::set<std::string> list_deleted_keys(ObjectStore& store);  // Reads the whole deletion log.
+
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:
@@ -41,6 +43,8 @@ class PublishedFiles {
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
   // The files of each stream that are absent, and newer than all that exist.
   std::vector<TransferId> list_absent_newest_files(const CatalogQuery& query) const;
+  // Visits the files that exist although their deletion is recorded, as after a restore from a plain copy.
+  void visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const;
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
                            const BatchVisitor& visitor) const;
   // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
@@ -57,8 +61,10 @@ class PublishedFiles {
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
   LogPosition apply_new_deletions() const;                       // Returns the end of the log.
   void require_unpulled_files(std::span<const TransferStatus> files) const;
+  // Visits the matches for which the store contradicts query.is_deleted.
+  void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;
   // Visits batches of existing files by descending sequence number, while `visitor` returns true.
-  void visit_stream(const CatalogStream& stream,
+  void visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
                     const std::function<bool(std::vector<TransferStatus>)>& visitor) const;
 
   Catalog& catalog_;

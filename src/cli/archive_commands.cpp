@@ -159,6 +159,7 @@ void register_archive_commands(Command root) {
   Command archive = root.add_subcommand("archive", "Administer the archive's store");
   register_format(
       archive.add_subcommand("format", "Give the store an identity, and write it to the cluster file"));
+  register_archive_copy_command(archive);
   register_accept(archive.add_subcommand("accept", "Continue an archive that has lost records"));
 }
 

@@ -11,6 +11,7 @@ void register_passes_command(Command root);
 void register_doctor_command(Command root);
 void register_control_commands(Command root);
 void register_file_commands(Command root);
+void register_archive_copy_command(Command archive);
 void register_archive_commands(Command root);
 void register_watch_command(Command root);
 void register_advise_command(Command root);

@@ -1,0 +1,56 @@
+// obt archive copy.
+#include "archive/archive_copy.h"
+#include "cli/commands.h"
+#include "cli/standard_output.h"
+#include "cli/text_format.h"
+#include "platform/posix_file_system.h"
+#include "platform/system_random.h"
+#include "publication/archive.h"
+
+namespace obt {
+namespace {
+
+struct CopyOptions {
+  ArchiveConfig source;
+  ArchiveConfig destination;
+};
+
+ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
+  const ArchiveConfig configured =
+      options.source.store.empty() || !global.cluster_path.empty() ? global.load_cluster().archive : ArchiveConfig();
+  if (options.source.store.empty()) options.source.store = configured.store;
+  PosixFileSystem file_system;
+  SystemRandom random;
+  const auto open_store = [&](ArchiveConfig& config) {
+    if (!config.store.starts_with("s3://")) config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
+    if (config.endpoint.empty()) config.endpoint = configured.endpoint;
+    return open_archive(config, "copy", file_system, random)->get_object_store();
+  };
+  const auto source = open_store(options.source);
+  const auto destination = open_store(options.destination);
+  if ((Path(options.destination.store) / "").native().starts_with((Path(options.source.store) / "").native()))
+    throw UsageError(fmt::format("the destination {} is within the source", options.destination.store));
+  const ArchiveCopyResult result = copy_archive(*source, *destination);
+  for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
+  if (global.use_json) {
+    print_json({{"copied_count", result.copied_count}, {"copied_bytes", result.copied_bytes}, {"removed_count", result.removed_count}, {"errors", result.errors}});
+  } else {
+    fmt::print("copied {} objects, {}; removed {} deleted files\n", result.copied_count, format_bytes(result.copied_bytes), result.removed_count);
+  }
+  return result.errors.empty() ? ExitStatus::kSuccess : ExitStatus::kError;
+}
+
+}  // namespace
+
+void register_archive_copy_command(Command archive) {
+  const auto options = std::make_shared<CopyOptions>();
+  Command command = archive.add_subcommand("copy", "Back up, restore or move the archive");
+  command.add_option("destination", &options->destination.store, "A directory, or s3://BUCKET/PREFIX").set_required();
+  command.add_option("--endpoint", &options->destination.endpoint, "The destination's S3 endpoint; by default the cluster file's").set_value_name("URL");
+  command.add_option("--from", &options->source.store, "The source; by default the cluster file's store").set_value_name("STORE");
+  command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint").set_value_name("URL");
+  command.set_footer("It needs no running node, verifies each file, and copies only what is new.\nExample: obt archive copy /backup/archive");
+  command.set_action([options](const GlobalOptions& global) { return run_copy(*options, global); });
+}
+
+}  // namespace obt

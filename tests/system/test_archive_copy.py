@@ -1,0 +1,86 @@
+"""obt archive copy: a backup, its restore, and a move to the other back end."""
+
+import json
+import re
+import shutil
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from command_support import push_path, read_tree, write_random_file
+from lab_support import run_obt
+from s3_support import BUCKET
+
+# ruff: noqa: F811
+
+on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+
+
+def copy_archive(cluster, *arguments, **options):
+    result = run_obt("archive", "copy", *arguments, "--json", "--cluster", cluster.cluster_file, **options)
+    return json.loads(result.stdout or "{}")
+
+
+@on_directory_store
+def test_archive_moves_to_s3_and_back(minio, cluster, tmp_path):
+    write_random_file(tmp_path / "step/model/weights", 9_000_000)
+    write_random_file(tmp_path / "empty", 0)
+    shard = write_random_file(tmp_path / "shard")
+    cluster.run_command("archive-1", "put", shard, "shard")
+    endpoint = f"http://127.0.0.1:{minio.port}"
+    for index, store in enumerate((f"s3://{BUCKET}/moved", str(tmp_path / "moved")), start=1):
+        for name in ("empty", "step"):
+            push_path(cluster, tmp_path / name, "--wait")
+        cluster.kill_nodes("archive-1")
+        copy_archive(cluster, store, "--endpoint", endpoint)
+        assert copy_archive(cluster, store, "--endpoint", endpoint)["copied_count"] == 0
+        text = re.sub(r"(store|endpoint) = .*\n", "", cluster.cluster_file.read_text())
+        settings = f'store = "{store}"\n' + (f'endpoint = "{endpoint}"\n' if index == 1 else "")
+        cluster.cluster_file.write_text(text.replace("[archive]\n", "[archive]\n" + settings))
+        cluster.start_nodes("archive-1")
+
+        assert cluster.run_json("archive-1", "verify")["verified_count"] == 2 * index
+        cluster.run_command("archive-1", "get", "sat-01/checkpoints/2", tmp_path / f"copy-{index}")
+        assert read_tree(tmp_path / f"copy-{index}") == read_tree(tmp_path / "step")
+        cluster.run_command("sat-01", "pull", "shard", "--stream", "s", "--timeout", 60)
+        cluster.run_command("sat-01", "rm", "s/latest")
+        assert cluster.list_problem_kinds() <= {"plan_running_out"}
+
+
+def test_restored_backup_has_no_pruned_file(cluster, tmp_path):
+    for name in "abc":
+        cluster.publish_file(name)
+    assert copy_archive(cluster, tmp_path / "backup")["copied_count"] == 3
+    cluster.run_command("archive-1", "prune", "--keep", 2)
+    assert copy_archive(cluster, tmp_path / "backup")["removed_count"] == 1
+    cluster.publish_file("d")
+    cluster.kill_nodes("archive-1")
+
+    store = f"s3://{BUCKET}/fleet" if cluster.minio else cluster.store
+    copy_archive(cluster, store, "--from", tmp_path / "backup", expected_status=1)
+    shutil.rmtree(cluster.store)
+    copy_archive(cluster, store, "--from", tmp_path / "backup")
+    cluster.start_nodes("archive-1")
+    cluster.accept_rollback()
+    cluster.publish_file("e")
+    assert cluster.list_files() == {2: "b", 3: "c", 5: "e"}
+    assert sorted(path.name for path in cluster.store.glob("objects/*/*/*/*")) == ["b", "c", "e"]
+
+
+@on_directory_store
+def test_corrupt_file_is_not_backed_up(cluster, tmp_path):
+    for name in "ab":
+        cluster.publish_file(name)
+    (cluster.store / "objects/sat-01/s/00000001/a").write_text("x")
+    assert "corrupt" in copy_archive(cluster, tmp_path / "backup", expected_status=1)["errors"][0]
+    assert [path.name for path in tmp_path.glob("backup/objects/*/*/*/*")] == ["b"]
+
+
+@on_directory_store
+def test_prune_removes_files_that_a_plain_copy_brought_back(cluster, tmp_path):
+    for name in "ab":
+        cluster.publish_file(name)
+    shutil.copytree(cluster.store / "objects", tmp_path / "objects")
+    cluster.run_command("archive-1", "rm", "sat-01/s/1")
+    shutil.copytree(tmp_path / "objects", cluster.store / "objects", dirs_exist_ok=True)
+    assert cluster.run_json("archive-1", "prune", "--keep", 5)["file_count"] == 1
+    assert [path.name for path in cluster.store.glob("objects/*/*/*/*")] == ["b"]
