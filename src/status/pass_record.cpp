@@ -138,7 +138,7 @@ void close_pass(PassRecord& pass, const std::optional<Pass>& planned, PassCause 
     PassDirection& figures = pass.*direction.figures;
     if (!figures.is_saturated) continue;
     figures.shortfall_bytes[cause] += std::llround(
-        kPayloadFraction * count_planned_bytes(*planned, direction.rate, pass.end, planned->end));
+        kFullPassFraction * count_planned_bytes(*planned, direction.rate, pass.end, planned->end));
   }
 }
 

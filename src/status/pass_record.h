@@ -29,7 +29,7 @@ enum class PassCause {
 std::string_view to_string(PassCause cause);
 std::string_view explain_cause(PassCause cause);
 
-inline constexpr double kPayloadFraction = 0.95;  // Of a planned rate, which counts whole IP packets.
+inline constexpr double kFullPassFraction = 0.95;  // Of a planned rate, which counts whole IP packets.
 inline constexpr Duration kMinimumJudgedPassDuration = 3s;  // Of a pass that is still open.
 
 struct PassDirection {

@@ -109,7 +109,7 @@ void PassRecorder::resume_pass(Measurement& measurement, const PassRecord& earli
   for (const DirectionMembers& direction : kPassDirections) {
     auto& shortfall_bytes = (pass.*direction.figures).shortfall_bytes;
     const std::int64_t remaining_bytes = std::llround(
-        kPayloadFraction * count_planned_bytes(*measurement.planned, direction.rate, now, WallTime::max()));
+        kFullPassFraction * count_planned_bytes(*measurement.planned, direction.rate, now, WallTime::max()));
     const std::int64_t closing_bytes =
         std::exchange(shortfall_bytes[was_down ? downtime_cause_ : PassCause::kEarlyCutoff], 0);
     shortfall_bytes[was_down ? downtime_cause_ : PassCause::kInterruption] +=
@@ -193,7 +193,7 @@ void PassRecorder::measure_pass(Measurement& measurement, const LinkStatus& link
       record_shortfall(measurement, index, sample, load[index], was_heard);
     } else {
       const double used_fraction =
-          sample.payload_bytes / std::max(1.0, kPayloadFraction * sample.planned_bytes);
+          sample.payload_bytes / std::max(1.0, kFullPassFraction * sample.planned_bytes);
       figures.idle_time += from_seconds(to_seconds(end - start) * std::max(0.0, 1 - used_fraction));
     }
   }
@@ -212,10 +212,10 @@ void PassRecorder::record_shortfall(Measurement& measurement, std::size_t index,
   if (shortfall_bytes.empty() && pass.end - pass.start < kStartupDuration) {
     const bool was_running = measurement.to_wall_time(process_start_time_) <= measurement.planned->start;
     shortfall_bytes[was_running ? PassCause::kLateStart : downtime_cause_] =
-        std::llround(kPayloadFraction *
+        std::llround(kFullPassFraction *
                      count_planned_bytes(*measurement.planned, direction.rate, WallTime::min(), pass.start));
   }
-  const double missing_bytes = kPayloadFraction * sample.planned_bytes - sample.payload_bytes;
+  const double missing_bytes = kFullPassFraction * sample.planned_bytes - sample.payload_bytes;
   std::int64_t& silent_bytes = measurement.directions[index].silent_shortfall_bytes;
   if (!was_heard) {
     silent_bytes += std::llround(missing_bytes);
