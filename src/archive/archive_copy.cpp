@@ -33,15 +33,19 @@ KeyList list_keys(ObjectStore& store, const std::string& key, int depth) {
 KeyList list_mutable_records(ObjectStore& store) {
   std::map<std::string, int> depths = {{"plans", 1}, {"decommissioned", 1}, {"restores", 1}, {"spill", 2}};
   for (const std::string& key : list_keys(store, "shards", 1)) depths[key] = 1;
-  for (const Path& key : {Path(kShardDataKey), Path(kShardWritersKey), Path(kShardLockKey).parent_path()}) depths.erase(key);
+  for (const Path& key : {Path(kShardDataKey), Path(kShardWritersKey), Path(kShardLockKey).parent_path()})
+    depths.erase(key);
   KeyList keys;
-  for (const auto& [key, depth] : depths) std::ranges::move(list_keys(store, key, depth), std::back_inserter(keys));
+  for (const auto& [key, depth] : depths)
+    std::ranges::move(list_keys(store, key, depth), std::back_inserter(keys));
   std::ranges::sort(keys);
   return keys;
 }
 
-void visit_in_parallel(const KeyList& keys, int thread_count, const std::function<void(const std::string&)>& visitor) {
-  run_parallel_jobs(keys.size(), [&](std::size_t index) { visitor(keys[index]); }, thread_count);
+void visit_in_parallel(const KeyList& keys, int thread_count,
+                       const std::function<void(const std::string&)>& visitor) {
+  run_parallel_jobs(
+      keys.size(), [&](std::size_t index) { visitor(keys[index]); }, thread_count);
 }
 
 class ArchiveCopier {
@@ -55,13 +59,16 @@ class ArchiveCopier {
       const KeyList keys = list_keys(source_, log_key, 1);
       // An intent without a commit names staged objects, which only the source has.
       std::ranges::copy_if(keys, std::back_inserter(log_records), [&](const std::string& key) {
-        return !key.ends_with(".intent") || std::ranges::binary_search(keys, Path(key).replace_extension("commit").native());
+        return !key.ends_with(".intent") ||
+               std::ranges::binary_search(keys, Path(key).replace_extension("commit").native());
       });
     }
     copy_files(log_records);
     mirror_shards_and_records();
-    const std::set<std::string> absent_records = destination_.find_absent_objects({log_records.begin(), log_records.end()});
-    visit_in_parallel({absent_records.begin(), absent_records.end()}, kRecordThreadCount, std::bind_front(&ArchiveCopier::copy_record, this));
+    const std::set<std::string> absent_records =
+        destination_.find_absent_objects({log_records.begin(), log_records.end()});
+    visit_in_parallel({absent_records.begin(), absent_records.end()}, kRecordThreadCount,
+                      std::bind_front(&ArchiveCopier::copy_record, this));
     remove_deleted_files();
     // The identity is last, so that no gateway uses a first copy that is incomplete.
     for (const std::string& key : list_keys(source_, kIdCopiesKey, 1)) copy_record(key);
@@ -72,12 +79,15 @@ class ArchiveCopier {
  private:
   void check_destination() const {
     if (!source_.read_record(kIdentityKey))
-      throw Error(ErrorCode::kNotFound, "{} does not exist, so the source is no archive", source_.format_location(kIdentityKey));
+      throw Error(ErrorCode::kNotFound, "{} does not exist, so the source is no archive",
+                  source_.format_location(kIdentityKey));
     KeyList keys = list_keys(destination_, kEpochsKey, 1);
     keys.emplace_back(kIdentityKey);
     for (const std::string& log_key : list_log_keys(destination_)) {
       KeyList records = list_keys(destination_, log_key, 1);
-      std::erase_if(records, [](const std::string& key) { return key.ends_with(".intent") || key.ends_with(kSnapshotSuffix); });
+      std::erase_if(records, [](const std::string& key) {
+        return key.ends_with(".intent") || key.ends_with(kSnapshotSuffix);
+      });
       if (!records.empty()) keys.push_back(records.back());
     }
     for (const std::string& key : keys) {
@@ -85,8 +95,10 @@ class ArchiveCopier {
       const std::optional<Bytes> original = source_.read_record(key);
       // A deletion's record changes when the deletion is finished.
       if (!copy || copy == original || (original && key.starts_with(kDeletionLogKey))) continue;
-      throw Error(ErrorCode::kAlreadyExists, "{} is not from the source, so the destination is newer or another archive: copy to an empty store",
-                  destination_.format_location(key));
+      throw Error(
+          ErrorCode::kAlreadyExists,
+          "{} is not from the source, so the destination is newer or another archive: copy to an empty store",
+          destination_.format_location(key));
     }
   }
 
@@ -99,14 +111,17 @@ class ArchiveCopier {
       const std::scoped_lock lock(mutex_);
       for (const Decision& decision : commit.decisions) {
         const Manifest& manifest = decision.manifest;
-        const bool has_file = decision.kind == DecisionKind::kPublish || decision.kind == DecisionKind::kRecover;
+        const bool has_file =
+            decision.kind == DecisionKind::kPublish || decision.kind == DecisionKind::kRecover;
         if (!has_file || !manifest.content || is_supply_stream(manifest.stream)) continue;
-        const std::string file_key = format_decided_key(Path(key).parent_path().filename(), manifest, decision.sequence);
+        const std::string file_key =
+            format_decided_key(Path(key).parent_path().filename(), manifest, decision.sequence);
         files[file_key] = {file_key, manifest.content->sha256, manifest.content->is_directory};
       }
     });
     const auto all_keys = std::views::keys(files);
-    const std::set<std::string> new_keys = destination_.find_absent_objects({all_keys.begin(), all_keys.end()});
+    const std::set<std::string> new_keys =
+        destination_.find_absent_objects({all_keys.begin(), all_keys.end()});
     std::map<std::string, std::string> errors;
     KeyList keys;
     std::ranges::set_difference(new_keys, list_deleted_keys(source_), std::back_inserter(keys));
@@ -138,13 +153,17 @@ class ArchiveCopier {
     };
     const KeyList source_data = list_data(source_);
     const KeyList copied_data = list_data(destination_);
-    visit_in_parallel(subtract_keys(source_data, copied_data), kObjectThreadCount, [&](const std::string& parent_key) {
-      for (const std::string& key : list_keys(source_, parent_key, 1)) try_copy_object({key});  // Or it was just collected.
-    });
+    visit_in_parallel(subtract_keys(source_data, copied_data), kObjectThreadCount,
+                      [&](const std::string& parent_key) {
+                        for (const std::string& key : list_keys(source_, parent_key, 1))
+                          try_copy_object({key});  // Or it was just collected.
+                      });
     const auto changed_keys = std::views::keys(changed_records);
-    visit_in_parallel({changed_keys.begin(), changed_keys.end()}, kRecordThreadCount,
-                      [&](const std::string& key) { destination_.replace_record(key, changed_records.at(key)); });
-    for (const std::string& key : subtract_keys(list_mutable_records(destination_), record_keys)) destination_.remove_record(key);
+    visit_in_parallel(
+        {changed_keys.begin(), changed_keys.end()}, kRecordThreadCount,
+        [&](const std::string& key) { destination_.replace_record(key, changed_records.at(key)); });
+    for (const std::string& key : subtract_keys(list_mutable_records(destination_), record_keys))
+      destination_.remove_record(key);
     for (const std::string& parent_key : subtract_keys(copied_data, source_data)) {
       for (const std::string& key : list_keys(destination_, parent_key, 1)) destination_.remove_object(key);
     }
@@ -178,7 +197,8 @@ class ArchiveCopier {
       const std::uint64_t size_bytes = write_parts(descriptor, *writer);
       destination_.run_jobs(writer->begin_unpacking());
       if (!destination_.expose_object(writer->finish_object(), StagingOrigin::kThisProcess))
-        throw Error(ErrorCode::kAlreadyExists, "cannot create {}", destination_.format_location(descriptor.key));
+        throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
+                    destination_.format_location(descriptor.key));
       destination_.discard_staging(staging_name);
       const std::scoped_lock lock(mutex_);
       ++result_.copied_count;
@@ -186,7 +206,8 @@ class ArchiveCopier {
       return std::nullopt;
     } catch (const Error& error) {
       destination_.discard_staging(staging_name);
-      if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kMalformedData) return error;
+      if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kMalformedData)
+        return error;
       throw;
     }
   }
@@ -213,8 +234,9 @@ class ArchiveCopier {
     });
     if (!part.empty() || part_index == 0) flush_part();
     if (descriptor.sha256 == Sha256Digest{} || descriptor.sha256 == hasher.get_digest()) return offset;
-    throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}", source_.format_location(descriptor.key),
-                format_hex(hasher.get_digest()), format_hex(descriptor.sha256));
+    throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
+                source_.format_location(descriptor.key), format_hex(hasher.get_digest()),
+                format_hex(descriptor.sha256));
   }
 
   ObjectStore& source_;

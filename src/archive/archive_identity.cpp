@@ -9,7 +9,6 @@
 namespace obt {
 namespace {
 
-
 struct IdentityRecord {
   ArchiveIds ids;
   std::uint64_t generation = 0;  // Gateways of earlier releases require it to be nonzero.

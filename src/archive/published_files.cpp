@@ -50,7 +50,8 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
 std::set<std::string> list_deleted_keys(ObjectStore& store) {
   std::set<std::string> keys;
   for (const std::string& name : store.list_children(kDeletionLogKey)) {
-    const auto record = load_intact_record<DeletionRecord>(store, fmt::format("{}/{}", kDeletionLogKey, name));
+    const auto record =
+        load_intact_record<DeletionRecord>(store, fmt::format("{}/{}", kDeletionLogKey, name));
     if (record) keys.insert(record->keys.begin(), record->keys.end());
   }
   return keys;
@@ -190,7 +191,8 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
     if (has_more) query.before = page.statuses.front().id;
     for (TransferStatus& file : page.statuses) file.is_deleted = false;
     mark_absent_files(page.statuses);
-    std::erase_if(page.statuses, [&](const TransferStatus& file) { return file.is_deleted == query.is_deleted; });
+    std::erase_if(page.statuses,
+                  [&](const TransferStatus& file) { return file.is_deleted == query.is_deleted; });
     if (!page.statuses.empty()) visitor(std::move(page.statuses));
   }
 }

@@ -16,13 +16,15 @@ struct CopyOptions {
 };
 
 ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
-  const ArchiveConfig configured =
-      options.source.store.empty() || !global.cluster_path.empty() ? global.load_cluster().archive : ArchiveConfig();
+  const ArchiveConfig configured = options.source.store.empty() || !global.cluster_path.empty()
+                                       ? global.load_cluster().archive
+                                       : ArchiveConfig();
   if (options.source.store.empty()) options.source.store = configured.store;
   PosixFileSystem file_system;
   SystemRandom random;
   const auto open_store = [&](ArchiveConfig& config) {
-    if (!config.store.starts_with("s3://")) config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
+    if (!config.store.starts_with("s3://"))
+      config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
     if (config.endpoint.empty()) config.endpoint = configured.endpoint;
     return open_archive(config, "copy", file_system, random)->get_object_store();
   };
@@ -33,9 +35,13 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   const ArchiveCopyResult result = copy_archive(*source, *destination);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {
-    print_json({{"copied_count", result.copied_count}, {"copied_bytes", result.copied_bytes}, {"removed_count", result.removed_count}, {"errors", result.errors}});
+    print_json({{"copied_count", result.copied_count},
+                {"copied_bytes", result.copied_bytes},
+                {"removed_count", result.removed_count},
+                {"errors", result.errors}});
   } else {
-    fmt::print("copied {} objects, {}; removed {} deleted files\n", result.copied_count, format_bytes(result.copied_bytes), result.removed_count);
+    fmt::print("copied {} objects, {}; removed {} deleted files\n", result.copied_count,
+               format_bytes(result.copied_bytes), result.removed_count);
   }
   return result.errors.empty() ? ExitStatus::kSuccess : ExitStatus::kError;
 }
@@ -45,11 +51,19 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
 void register_archive_copy_command(Command archive) {
   const auto options = std::make_shared<CopyOptions>();
   Command command = archive.add_subcommand("copy", "Back up, restore or move the archive");
-  command.add_option("destination", &options->destination.store, "A directory, or s3://BUCKET/PREFIX").set_required();
-  command.add_option("--endpoint", &options->destination.endpoint, "The destination's S3 endpoint; by default the cluster file's").set_value_name("URL");
-  command.add_option("--from", &options->source.store, "The source; by default the cluster file's store").set_value_name("STORE");
-  command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint").set_value_name("URL");
-  command.set_footer("It needs no running node, verifies each file, and copies only what is new.\nExample: obt archive copy /backup/archive");
+  command.add_option("destination", &options->destination.store, "A directory, or s3://BUCKET/PREFIX")
+      .set_required();
+  command
+      .add_option("--endpoint", &options->destination.endpoint,
+                  "The destination's S3 endpoint; by default the cluster file's")
+      .set_value_name("URL");
+  command.add_option("--from", &options->source.store, "The source; by default the cluster file's store")
+      .set_value_name("STORE");
+  command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint")
+      .set_value_name("URL");
+  command.set_footer(
+      "It needs no running node, verifies each file, and copies only what is new.\nExample: obt archive copy "
+      "/backup/archive");
   command.set_action([options](const GlobalOptions& global) { return run_copy(*options, global); });
 }
 

@@ -1,5 +1,6 @@
 #include "planning/station_columns.h"
 
+#include <algorithm>
 #include <regex>
 
 namespace obt {

@@ -69,7 +69,8 @@ class Catalog {
   std::vector<TransferStatus> list_missing_files(std::size_t limit, const std::string& node_name = "") const;
   // See CatalogDatabase.
   std::vector<CatalogStream> list_streams(const CatalogQuery& query) const;
-  std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence, std::size_t limit, Freshness freshness = Freshness::kCurrent) const;
+  std::vector<TransferStatus> list_files(const CatalogStream& stream, std::uint64_t before_sequence,
+                                         std::size_t limit, Freshness freshness = Freshness::kCurrent) const;
   std::vector<TransferStatus> list_newest_pushes() const;
   std::uint64_t read_position(const std::string& source) const;
   void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
@@ -86,7 +87,8 @@ class Catalog {
 
   // In catalog_storage.cpp.
   void run_on_database(const std::function<void(CatalogDatabase&)>& operation) const;
-  void run_on_current_database(const std::function<void(CatalogDatabase&)>& operation, Freshness freshness = Freshness::kCurrent) const;
+  void run_on_current_database(const std::function<void(CatalogDatabase&)>& operation,
+                               Freshness freshness = Freshness::kCurrent) const;
   void open_database() const;
   void discard_database(const Error& error) const;
   void start_write();

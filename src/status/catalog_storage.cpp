@@ -261,18 +261,20 @@ void Catalog::wait_until_durable() const {
   });
 }
 
-void Catalog::run_on_current_database(const std::function<void(CatalogDatabase&)>& operation, Freshness freshness) const {
+void Catalog::run_on_current_database(const std::function<void(CatalogDatabase&)>& operation,
+                                      Freshness freshness) const {
   try {
- write_records();
- } catch (const Error&) {
- if (freshness == Freshness::kCurrent) throw;
- }
+    write_records();
+  } catch (const Error&) {
+    if (freshness == Freshness::kCurrent) throw;
+  }
   run_on_database(operation);
 }
 
 std::vector<CatalogStream> Catalog::list_streams(const CatalogQuery& query) const {
   std::vector<CatalogStream> streams;
-  run_on_current_database([&](CatalogDatabase& database) { streams = database.list_streams(query); }, Freshness::kAny);
+  run_on_current_database([&](CatalogDatabase& database) { streams = database.list_streams(query); },
+                          Freshness::kAny);
   std::erase_if(streams, [](const CatalogStream& stream) { return is_supply_stream(stream.name); });
   return streams;
 }
@@ -281,7 +283,8 @@ std::vector<TransferStatus> Catalog::list_files(const CatalogStream& stream, std
                                                 std::size_t limit, Freshness freshness) const {
   std::vector<TransferStatus> files;
   run_on_current_database(
-      [&](CatalogDatabase& database) { files = database.list_files(stream, before_sequence, limit); }, freshness);
+      [&](CatalogDatabase& database) { files = database.list_files(stream, before_sequence, limit); },
+      freshness);
   for (TransferStatus& file : files) complete_status(file);
   return files;
 }
