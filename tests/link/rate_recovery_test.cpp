@@ -1,5 +1,6 @@
 // The property that a link's rate returns within 2 s after any disturbance of delay, loss, rate or
 // scheduling. OBT_RECOVERY_SEEDS=FIRST..END runs other seeds.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
