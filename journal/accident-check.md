@@ -60,3 +60,14 @@ Most faults were in files that compression added, or in a second form of a handl
 
 Two documented limits were seen. A sequence number is used again after the store, the gateway and the orbital node are all restored,
 and a restored inbox uses its numbers again.
+
+## What became of the open cases in 0.3.0
+
+| Accident | Result |
+|---|---|
+| A lost disk and lost keys | Unchanged: the push is `failed` with that reason. A manifest that does not verify cannot name a stream, or a station could block any stream. |
+| `EIO` on a commit or on `identity/archive` | The commit is rebuilt, or counts as lost, which `accept` resolves. The id has a second copy. |
+| Wiped ground nodes and an unmounted store | No gateway creates an identity any more. See archive-epochs.md. |
+| A restored store and orbital node | The pull has `lost_with_disk`. |
+| A restored store and gateway | Unchanged: only lost disks knew the request. |
+| Only `objects/` is restored | `obt archive accept` lists the newer files as `failed`. |

@@ -17,7 +17,7 @@ catalog that a second reader had filled ahead of the publisher. A damaged commit
 | Evidence of a rollback | A counter that gateways raise after writing: it lags the records, and its pending raise was only in memory. | Receipts of the records themselves, stored in the commit that frees the file. They need no write to the store. |
 | Which receipts a node keeps | The highest of each log. `restore.pml` refutes it: a new gateway process appends past the lost index, and its receipt erases the evidence. | The highest from each gateway process, until a gateway has verified them together. |
 | A gateway's catalog in a new epoch | Rebuilding it from the store: that forgets files that only this gateway knows, and invalidates event cursors. | The log wins where both have an outcome; the gateway logs the others again. |
-| Tickets of an earlier epoch | The node drops them: a satellite on 23e9e9e cannot, and a new field in `Ticket` breaks signatures at an old station. | The epoch is the upper bits of the number, so old and new tickets never collide. Pending tickets are issued again, a stream at a time. Pull receipts travel in final notices. |
+| Tickets of an earlier epoch | The node drops them: a satellite on 23e9e9e cannot, and a new field in `Ticket` breaks signatures at an old station. | The epoch is the upper bits of the number, so old and new tickets never collide. Pending tickets are issued again, a stream at a time. A ticket's receipt is a message beside it. |
 | A node's report | One new message with everything: 100,000 outcomes do not fit, and an old satellite cannot send it. | The paged event feed that 23e9e9e has. Its last page reopens the log. |
 | A damaged commit | Exposing the intent's objects again: a deleted file looks like one that never appeared. | Rebuild it only if each stream's last object is intact, which proves the earlier ones. Otherwise stop. |
 | The end of a stop | Only `accept`: a record that is copied back would then cost a contact with every node. | The stop lasts while a receipt fails. Failed receipts are stored, and sent to the other gateways. |
@@ -33,6 +33,7 @@ restore undid the epoch, and the loss was never noticed. The code had the same f
   A superseded receipt is therefore verified once more, beside the next request or in the next probe, which adds no round trip.
 - A deletion record seemed to need no checksum, since it is rewritten when it is finished. The contract suite showed that another record
   with its index then hides a rollback. Its checksum covers its first field.
+- Receipts in final notices seemed enough for pulls. On real processes, a pull finished in orbit before any notice, and the restore went unnoticed.
 - The detectors of lost orbital disks were expected to go. Receipts describe the store, not an inbox, so they stay.
 
 ## Left open

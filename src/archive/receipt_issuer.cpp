@@ -37,8 +37,10 @@ void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptRepo
     throw Error(ErrorCode::kMalformedData, "node {} reports invalid receipts", origin.node);
   reported_peers_.insert(origin.node);
   if (has_superseded_receipt(report.receipts)) unanswered_reports_[origin.node] = report.receipts;
+  if (monitor_.get_failed_receipts().size() == kMaximumReceiptCount) return;
   for (const Receipt& receipt : report.receipts) {
-    if (receipt.position.epoch >= epoch) registry_.request_verification(receipt);
+    // This process verifies its own receipts before each append.
+    if (receipt.position.epoch >= epoch && (context_.is_gateway(origin.node) || receipt != registry_.find_receipt(receipt.log))) registry_.request_verification(receipt);
   }
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kReceiptsRecord = "receipts";
 constexpr Duration kReportInterval = 2s;
+constexpr Duration kStoreDelay = 20ms;
 
 }  // namespace
 
@@ -29,7 +30,8 @@ bool ReceiptKeeper::accept_receipt(const MessageOrigin& gateway, const std::opti
   if (!context_.is_gateway(gateway.node)) return false;
   if (!receipt) return true;
   if (book_.add_receipt(*receipt, gateway.boot_id)) {
-    put_node_record(context_.store, kReceiptsRecord, book_);
+    // A ground node hears of every log, so it stores its larger book less often.
+    context_.is_orbital(context_.self) ? store_book() : store_timer_.arm_after(kStoreDelay);
     last_issuer_ = gateway.node;
     report_timer_.arm_after(kReportInterval);
   }
@@ -41,10 +43,11 @@ void ReceiptKeeper::handle_update(const MessageOrigin& origin, const ReceiptUpda
   if (update.is_report_requested) send_report(origin.node);
   if (update.generation != 0 && std::exchange(generation_, update.generation) != update.generation)
     generation_observers.notify_observers();
-  if (book_.drop_superseded_receipts(update.verified_receipts))
-    put_node_record(context_.store, kReceiptsRecord, book_);
+  if (book_.drop_superseded_receipts(update.verified_receipts)) store_timer_.arm_after(kStoreDelay);
   for (const Receipt& receipt : update.new_receipts) accept_receipt(origin, receipt);
 }
+
+void ReceiptKeeper::store_book() { put_node_record(context_.store, kReceiptsRecord, book_); }
 
 // An orbital node repeats its report throughout a contact, because it cannot see a gateway restart.
 void ReceiptKeeper::repeat_report() {

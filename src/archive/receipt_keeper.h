@@ -11,7 +11,7 @@ class ReceiptKeeper {
  public:
   ReceiptKeeper(NodeContext& context, PeerTable& peers, MessageRouter& router);
 
-  // Call it in the loop callback that acts on the gateway's message, so that both share a commit. Returns
+  // Call it in the loop callback that acts on the gateway's message, so that both share a commit in orbit. Returns
   // false if the receipt is of an earlier epoch: the store may then lack what the message states.
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
 
@@ -21,6 +21,7 @@ class ReceiptKeeper {
   void handle_update(const MessageOrigin& origin, const ReceiptUpdate& update);
   void send_report(NodeId gateway) { router_.send_message(gateway, ReceiptReport{book_.list_receipts()}); }
   void repeat_report();
+  void store_book();
 
   NodeContext& context_;
   PeerTable& peers_;
@@ -28,6 +29,7 @@ class ReceiptKeeper {
   ReceiptBook book_;
   std::uint64_t generation_ = 0;
   NodeId last_issuer_ = kNoNode;
+  Timer store_timer_{context_.loop, [this] { store_book(); }};
   Timer report_timer_{context_.loop, [this] { repeat_report(); }};
 };
 
