@@ -34,6 +34,8 @@ restore undid the epoch, and the loss was never noticed. The code had the same f
 - A deletion record seemed to need no checksum, since it is rewritten when it is finished. The contract suite showed that another record
   with its index then hides a rollback. Its checksum covers its first field.
 - Receipts in final notices seemed enough for pulls. On real processes, a pull finished in orbit before any notice, and the restore went unnoticed.
+- The node's report seemed enough to order its chains again. With a restore and an orbital wipe forced into each of 300 histories, 8 let a
+  file overtake although a gateway had the lost links on its disk. A gateway now logs those again too.
 - The detectors of lost orbital disks were expected to go. Receipts describe the store, not an inbox, so they stay.
 
 ## Left open

@@ -44,7 +44,9 @@ void ReceiptKeeper::handle_update(const MessageOrigin& origin, const ReceiptUpda
   if (update.generation != 0 && std::exchange(generation_, update.generation) != update.generation)
     generation_observers.notify_observers();
   if (book_.drop_superseded_receipts(update.verified_receipts)) store_timer_.arm_after(kStoreDelay);
-  for (const Receipt& receipt : update.new_receipts) accept_receipt(origin, receipt);
+  for (const Receipt& receipt : update.new_receipts) {
+    if (accept_receipt(origin, receipt)) receipt_observers.notify_observers(receipt);
+  }
 }
 
 void ReceiptKeeper::store_book() { put_node_record(context_.store, kReceiptsRecord, book_); }

@@ -16,6 +16,7 @@ class ReceiptKeeper {
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
 
   ObserverList<> generation_observers;  // Earlier publications may have been undone.
+  ObserverList<const Receipt&> receipt_observers;  // A gateway has announced that its log has grown.
 
  private:
   void handle_update(const MessageOrigin& origin, const ReceiptUpdate& update);

@@ -22,6 +22,17 @@ void ChainOrder::suspect_loss(const ChainId& chain) {
     suspected_ordinal_ = find_ordinal(chain);
 }
 
+std::vector<ChainDecision> ChainOrder::list_lost_decisions(const ChainOrder& previous) const {
+  if (previous.find_ordinal(head_.chain) != head_.ordinal) return {};
+  const std::set<std::uint64_t> ordinals = list_ordinals();
+  std::vector<ChainDecision> decisions;
+  for (const auto& [chain, decision] : previous.decisions_) {
+    if (!is_decided(chain) && !ordinals.contains(decision.ordinal)) decisions.push_back(decision);
+  }
+  std::ranges::sort(decisions, {}, &ChainDecision::ordinal);
+  return decisions;
+}
+
 std::optional<std::uint64_t> ChainOrder::find_ordinal(const ChainId& chain) const {
   if (chain == kInitialChain) return 0;
   const auto entry = decisions_.find(chain);

@@ -160,13 +160,8 @@ void NodePublisher::update_node() {
     for (auto& callback : std::exchange(restatement_callbacks_, {}))
       context_.defer_callback(std::move(callback));
   }
-  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_ &&
-                           (!context_.is_recovering || !restatements_.empty());
-  // A closed log may have lost the order of chains that only the node's disk can name.
-  const bool may_order_chains =
-      !is_closed() || has_disk_history_ || context_.client.is_decommissioned(node_.id);
-  std::optional<ChainUpdate> chain_update =
-      may_propose && may_order_chains ? chain_publisher_.propose_update() : std::nullopt;
+  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_;
+  std::optional<ChainUpdate> chain_update = may_propose ? propose_chain_update() : std::nullopt;
   CandidatesByStream candidates = is_caught_up_ ? advance_streams() : CandidatesByStream();
   schedule_poll();
   if (is_log_busy_) return;
@@ -174,6 +169,18 @@ void NodePublisher::update_node() {
       may_propose && is_caught_up_ ? create_intent(candidates, std::move(chain_update)) : IntentRecord();
   if (!intent.is_empty() || !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty())
     start_batch_job(std::move(intent));
+}
+
+std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
+  if (previous_chains_) {
+    ChainUpdate update{node_.chains.list_lost_decisions(*previous_chains_)};
+    if (!update.decisions.empty()) return update;
+    previous_chains_.reset();
+  }
+  // A closed log may have lost the order of chains that only the node's disk can name.
+  const bool awaits_history = !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
+  if (context_.is_recovering || !restatements_.empty() || awaits_history) return std::nullopt;
+  return chain_publisher_.propose_update();
 }
 
 NodePublisher::CandidatesByStream NodePublisher::advance_streams() {
@@ -231,7 +238,7 @@ std::size_t NodePublisher::compute_batch_depth(const CandidatesByStream& candida
 IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
                                           std::optional<ChainUpdate> update) const {
   IntentRecord intent{.author = context_.environment.self};
-  if (!restatements_.empty()) {
+  if (!restatements_.empty() && !update) {
     for (const auto& [id, decision] : restatements_ | std::views::take(kMaximumBatchRestatements))
       intent.proposals.push_back({decision});
   } else if (update) {
@@ -240,6 +247,8 @@ IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
         update->chain_ends[name] = std::move(ends);
     }
     intent.chain_update = std::move(update);
+  } else if (context_.is_recovering) {
+    return intent;
   } else if (is_closed()) {
     if (position_.epoch > reopened_epoch_ &&
         (reported_epoch_ == position_.epoch || context_.client.is_decommissioned(node_.id)))
@@ -273,6 +282,7 @@ void NodePublisher::start_batch_job(IntentRecord intent) {
 }
 
 void NodePublisher::handle_batch_result(const BatchSegment& segment, std::size_t callback_count) {
+  if (segment.is_restarted && !previous_chains_) previous_chains_ = node_.chains;
   if (segment.snapshot) return replace_state(*segment.snapshot);
   if (segment.is_restarted) replace_state({.position = {.epoch = segment.end.epoch}});
   handle_segment(segment);

@@ -28,6 +28,7 @@ class NodePublisher {
 
   // An epoch closes the log: it may lack outcomes, so it decides no push until its node has reported them.
   bool is_closed() const;
+  const std::string& get_log_key() const { return log_.get_key(); }
   std::uint64_t get_log_end() const { return position_.next_index; }
   const ChainOrder& get_chains() const { return node_.chains; }
   const std::optional<std::string>& get_log_error() const { return log_error_; }
@@ -44,6 +45,7 @@ class NodePublisher {
   void request_update() { update_timer_.arm_after(0s); }
   void enqueue_stream(const std::string& name);
   void update_node();
+  std::optional<ChainUpdate> propose_chain_update();
   CandidatesByStream advance_streams();
   void advance_stream(const std::string& name, CandidatesByStream& candidates);
   std::size_t compute_batch_depth(
@@ -82,6 +84,7 @@ class NodePublisher {
   std::deque<std::string> stream_queue_;
   std::set<std::string> queued_streams_;
   std::set<std::string> blocked_streams_;  // By a missing manifest.
+  std::optional<ChainOrder> previous_chains_;  // From before this epoch, until the log has them again.
   std::map<TransferId, Decision> restatements_;
   std::vector<std::function<void()>> restatement_callbacks_;
   std::vector<std::function<void()>> refresh_callbacks_;

@@ -102,6 +102,12 @@ void Publisher::set_recovering(bool is_recovering) {
   for (const auto& [id, node] : nodes_) node->refresh_outcomes();
 }
 
+void Publisher::read_up_to(const Receipt& receipt) {
+  for (const auto& [id, node] : nodes_) {
+    if (node->get_log_end() < receipt.position.next_index && node->get_log_key() == receipt.log) node->refresh_outcomes();
+  }
+}
+
 std::map<std::string, std::uint64_t> Publisher::list_log_ends() {
   const ClusterConfig& cluster = context_->environment.cluster;
   std::map<std::string, std::uint64_t> ends;

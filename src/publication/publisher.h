@@ -15,6 +15,7 @@ class ObjectStore;
 class StagingCleaner;
 class StreamPublisher;
 struct PublisherContext;
+struct Receipt;
 
 // A decision that is durable in the write-once log. Its object, if it has one, is exposed and durable.
 struct PublicationOutcome {
@@ -120,6 +121,7 @@ class Publisher {
   void supply_from_file(const TransferId& id, const Path& path);
   // While it is set, the logs take only restatements. Each call makes the publisher read every log.
   void set_recovering(bool is_recovering);
+  void read_up_to(const Receipt& receipt);  // Another gateway has it. Receipts of other logs are ignored.
 
   NodePublisher& get_node(NodeId orbital_node);          // The node must be in the cluster.
   std::map<std::string, std::uint64_t> list_log_ends();  // By the name of each orbital node.
