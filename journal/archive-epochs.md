@@ -40,5 +40,6 @@ restore undid the epoch, and the loss was never noticed. The code had the same f
 
 ## Left open
 
-If a live store is restored between a batch's intent and its commit, from a backup that has every earlier batch, the commit names files
-that the store lacks and no receipt fails. `accept` reports them. The manual says to stop the gateways for a restore.
+No receipt covers a batch between its intent and its commit. The simulator restored a directory at that point, and the commit then
+named a file that the store lacked. A gateway now rereads the intent before the commit. On S3 it does not, because that would add a round trip
+to each batch, and a bucket is not restored atomically. The manual says to stop the gateways for a restore.

@@ -40,7 +40,9 @@ void ReceiptIssuer::handle_report(const MessageOrigin& origin, const ReceiptRepo
   if (monitor_.get_failed_receipts().size() == kMaximumReceiptCount) return;
   for (const Receipt& receipt : report.receipts) {
     // This process verifies its own receipts before each append.
-    if (receipt.position.epoch >= epoch && (context_.is_gateway(origin.node) || receipt != registry_.find_receipt(receipt.log))) registry_.request_verification(receipt);
+    if (receipt.position.epoch >= epoch &&
+        (context_.is_gateway(origin.node) || receipt != registry_.find_receipt(receipt.log)))
+      registry_.request_verification(receipt);
   }
 }
 

@@ -11,11 +11,11 @@ class ReceiptKeeper {
  public:
   ReceiptKeeper(NodeContext& context, PeerTable& peers, MessageRouter& router);
 
-  // Call it in the loop callback that acts on the gateway's message, so that both share a commit in orbit. Returns
-  // false if the receipt is of an earlier epoch: the store may then lack what the message states.
+  // Call it in the loop callback that acts on the gateway's message, so that both share a commit in orbit.
+  // Returns false if the receipt is of an earlier epoch: the store may then lack what the message states.
   bool accept_receipt(const MessageOrigin& gateway, const std::optional<Receipt>& receipt);
 
-  ObserverList<> generation_observers;  // Earlier publications may have been undone.
+  ObserverList<> generation_observers;             // Earlier publications may have been undone.
   ObserverList<const Receipt&> receipt_observers;  // A gateway has announced that its log has grown.
 
  private:

@@ -42,7 +42,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
   connect_commands();
-  services.receipts.receipt_observers.add_observer(std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
+  services.receipts.receipt_observers.add_observer(
+      std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
   connect_pushes();
   connect_pulls();
 }

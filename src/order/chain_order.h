@@ -38,7 +38,8 @@ class ChainOrder {
   // A push shows that the disk was lost before `chain` started. No effect if a complete survey covers that.
   void suspect_loss(const ChainId& chain);
 
-  // The decisions of `previous`, an order from before a restore, that this one lacks. Empty if the two diverge.
+  // The decisions of `previous`, an order from before a restore, that this one lacks. Empty if the two
+  // diverge.
   std::vector<ChainDecision> list_lost_decisions(const ChainOrder& previous) const;
   const ChainDecision& get_head() const { return head_; }
   std::optional<std::uint64_t> find_ordinal(const ChainId& chain) const;

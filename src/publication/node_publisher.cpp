@@ -167,6 +167,8 @@ void NodePublisher::update_node() {
   if (is_log_busy_) return;
   IntentRecord intent =
       may_propose && is_caught_up_ ? create_intent(candidates, std::move(chain_update)) : IntentRecord();
+  if (is_caught_up_ && intent.is_empty())
+    context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   if (!intent.is_empty() || !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty())
     start_batch_job(std::move(intent));
 }
@@ -178,7 +180,8 @@ std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
     previous_chains_.reset();
   }
   // A closed log may have lost the order of chains that only the node's disk can name.
-  const bool awaits_history = !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
+  const bool awaits_history =
+      !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
   if (context_.is_recovering || !restatements_.empty() || awaits_history) return std::nullopt;
   return chain_publisher_.propose_update();
 }
@@ -312,9 +315,8 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
   }
   position_ = segment.end;
   is_caught_up_ = segment.is_at_end;
-  if (!segment.records.empty() || segment.is_restarted || streams_.empty())
-    context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   if (segment.records.empty()) return;
+  context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   retry_delay_ = {};
   node_.writer.put_position(position_, reopened_epoch_);
   if (context_.is_inbox) trim_inbox_log();

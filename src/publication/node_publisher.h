@@ -83,7 +83,7 @@ class NodePublisher {
   std::set<std::string> proposing_streams_;  // Active ones that are advanced again when the log is idle.
   std::deque<std::string> stream_queue_;
   std::set<std::string> queued_streams_;
-  std::set<std::string> blocked_streams_;  // By a missing manifest.
+  std::set<std::string> blocked_streams_;      // By a missing manifest.
   std::optional<ChainOrder> previous_chains_;  // From before this epoch, until the log has them again.
   std::map<TransferId, Decision> restatements_;
   std::vector<std::function<void()>> restatement_callbacks_;

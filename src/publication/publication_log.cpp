@@ -123,14 +123,24 @@ BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover 
   segment.is_at_end = !intent || segment.has_open_batch;
   if (segment.is_at_end || !is_next_batch) return segment;
   store_.sync_records(get_key());
-  return {commits_.append_record(position, expose_objects(*intent, StagingOrigin::kUnknown))};
+  return finish_batch(position, *intent, StagingOrigin::kUnknown);
 }
 
 BatchSegment PublicationLog::append_batch(const LogPosition& position, const IntentRecord& intent) const {
   if (!commits_.check_position(position) ||
       !store_.create_record(commits_.format_key(position.next_index, kIntentSuffix), encode_record(intent)))
     return read_batches(position);
-  return {commits_.append_record(position, expose_objects(intent, StagingOrigin::kThisProcess))};
+  return finish_batch(position, intent, StagingOrigin::kThisProcess);
+}
+
+BatchSegment PublicationLog::finish_batch(const LogPosition& position, const IntentRecord& intent,
+                                          StagingOrigin origin) const {
+  CommitRecord commit = expose_objects(intent, origin);
+  // A file system can be rolled back under a running gateway. No receipt covers this batch's objects yet.
+  const std::string intent_key = commits_.format_key(position.next_index, kIntentSuffix);
+  if (!store_.is_remote() && !store_.read_record(intent_key))
+    throw Error(ErrorCode::kUnavailable, "record {} has vanished", store_.format_location(intent_key));
+  return {commits_.append_record(position, std::move(commit))};
 }
 
 std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index, std::uint64_t epoch) const {

@@ -132,6 +132,8 @@ class PublicationLog {
  private:
   std::optional<SnapshotRecord> read_snapshot(std::uint64_t index, std::uint64_t epoch) const;
   CommitRecord expose_objects(const IntentRecord& intent, StagingOrigin origin) const;
+  BatchSegment finish_batch(const LogPosition& position, const IntentRecord& intent,
+                            StagingOrigin origin) const;
 
   ObjectStore& store_;
   std::string node_name_;

@@ -104,7 +104,8 @@ void Publisher::set_recovering(bool is_recovering) {
 
 void Publisher::read_up_to(const Receipt& receipt) {
   for (const auto& [id, node] : nodes_) {
-    if (node->get_log_end() < receipt.position.next_index && node->get_log_key() == receipt.log) node->refresh_outcomes();
+    if (node->get_log_end() < receipt.position.next_index && node->get_log_key() == receipt.log)
+      node->refresh_outcomes();
   }
 }
 

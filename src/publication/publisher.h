@@ -67,6 +67,8 @@ class PublisherClient {
   virtual void load_outcomes(const std::vector<TransferId>& /*ids*/, const std::function<void()>& callback) {
     callback();
   }
+  // The sequence number of a visible push whose file the store has lost, or 0.
+  virtual std::uint64_t get_missing_sequence(const TransferId& /*id*/) const { return 0; }
   // Whether this process is the one that should finish the interrupted batches of the node's log.
   virtual bool is_owner(NodeId /*orbital_node*/) const { return true; }
   virtual bool is_decommissioned(NodeId /*orbital_node*/) const { return false; }

@@ -193,6 +193,7 @@ void StreamPublisher::start_lookup() {
 void StreamPublisher::finish_lookup(const TransferId& id) {
   if (context_.client.has_outcome(id) && !logged_abandonments_.contains(id)) return remove_manifest(id);
   transfers_.at(id).may_be_in_log = false;
+  transfers_.at(id).missing_sequence = context_.client.get_missing_sequence(id);
   notify_progress(id);
   request_update_();
 }
@@ -251,12 +252,16 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
     Transfer& transfer = transfers_.at(ordered.id);
     const bool is_abandoned = is_to_be_abandoned(ordered.id);
     // The first file without a record may be this push's, if its node has not heard of the publication.
-    if (visited_count == 0 && cursor_.reserved_count > 0 && !transfer.may_be_in_log && !is_abandoned &&
+    if (visited_count == 0 && cursor_.reserved_count > 0 && !transfer.may_be_in_log &&
         transfer.manifest.content) {
       const std::uint64_t sequence = ordered.sequence - cursor_.reserved_count;
       const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, sequence);
-      if (is_same_file == true) candidates.push_back({{ordered.id, sequence, ordered.is_order_unproven}});
-      if (is_same_file != false) return false;
+      const DecisionKind kind =
+          logged_abandonments_.contains(ordered.id) ? DecisionKind::kAbandon : DecisionKind::kPublish;
+      if (is_same_file == true)
+        candidates.push_back({{ordered.id, sequence, ordered.is_order_unproven}, kind});
+      load.is_matching_files = is_same_file != false;
+      if (load.is_matching_files) return false;
     }
     if (transfer.may_be_in_log || !(is_abandoned || advance_staging(transfer, ordered.sequence, load)))
       return false;
@@ -271,7 +276,8 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
 void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candidates, StagingLoad& load) {
   std::vector<Candidate> unordered;
   for (const TransferId& id : abandonment_requests_ | std::views::take(get_batch_size())) {
-    if (!transfers_.at(id).may_be_in_log && std::ranges::count(candidates, id, &Candidate::id) == 0)
+    if (!load.is_matching_files && !transfers_.at(id).may_be_in_log &&
+        std::ranges::count(candidates, id, &Candidate::id) == 0)
       unordered.push_back({{id}, DecisionKind::kAbandon});
   }
   for (auto id = recoverable_ids_.begin();
@@ -282,8 +288,11 @@ void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candi
       id = recoverable_ids_.erase(id);
       continue;
     }
-    if (!advance_staging(transfer, /*sequence=*/0, load)) break;
-    if (transfer.object) unordered.push_back({{*id}, DecisionKind::kRecover});
+    if (transfer.staging_error) transfer.missing_sequence = 0;  // Another file may occupy its path.
+    const std::uint64_t sequence = transfer.missing_sequence;
+    if (!advance_staging(transfer, sequence, load)) break;
+    if (transfer.object)
+      unordered.push_back({{*id, sequence}, sequence > 0 ? DecisionKind::kPublish : DecisionKind::kRecover});
     ++id;
   }
   candidates.insert(candidates.begin(), unordered.begin(), unordered.end());
@@ -296,12 +305,12 @@ std::size_t StreamPublisher::get_batch_size() const {
 Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
   const Transfer& transfer = transfers_.at(candidate.id);
   if (candidate.sequence == transfer.compared_sequence && transfer.is_reserved_file == true)
-    return {{transfer.manifest, DecisionKind::kPublish, candidate.sequence,
-             context_.environment.loop.get_wall_time(), candidate.is_order_unproven}};
+    return {{transfer.manifest, candidate.kind, candidate.sequence, context_.environment.loop.get_wall_time(),
+             candidate.is_order_unproven}};
   const bool has_object =
       candidate.kind == DecisionKind::kPublish || candidate.kind == DecisionKind::kRecover;
   OBT_CHECK(!has_object || (transfer.object && transfer.staged_sequence == candidate.sequence));
-  OBT_CHECK(candidate.sequence == 0 ||
+  OBT_CHECK(candidate.sequence == 0 || candidate.sequence == transfer.missing_sequence ||
             (candidate.sequence > cursor_.last_sequence && !transfer.is_superseded));
   return {{transfer.manifest, candidate.kind, candidate.sequence, context_.environment.loop.get_wall_time(),
            has_object && candidate.is_order_unproven},

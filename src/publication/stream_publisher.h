@@ -69,6 +69,7 @@ class StreamPublisher {
     std::optional<Path> fallback_path;  // Where the transfer whose payload is `source` became visible.
     bool may_be_in_log = false;         // Its outcome is being looked up.
     bool is_superseded = false;
+    std::uint64_t missing_sequence = 0;  // Of a superseded push that was visible until the store lost it.
     bool is_failed = false;
     std::uint64_t staged_sequence = 0;  // In the key of `task` and `object`; 0 for a recovered file's key.
     std::shared_ptr<StagingTask> task;
@@ -85,6 +86,7 @@ class StreamPublisher {
     std::size_t task_count = 0;
     std::uint64_t size_bytes = 0;
     bool has_complete_file = false;
+    bool is_matching_files = false;  // A push that is to be abandoned may turn out to be visible.
   };
 
   void supersede_transfers();

@@ -141,6 +141,7 @@ def test_load_succeeds_while_the_store_rejects_it(fleet):
 
 def test_released_plan_survives_the_upgrade_and_is_replaced(tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "releases/0.2.0.tar.xz", tmp_path)
+    run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
     with PlanCluster(tmp_path) as cluster:
         for node in NODES[:3]:
             cluster.start_node(node, clock_offset_s=-10 * YEAR_S if node == "archive-1" else 0)

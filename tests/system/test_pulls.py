@@ -123,6 +123,7 @@ def test_stream_continues_after_the_store_loses_tickets(cluster, tmp_path, is_ga
     if is_gateway_wiped:
         replace_directory(get_data_directory(cluster, "archive-1"))
     cluster.restart_node("archive-1")
+    cluster.run_command("archive-1", "archive", "accept")
     request_from_ground(cluster, "e")
     cluster.restart_node("gs-01")
 

@@ -169,7 +169,7 @@ def test_push_is_published_once_if_its_log_expires_before_its_node_hears(cluster
     assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
 
 
-def test_missing_file_is_recovered_from_the_copy_that_its_node_still_holds(cluster):
+def test_missing_file_is_restored_from_the_copy_that_its_node_still_holds(cluster):
     cluster.publish_file("a")
     create_backup(cluster)
     transfer = publish_without_telling_the_node(cluster, "b")
@@ -177,14 +177,15 @@ def test_missing_file_is_recovered_from_the_copy_that_its_node_still_holds(clust
     cluster.accept_rollback()
     wait_until(lambda: "file_missing" in cluster.list_problem_kinds())
     cluster.start_nodes("sat-01")
-    wait_for_state(cluster, transfer, "recovered")
+    wait_for_state(cluster, transfer, "visible")
     wait_until(lambda: "file_missing" not in cluster.list_problem_kinds())
 
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")
     assert cluster.publish_file("c")["sequence"] == 3
-    wait_for_state(cluster, transfer, "recovered")
-    assert cluster.run_command("archive-1", "get", transfer["id"], "-").stdout == "b"
+    wait_for_state(cluster, transfer, "visible")
+    assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
+    assert cluster.run_command("archive-1", "get", "sat-01/s/2", "-").stdout == "b"
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)

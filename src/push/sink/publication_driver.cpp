@@ -29,6 +29,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       indexer_(context.loop, context.problems, catalog, archive.get_object_store(), *publisher_,
                context.get_name(context.self)),
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_) {
+  // A stopped gateway takes custody of decided pushes too.
+  release_scan_.start();
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
   recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
   using enum EntryEvent;
@@ -186,8 +188,7 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
   if (const auto known = catalog_.find_status(outcome.manifest.id); known && is_final(known->state)) {
     const TransferStatus logged = describe_outcome(outcome);
     if (known->state != logged.state || known->sequence != logged.sequence ||
-        (logged.is_missing && !known->is_missing) ||
-        (logged.state == TransferState::kRecovered && logged.is_missing != known->is_missing))
+        known->is_missing != logged.is_missing)
       catalog_.amend_status(logged);
   }
   statuses_.publish_outcome(outcome);

@@ -50,6 +50,9 @@ class PublicationDriver final : private PublisherClient {
                           const std::optional<Error>& error) override;
   std::size_t get_history_capacity() const override { return kRecentStatusCount; }
   void load_outcomes(const std::vector<TransferId>& ids, const std::function<void()>& callback) override;
+  std::uint64_t get_missing_sequence(const TransferId& id) const override {
+    return catalog_.find_status(id).value_or(TransferStatus()).sequence;
+  }
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
   }
