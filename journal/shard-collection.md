@@ -14,6 +14,16 @@ while another deletes it. The store offers only write-once creation: no conditio
 These were compared by analysis; only the last was built. The lock names only the keys that the previous pass found unused, so
 other puts never wait. A retirement record triggers a pass, so an idle archive costs one listing every 10 s.
 
+**Cost.** `obt put --each` of 800 new shards of 1 kB, alternately on four cores of a busy machine, in seconds:
+
+| Store | 23e9e9e | With the writer record |
+|---|---|---|
+| Directory on ext4 | 1.50, 1.66, 1.00 | 1.77, 1.60, 1.22 |
+| MinIO on ext4 | 7.1, 9.7, 12.3 | 9.0, 11.1, 13.6 |
+
+That is up to 26% for the smallest shards, and includes this version's other changes to the store. It is a fixed cost for each shard, and
+we accept it because the alternative can lose an acknowledged one.
+
 Pulls take no lock. One that has resolved a name appears in the collector's ledger or catalog within a second, and a key must be
 unused in two passes 10 s apart, with every gateway in contact. If that fails, the pull is `failed` as `data_lost`, which is visible
 and loses nothing that still has a name.

@@ -1,5 +1,8 @@
 #include "cli/rotation_check.h"
 
+#include <mutex>
+#include <set>
+
 #include "api/client.h"
 #include "core/parallel_jobs.h"
 

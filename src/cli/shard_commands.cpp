@@ -1,6 +1,7 @@
 #include "cli/shard_commands.h"
 
 #include <atomic>
+#include <set>
 
 #include "cli/data_sets.h"
 #include "cli/download.h"

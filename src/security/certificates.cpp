@@ -4,6 +4,8 @@
 #include <openssl/x509v3.h>
 #include <sodium/randombytes.h>
 
+#include <algorithm>
+
 #include "security/openssl_pointer.h"
 
 namespace obt {
