@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Shows that the simulator's random seeds catch deliberate bugs.
+"""Shows that the simulator's random seeds and stored histories catch deliberate bugs.
 
 Each bug is patched into a temporary copy of the source, which is then built and simulated.
 """
@@ -24,6 +24,7 @@ class Mutation:
     path: str
     original: str
     replacement: str
+    history: str | None = None  # For a bug that is too rare for random seeds.
 
 
 MUTATIONS = [
@@ -62,7 +63,7 @@ MUTATIONS = [
         "ignore_silent_stations",
         "stream_order",
         "src/push/sink/ground_survey.cpp",
-        "if (decommissions_.is_gone(node)) continue;",
+        "if (decommissions_.is_out_of_service(node)) continue;",
         "if (!peers_.is_open(node)) continue;",
     ),
     Mutation(
@@ -71,6 +72,14 @@ MUTATIONS = [
         "src/push/source/downlink_selector.cpp",
         "ranges -= progress.claim.ranges |",
         "ranges -= (peer == station ? progress.claim.ranges : IntervalSet()) |",
+    ),
+    Mutation(
+        "evict_on_lapsed_claim",
+        "custody",
+        "src/node/orbital_role.cpp",
+        "entry.get_replicated_ranges(progress.claim)",
+        "progress.claim.replicated",
+        "tests/lab/histories/eviction_after_reported_loss.history",
     ),
 ]
 
@@ -81,7 +90,7 @@ def apply_mutation(mutation: Mutation, text: str) -> str:
     return text.replace(mutation.original, mutation.replacement)
 
 
-def find_failures(source_directory: Path, seeds: str, job_count: int) -> dict[int, str]:
+def find_failures(source_directory: Path, seeds: str, job_count: int, history: str | None = None) -> dict[int, str]:
     """Builds the source and returns the first violation of each failing seed."""
     build_directory = source_directory / "build"
     build_command = ["cmake", "--build", str(build_directory), "--target", "obt", "-j", str(job_count)]
@@ -89,6 +98,8 @@ def find_failures(source_directory: Path, seeds: str, job_count: int) -> dict[in
     if build.returncode != 0:
         sys.exit(build.stdout + build.stderr)
     command = [str(build_directory / "obt"), "lab", "simulate", "--json", "--seeds", seeds]
+    if history:
+        command.append(str(source_directory / history))
     sweep = subprocess.run([*command, "--jobs", str(job_count)], stdout=subprocess.PIPE, check=False)
     return {failure["seed"]: failure["message"] for failure in json.loads(sweep.stdout)["failures"]}
 
@@ -97,7 +108,7 @@ def check_mutation(mutation: Mutation, source_directory: Path, seeds: str, job_c
     path = source_directory / mutation.path
     original_text = path.read_text()
     path.write_text(apply_mutation(mutation, original_text))
-    failures = find_failures(source_directory, seeds, job_count)
+    failures = find_failures(source_directory, seeds, job_count, mutation.history)
     path.write_text(original_text)
     catching_seeds = [
         seed for seed, message in failures.items() if message.startswith(mutation.expected_promise)

@@ -90,6 +90,7 @@ bool Ledger::merge_manifest(CustodyEntry& entry, const Manifest& manifest) {
   OBT_CHECK(manifest.id == entry.id && !is_pull_reply(manifest));
   if (entry.manifest && entry.manifest->revision >= manifest.revision) return false;
   entry.manifest = manifest;
+  record_trace(TraceEventType::kManifestStored, entry, kNoNode, {});
   update_descriptor(entry);
   return true;
 }
@@ -178,7 +179,8 @@ void Ledger::release_entry(CustodyEntry& entry) {
 
 void Ledger::record_trace(TraceEventType type, const CustodyEntry& entry, NodeId peer,
                           const IntervalSet& ranges) const {
-  if (context_.trace == nullptr || (ranges.empty() && type != TraceEventType::kReleased)) return;
+  const bool needs_ranges = type != TraceEventType::kReleased && type != TraceEventType::kManifestStored;
+  if (context_.trace == nullptr || (needs_ranges && ranges.empty())) return;
   context_.trace->record_event({type, entry.id, entry.direction, peer, ranges});
 }
 

@@ -2,6 +2,14 @@
 
 namespace obt {
 
+std::vector<NodeId> list_nodes(const Scenario& scenario, Role role) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 1; node <= scenario.nodes.size(); ++node) {
+    if (scenario.get_node(node).role == role) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 std::map<NodePair, Channel> create_space_channels(const Scenario& scenario) {
   std::map<NodePair, std::vector<ChannelWindow>> windows;
   for (const ScenarioContact& contact : scenario.contacts) {

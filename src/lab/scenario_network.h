@@ -7,6 +7,8 @@ namespace obt {
 
 using NodePair = std::pair<NodeId, NodeId>;  // Sender, receiver.
 
+std::vector<NodeId> list_nodes(const Scenario& scenario, Role role);
+
 // Both directions of every pair that has a contact. Other space pairs never communicate.
 std::map<NodePair, Channel> create_space_channels(const Scenario& scenario);
 

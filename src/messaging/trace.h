@@ -16,7 +16,8 @@ enum class TraceEventType {
   kEvicted,       // This node freed `ranges` of a transfer that is not final.
   kDiscarded,     // This node dropped `ranges` because they are corrupt.
   kReleased,      // This node freed all of a transfer because it is final.
-  kMaximum = kReleased,
+  kManifestStored,  // This node has put a revision of the manifest into its ledger.
+  kMaximum = kManifestStored,
 };
 
 struct TraceEvent {

@@ -25,7 +25,9 @@ void SimulatedEventLoop::schedule_callback(MonotonicTime time, std::function<voi
 }
 
 void SimulatedEventLoop::submit_work(WorkLane lane, std::function<void()> work, Completion completion) {
-  const auto draw_delay = [&] { return kMinimumWorkDelay + random_.draw_duration(0s, maximum_work_delay_); };
+  const bool uses_store = lane == WorkLane::kArchive || lane == WorkLane::kRequest;
+  const Duration maximum_delay = maximum_work_delay_ + (uses_store ? maximum_store_delay_ : 0s);
+  const auto draw_delay = [&] { return kMinimumWorkDelay + random_.draw_duration(0s, maximum_delay); };
   const Duration work_time = scheduler_.get_elapsed_time() + draw_delay() +
                              (lane == WorkLane::kSync ? kSyncsPerJob * sync_delay_ : 0s);
   const Duration completion_delay = draw_delay();

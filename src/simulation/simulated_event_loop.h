@@ -27,9 +27,11 @@ class SimulatedEventLoop final : public EventLoop {
   void run_callback(std::function<void()> callback);
   void set_maximum_work_delay(Duration delay) { maximum_work_delay_ = delay; }
   void set_sync_delay(Duration delay) { sync_delay_ = delay; }
+  void set_maximum_store_delay(Duration delay) { maximum_store_delay_ = delay; }  // For the object store's lanes.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void pause() { is_paused_ = true; }  // Like SIGSTOP: callbacks and jobs that become due wait for resume().
   void resume();
+  bool is_paused() const { return is_paused_; }
   void stop();  // Like SIGKILL: discards all callbacks and jobs, including later ones.
 
   // The name of the loop whose callback or job is running on this thread; empty if there is none.
@@ -44,6 +46,7 @@ class SimulatedEventLoop final : public EventLoop {
   std::string name_;
   Duration maximum_work_delay_ = 1ms;
   Duration sync_delay_{};
+  Duration maximum_store_delay_{};
   Duration wall_clock_offset_{};
   bool is_paused_ = false;
   bool is_stopped_ = false;

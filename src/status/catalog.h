@@ -15,7 +15,7 @@ namespace obt {
 inline constexpr std::size_t kRecentStatusCount = 100'000;
 
 struct CatalogOptions {
-  Path database_path;  // Empty in simulation, where the database is in memory.
+  Path database_path;  // Or an SQLite URI. If it is empty, the database is in memory.
   std::size_t recent_count = kRecentStatusCount;
 };
 

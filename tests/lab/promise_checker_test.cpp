@@ -16,6 +16,28 @@ struct PromiseCheckerTest : testing::Test, ObservedRun {
 
   void expect_no_violation() const { EXPECT_THAT(list_violations(), testing::IsEmpty()); }
 
+  void expect_exemption(const std::string& text) const {
+    expect_no_violation();
+    std::vector<std::string> lines;
+    std::ranges::transform(create_report().exemptions, std::back_inserter(lines), std::bind_front(format_exemption, scenario));
+    EXPECT_THAT(lines, testing::Contains(text));
+  }
+
+  // The satellite lists row 2 with this state and reason from 20 s until `end`.
+  TransferStatus& add_pending_status(TransferState state, ReasonCode code, Duration end = 21s) {
+    observation.has_all_faults = true;
+    TransferStatus status = *observation.transfers[1].reply;
+    status.state = state;
+    status.reason = {code, "text"};
+    return observation.pending_statuses.emplace_back(ObservedStatus{20s, end, kSatellite, status}).status;
+  }
+
+  void add_passes_until(Duration end) {
+    for (Duration start = 50s; start < end; start += 20s)
+      scenario.contacts.push_back({kSatellite, kStation, start, start + 4s, BitRate{16'000}, BitRate{8'000}});
+    observation.end_time = end;
+  }
+
   void expect_violation(const std::string& promise, const std::string& text) const {
     EXPECT_THAT(list_violations(),
                 testing::Contains(testing::AllOf(testing::StartsWith(promise), testing::HasSubstr(text))));
@@ -151,21 +173,24 @@ TEST_F(PromiseCheckerTest, DetectsSuccessorVisibleFirst) {
   expect_violation("stream_order", "before row 1");
 }
 
-TEST_F(PromiseCheckerTest, OnlyADiskLossWithAPartialSurveyExcusesOvertaking) {
+TEST_F(PromiseCheckerTest, OvertakingNeedsADiskLossWithoutASignAndASilentHolder) {
   ObservedFile late_file = observation.files[0];
-  set_final_state(0, TransferState::kFailed);
+  set_final_state(0, TransferState::kQueued);
   observation.files[0].sequence = 1;
+  add_event(1200ms, kOtherStation, kManifestStored);
   const ObservedFault wipe{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms};
   const ObservedFault partition{FaultType::kPartition, kOtherStation, 5s, 19s};
   for (const ObservedFault& fault : {wipe, partition}) {
     observation.faults = {fault};
     expect_violation("stream_order", "before row 1");
   }
-  observation.faults = {wipe, partition};
-  observation.fully_surveyed_nodes = {kSatellite};
+  observation.faults = {wipe, {FaultType::kPartition, kStation, 2s, 3s}};
   expect_violation("stream_order", "before row 1");
-  observation.fully_surveyed_nodes.clear();
-  expect_no_violation();
+  observation.faults = {wipe, partition};
+  scenario.plan = {{kSatellite, kOtherStation, 1100ms, 1400ms}};
+  expect_violation("stream_order", "before row 1");
+  scenario.plan.clear();
+  expect_exemption("stream_order, row 1: limit silence, after partition of gs-2 at 5.000 s");
 
   late_file.time = 20s;
   late_file.sequence = 2;
@@ -177,7 +202,7 @@ TEST_F(PromiseCheckerTest, MisorderNeedsTwoDiskLossesAWrongClockAndAMark) {
   observation.files[0].time = 20s;
   std::swap(observation.files[0].sequence, observation.files[1].sequence);
   observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
-                        {FaultType::kDiskLoss, kSatellite, 15s, 16s}};
+                        {FaultType::kDiskLoss, kSatellite, 15s, 16s, 1400ms}};
   scenario.events = {
       {.time = 1500ms, .action = EventAction::kClockSkew, .target = kSatellite, .clock_offset = -9s}};
   expect_violation("stream_order", "before row 1");
@@ -218,7 +243,7 @@ TEST_F(PromiseCheckerTest, DetectsUnjustifiedStates) {
   set_final_state(1, TransferState::kAbandoned);
   expect_violation("no_silent_drop", "nobody abandoned it");
   set_final_state(1, TransferState::kFailed);
-  expect_violation("no_silent_drop", "no fault destroyed data");
+  expect_violation("custody", "no fault destroyed its last copy");
   set_final_state(1, TransferState::kQueued).reason = {};
   expect_violation("no_silent_drop", "without a reason");
   observation.transfers[0].reply->state = TransferState::kRefused;
@@ -231,6 +256,87 @@ TEST_F(PromiseCheckerTest, DetectsSilentlyMissedDeadline) {
   expect_no_violation();
   set_final_state(1, TransferState::kQueued).deadline_status = DeadlineStatus::kOnTrack;
   expect_violation("no_silent_drop", "after its deadline");
+}
+
+TEST_F(PromiseCheckerTest, DestroyedCopyCountsOnlyUntilEvictingNodeIsTold) {
+  for (ObservedFile& file : observation.files) file.time = 19s;
+  observation.faults = {{FaultType::kDiskLoss, kArchive, 13s, 14s}};
+  add_event(16s, kSatellite, kEvicted);
+  expect_exemption("custody, row 1: limit silence, after disk_loss of archive at 13.000 s");
+  add_event(15s, kSatellite, kRevoked, kArchive);
+  expect_violation("custody", "fewer than two copies");
+}
+
+TEST_F(PromiseCheckerTest, FailureNeedsFaultsOfEveryCopyOfThatTransfer) {
+  set_final_state(1, TransferState::kFailed);
+  add_event(13s, kSatellite, kEvicted, kNoNode, 1);
+  const ObservedFault station_loss{FaultType::kDiskLoss, kStation, 14s, 15s};
+  ObservedFault corruption{.type = FaultType::kCorruption, .node = kArchive, .start = 16s, .transfer_id = {1, 0}};
+  for (const ObservedFault& unrelated_fault : {corruption, {FaultType::kDiskLoss, kArchive, 3s, 4s}, {FaultType::kDiskLoss, kOtherStation, 16s, 17s}}) {
+    observation.faults = {station_loss, unrelated_fault};
+    expect_violation("custody", "no fault destroyed its last copy");
+  }
+  corruption.transfer_id = {1, 1};
+  observation.faults = {station_loss, corruption};
+  expect_exemption("custody, row 2: limit destroyed_copies, after corruption of archive at 16.000 s");
+}
+
+TEST_F(PromiseCheckerTest, DetectsBriefFailureAndDiscardWithoutDamage) {
+  add_pending_status(TransferState::kFailed, ReasonCode::kDataLost);
+  expect_violation("custody", "no fault destroyed its last copy");
+  add_event(11100ms, kStation, kDiscarded);
+  expect_violation("custody", "which no fault had damaged");
+}
+
+TEST_F(PromiseCheckerTest, DetectsCopyThatIsNotRebuilt) {
+  set_final_state(1, TransferState::kQueued);
+  add_passes_until(60s);
+  observation.faults = {{FaultType::kDiskLoss, kStation, 14s, 15s}};
+  expect_violation("custody", "has not rebuilt a second copy");
+  add_hop(1, 16s, 17s, {kArchive, kOtherStation});
+  expect_no_violation();
+}
+
+TEST_F(PromiseCheckerTest, DetectsNodesThatDisagreeOnOutcome) {
+  observation.final_statuses[kArchive] = observation.final_statuses[kSatellite];
+  expect_no_violation();
+  observation.final_statuses[kArchive][0].sequence = 7;
+  expect_violation("no_silent_drop", "but archive reports it visible with sequence=7");
+}
+
+TEST_F(PromiseCheckerTest, DetectsAcknowledgedCommandsWithoutEffect) {
+  add_passes_until(200s);
+  observation.transfers[1].abandon_request_time = 5s;
+  observation.commands = {{5s, 5s, kArchive, std::nullopt, *observation.transfers[1].reply}};
+  expect_no_violation();
+  observation.files[1].time = 100s;
+  expect_violation("no_silent_drop", "acknowledged its abandonment");
+  observation.commands[0].priority = 9;
+  observation.transfers[1].abandon_request_time.reset();
+  TransferStatus& status = add_pending_status(TransferState::kQueued, ReasonCode::kWaitingForContact, 99s);
+  expect_violation("no_silent_drop", "acknowledged its new priority");
+  status.priority = 9;
+  expect_no_violation();
+}
+
+TEST_F(PromiseCheckerTest, DetectsReasonWithoutCause) {
+  add_pending_status(TransferState::kQueued, ReasonCode::kWaitingForStationStorage);
+  expect_violation("no_silent_drop", "false reason waiting_for_station_storage");
+  scenario.nodes[kStation - 1].storage_bytes = 1000;
+  expect_no_violation();
+}
+
+TEST_F(PromiseCheckerTest, DetectsReasonAndProblemThatOutliveTheirFault) {
+  add_passes_until(200s);
+  observation.faults = {{FaultType::kStoreError, kArchive, 19s, 140s}};
+  add_pending_status(TransferState::kQueued, ReasonCode::kStoreUnavailable, 150s);
+  observation.problems = {{20s, 150s, kArchive, "store_unavailable"}};
+  expect_no_violation();
+  observation.faults[0].end = 25s;
+  expect_violation("no_silent_drop", "false reason store_unavailable");
+  expect_violation("no_silent_drop", "false problem store_unavailable");
+  observation.problems = {{20s, 21s, kArchive, "store_rolled_back"}};
+  expect_violation("no_silent_drop", "false problem store_rolled_back");
 }
 
 }  // namespace

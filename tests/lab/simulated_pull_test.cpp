@@ -182,7 +182,7 @@ TEST_P(SimulatedPullTest, WipedGatewaysLogNoRequestOnABareMountPoint) {
   for (const Duration time : {1s, 7s, 25s}) add_pull(time, 1000, kArchive);
   add_pass(kStation, 30s, 35s);
   scenario.plan.clear();
-  simulation_case.store_fault = {.type = StoreFaultType::kUnmount, .time = 4s, .duration = 6s};
+  simulation_case.store_faults = {{.type = StoreFaultType::kUnmount, .time = 4s, .duration = 6s}};
   scenario.events = {{4s, kKill, kStation, 16s}, {4s, kKill, kOtherStation, 16s}, {4s, kWipe, kArchive, 1s}};
   expect_rows_in_order();
   scenario.nodes.push_back({"archive-2", Role::kArchive});
@@ -197,7 +197,7 @@ TEST_P(SimulatedPullTest, PausedGatewayLearnsAnOutcomeThatTheRestoredStoreLacks)
   scenario.duration = 20s;
   scenario.drain = 80s;
   simulation_case.must_drain = true;
-  simulation_case.store_fault = {.type = StoreFaultType::kRestore, .time = 7s, .snapshot_time = 500ms};
+  simulation_case.store_faults = {{.type = StoreFaultType::kRestore, .time = 7s, .snapshot_time = 500ms}};
   for (const auto& [paused, other] : {NodePair(kArchive, kOtherArchive), NodePair(kOtherArchive, kArchive)}) {
     scenario.events = {{900ms, kPause, paused, 14s}, {7s, kKill, other, 1s}};
     expect_all_visible();

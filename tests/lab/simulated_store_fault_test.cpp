@@ -15,7 +15,7 @@ TEST_P(SimulatedStoreFaultTest, RunningGatewayDetectsARestoreJustAfterAPublicati
   add_push(1000);
   add_push(1000, 8200ms);
   for (const Duration restore_time : {8400ms, 8600ms, 8800ms}) {
-    simulation_case.store_fault = {StoreFaultType::kRestore, restore_time, 7s};
+    simulation_case.store_faults = {{StoreFaultType::kRestore, restore_time, 7s}};
     run_fleet();
   }
 }
@@ -24,7 +24,7 @@ TEST_P(SimulatedStoreFaultTest, NodeLearnsThatARestoredArchiveAbandonedItsPublis
   add_pass(kStation, 1s, 10s);
   add_pass(kStation, 30s, 60s);
   for (const Duration time : {0s, 6s, 9s}) add_push(1000, time);
-  simulation_case.store_fault = {StoreFaultType::kRestore, 8s, 5s};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 8s, 5s}};
   scenario.events = {{8s, kRollback, kArchive, 5s}};
   scenario.events[0].snapshot_time = 5s;
   simulation_case.stream_releases = {{kArchive, 20s, 2}};
@@ -40,7 +40,7 @@ TEST_P(SimulatedStoreFaultTest, PushOfAnEarlierChainKeepsItsOrderWhenTheLinkReco
   add_push(1000, 30s);
   scenario.events = {{8s, kKill, kSatellite, 1s}, {20s, kWipe, kArchive, 1s}};
   for (const StoreFaultType type : {StoreFaultType::kRestore, StoreFaultType::kExpiry}) {
-    simulation_case.store_fault = {type, 20s, type == StoreFaultType::kRestore ? 900ms : 7000ms};
+    simulation_case.store_faults = {{type, 20s, type == StoreFaultType::kRestore ? 900ms : 7000ms}};
     const Report report = run_fleet();
     EXPECT_THAT(report.rows[1].path, testing::EndsWith("/00000002/row-2.bin"));
     EXPECT_THAT(report.rows[2].path, testing::EndsWith("/00000003/row-3.bin"));
@@ -88,7 +88,7 @@ TEST_P(SimulatedStoreFaultTest, GatewayThatStartsWithoutItsStoreFindsItsSpilledP
                      {12s, kWipe, kSatellite, 1s},
                      {12s, kWipe, kStation, 1s},
                      {15s, kKill, kArchive, 1s}};
-  simulation_case.store_fault = {StoreFaultType::kUnmount, 15s, 0s, 5s};
+  simulation_case.store_faults = {{StoreFaultType::kUnmount, 15s, 0s, 5s}};
   expect_all_visible();
 }
 

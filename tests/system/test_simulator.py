@@ -36,6 +36,15 @@ def test_seed_range_is_inclusive():
     assert json.loads(result.stdout) == {"run_count": 4, "failures": []}
 
 
+def test_history_file_replays_directed_case(tmp_path):
+    path = tmp_path / "case.history"
+    arguments = ["--seed", "7", "--faults", "store_restore,power_loss", "--write-history", path]
+    log = run_obt("lab", "simulate", *arguments, "--verbose").stdout
+    assert "store_fault type=restore" in path.read_text()
+    assert run_obt("lab", "simulate", path, "--verbose").stdout == log
+    assert "history that passes" in run_obt("lab", "simulate", path, "--minimize", expected_status=1).stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [
@@ -43,6 +52,8 @@ def test_seed_range_is_inclusive():
         (["--seeds", "9..1"], "is not FIRST..LAST"),
         (["--seeds", "1-9"], "is not FIRST..LAST"),
         (["--seeds", "1..9", "--verbose"], "apply to one run"),
+        (["--seed", "1", "--faults", "kill,flood"], "'flood'"),
+        (["--seed", "1", "--fault-pairs"], "needs --seeds"),
     ],
 )
 def test_invalid_arguments_are_usage_errors(arguments, message):

@@ -1,114 +1,94 @@
-// The checks of signals, acknowledgments, evictions and releases, on the merged traces of all nodes.
+// The checks of signals, acknowledgments, evictions, releases and failures, on the merged traces of all nodes.
+#include "lab/analysis/copy_tracker.h"
 #include "lab/analysis/promise_checker.h"
 
 namespace obt {
 namespace {
 
-struct Holding {
-  IntervalSet offered;  // Sent or submitted to this node.
-  Duration first_offer_time = kUnlimitedDuration;
-  IntervalSet ever_stored;
-  // Stored and not evicted. A copy that a fault destroyed still counts, because other nodes cannot know.
-  IntervalSet retained;
-  IntervalSet acknowledged;  // To this node. A station passes the archive's acknowledgments on to the source.
+struct CopyCounter {
+  void add_copy(const IntervalSet& ranges) {
+    with_two_copies |= with_one_copy & ranges;
+    with_one_copy |= ranges;
+  }
+
+  IntervalSet with_one_copy;  // At least.
+  IntervalSet with_two_copies;
 };
 
-class CustodyChecker {
+class EventChecker {
  public:
-  explicit CustodyChecker(const RunIndex& run) : run_(run) {}
+  EventChecker(const RunIndex& run, Findings& findings) : run_(run), findings_(findings) {}
 
-  // Returns what is wrong with the event.
-  std::optional<std::string> apply_event(const ObservedTraceEvent& observed, std::size_t row_index) {
-    const TraceEvent& event = observed.event;
-    Holdings& holdings = get_holdings(event.id, row_index);
-    switch (event.type) {
-      case TraceEventType::kSent:
-      case TraceEventType::kSentBlind:
-      case TraceEventType::kSentRepair:
-        holdings[event.peer].offered |= event.ranges;
-        holdings[event.peer].first_offer_time =
-            std::min(holdings[event.peer].first_offer_time, observed.time);
-        break;
-      case TraceEventType::kStored:
-        add_copy(holdings[observed.node], event.ranges);
-        break;
-      case TraceEventType::kSignalled:
-        return apply_signal(observed, holdings[observed.node]);
-      case TraceEventType::kAcknowledged:
-        return run_.is_decided(observed) ? std::nullopt : apply_acknowledgment(observed, holdings);
-      case TraceEventType::kEvicted:
-        return run_.is_decided(observed) ? std::nullopt : apply_eviction(observed, holdings);
-      case TraceEventType::kReleased:
-        if (event.direction == Direction::kPull || event.ranges.empty() || run_.is_decided(observed)) break;
-        return "released its copy of a transfer that is neither visible nor abandoned";
-      case TraceEventType::kRevoked:
-      case TraceEventType::kDiscarded:
-        break;
+  void check_events() {
+    for (const ObservedTraceEvent* observed : run_.trace) {
+      const TransferCopies* transfer = tracker_.advance_to(*observed);
+      const std::optional<std::string> defect = transfer ? find_defect(*observed, *transfer) : std::nullopt;
+      if (!defect) continue;
+      findings_.violations.push_back({Promise::kCustody, observed->time, transfer->row_index,
+                                      run_.scenario.get_node(observed->node).name + " " + *defect});
     }
-    return std::nullopt;
   }
 
  private:
-  using Holdings = std::map<NodeId, Holding>;
-
-  static void add_copy(Holding& holding, const IntervalSet& ranges) {
-    holding.ever_stored |= ranges;
-    holding.retained |= ranges;
+  std::optional<std::string> find_defect(const ObservedTraceEvent& observed, const TransferCopies& transfer) {
+    using enum TraceEventType;
+    const TraceEvent& event = observed.event;
+    if (event.type == kSignalled) return find_signal_defect(observed, transfer.copies.at(observed.node));
+    if (event.ranges.empty() || run_.is_decided(observed)) return std::nullopt;
+    if (event.type == kAcknowledged) return find_acknowledgment_defect(event, transfer.copies.at(event.peer));
+    if (event.direction == Direction::kPull) return std::nullopt;  // The object store keeps every shard.
+    if (event.type == kEvicted) return find_eviction_defect(observed, transfer);
+    if (event.type == kReleased) return "released its copy of a transfer that is neither visible nor abandoned";
+    if (event.type == kDiscarded && !run_.faults.find_corruption(observed.node, event.id, observed.time))
+      return fmt::format("discarded {}, which no fault had damaged", event.ranges.to_string());
+    return std::nullopt;
   }
 
-  Holdings& get_holdings(const TransferId& id, std::size_t row_index) {
-    const auto [entry, is_new] = transfers_.try_emplace(id);
-    const ScenarioTransfer& transfer = run_.scenario.transfers[row_index];
-    if (is_new && transfer.direction == Direction::kPush) {
-      const IntervalSet payload = Range{0, transfer.size_bytes};
-      entry->second[transfer.node] = {payload, transfer.time, payload, payload};
-    }
-    return entry->second;
-  }
-
-  // A restart can recover ranges whose trace event was lost, or whose eviction was undone.
-  void add_recovered_ranges(NodeId node, Holding& holding, const ObservedTraceEvent& observed) const {
-    if (run_.has_fault(node, FaultType::kCrash, holding.first_offer_time, observed.time) ||
-        run_.has_fault(node, FaultType::kDiskLoss, holding.first_offer_time, observed.time)) {
-      add_copy(holding, observed.event.ranges & holding.offered);
-    }
-  }
-
-  std::optional<std::string> apply_signal(const ObservedTraceEvent& observed, Holding& holding) const {
-    if (is_pull_source(observed.node, observed.event)) return std::nullopt;
-    add_recovered_ranges(observed.node, holding, observed);
-    const IntervalSet missing = observed.event.ranges - holding.retained;
+  std::optional<std::string> find_signal_defect(const ObservedTraceEvent& observed, const PayloadCopy& copy) const {
+    IntervalSet missing = observed.event.ranges - copy.held;
+    if (missing.empty() || is_pull_source(observed.node, observed.event)) return std::nullopt;
+    missing -= tracker_.get_recoverable_ranges(observed.node, copy, observed.time);
     if (missing.empty()) return std::nullopt;
     return fmt::format("signalled custody of {}, which it does not hold durably", missing.to_string());
   }
 
-  std::optional<std::string> apply_acknowledgment(const ObservedTraceEvent& observed,
-                                                  Holdings& holdings) const {
-    const TraceEvent& event = observed.event;
-    holdings[observed.node].acknowledged |= event.ranges;
-    const IntervalSet missing =
-        event.ranges - holdings[event.peer].ever_stored - holdings[event.peer].acknowledged;
+  std::optional<std::string> find_acknowledgment_defect(const TraceEvent& event, const PayloadCopy& peer_copy) const {
+    const IntervalSet missing = event.ranges - peer_copy.ever_stored - peer_copy.acknowledged;
     if (missing.empty() || is_pull_source(event.peer, event)) return std::nullopt;
     return fmt::format("treats {} as acknowledged by {}, which never stored it", missing.to_string(),
                        run_.scenario.get_node(event.peer).name);
   }
 
-  std::optional<std::string> apply_eviction(const ObservedTraceEvent& observed, Holdings& holdings) const {
-    const TraceEvent& event = observed.event;
-    holdings[observed.node].retained -= event.ranges;
-    if (event.direction == Direction::kPull) return std::nullopt;  // The object store keeps every shard.
-    IntervalSet with_one_copy;
-    IntervalSet with_two_copies;
-    for (const auto& [node, holding] : holdings) {
-      // A rollback restores evicted ranges, and loses the record of which ranges must be kept.
-      const bool has_lost_disk = run_.has_fault(node, FaultType::kDiskLoss, {}, observed.time);
-      const IntervalSet copy = event.ranges & (has_lost_disk ? holding.ever_stored : holding.retained);
-      with_two_copies |= with_one_copy & copy;
-      with_one_copy |= copy;
+  std::optional<std::string> find_eviction_defect(const ObservedTraceEvent& observed, const TransferCopies& transfer) {
+    IntervalSet exposed = observed.event.ranges;
+    CopyCounter counter;
+    for (const auto& [node, copy] : transfer.copies) {
+      if (node != observed.node) counter.add_copy(copy.held & exposed);
     }
-    const IntervalSet exposed = event.ranges - with_two_copies;
+    exposed -= counter.with_two_copies;
+    const auto exempt_ranges = [&](const IntervalSet& ranges, Limit limit, const PayloadCopy& copy) {
+      if (!(exposed & ranges).empty() && findings_.add_exemption(Promise::kCustody, limit, transfer.row_index, copy.fault))
+        exposed -= ranges;
+    };
+    for (const auto& [node, copy] : transfer.copies) {
+      if (node == observed.node || exposed.empty()) continue;
+      counter.add_copy(get_unreported_losses(copy, observed));
+      exempt_ranges(counter.with_two_copies, Limit::kSilence, copy);
+    }
+    // Only the lost disk of a ground node knew which ranges it had promised to keep.
+    const PayloadCopy& own_copy = transfer.copies.at(observed.node);
+    if (!run_.is_orbital(observed.node)) exempt_ranges(own_copy.lost_with_disk, Limit::kForgottenFact, own_copy);
     if (exposed.empty()) return std::nullopt;
     return fmt::format("evicted {}, which leaves fewer than two copies", exposed.to_string());
+  }
+
+  // The destroyed ranges of `copy` that look intact to the node of `observed`, because it has not been told.
+  IntervalSet get_unreported_losses(const PayloadCopy& copy, const ObservedTraceEvent& observed) const {
+    IntervalSet lost = (copy.lost_with_disk | copy.discarded) - copy.held;
+    const auto report = copy.loss_reports.find(observed.node);
+    if (report != copy.loss_reports.end() && !run_.find_ledger_loss(observed.node, report->second.time, observed.time))
+      lost -= report->second.ranges;
+    return lost;
   }
 
   bool is_pull_source(NodeId node, const TraceEvent& event) const {
@@ -116,21 +96,92 @@ class CustodyChecker {
   }
 
   const RunIndex& run_;
-  std::unordered_map<TransferId, Holdings> transfers_;
+  Findings& findings_;
+  CopyTracker tracker_{run_};
 };
+
+// Whether a station and a gateway have room for every range at `time`.
+bool can_replicate_on_ground(const RunIndex& run, Duration time) {
+  const auto has_room = [&](NodeId node) {
+    return !run.faults.find_outage(node, {time, time}) && !run.scenario.get_node(node).storage_bytes;
+  };
+  return std::ranges::any_of(list_nodes(run.scenario, Role::kStation), has_room) &&
+         std::ranges::any_of(list_nodes(run.scenario, Role::kArchive), has_room);
+}
+
+// The ground rebuilds a lost copy by itself, so it must have finished before a pass that follows a long gap.
+void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
+  std::set<Duration> times;
+  for (const ActualPass& pass : run.passes) times.insert(std::min(pass.start, run.observation.end_time));
+  CopyTracker tracker(run);
+  for (const Duration time : times) {
+    if (!run.faults.has_converged({{}, time}, kNoNode) || !can_replicate_on_ground(run, time)) continue;
+    tracker.advance_to(time);
+    for (const auto& [id, transfer] : tracker.get_transfers()) {
+      if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull || run.is_decided(id, time)) continue;
+      CopyCounter counter;
+      Duration change_time{};
+      for (const auto& [node, copy] : transfer.copies) {
+        change_time = std::max(change_time, copy.change_time);
+        if (run.is_orbital(node)) continue;
+        counter.add_copy(copy.held);
+        // A station evicts only ranges that the orbital node keeps.
+        counter.with_two_copies |= copy.ever_evicted;
+      }
+      const IntervalSet exposed = counter.with_one_copy - counter.with_two_copies;
+      if (exposed.empty() || !run.faults.has_converged({change_time, time}, kNoNode)) continue;
+      findings.violations.push_back({Promise::kCustody, time, transfer.row_index,
+                                     fmt::format("the ground has not rebuilt a second copy of {}", exposed.to_string())});
+    }
+  }
+}
+
+// A delta's base is lost only if faults have hit it both in the store and in orbit.
+const ObservedFault* find_base_loss(const RunIndex& run, const TransferStatus& status, Duration time) {
+  if (!status.content || !status.content->base) return nullptr;
+  const std::vector<ObservedTransfer>& transfers = run.observation.transfers;
+  const std::size_t base_index =
+      std::ranges::find(transfers, status.content->base->sha256, &ObservedTransfer::source_sha256) - transfers.begin();
+  return run.faults.find_file_loss(kObjectStore, base_index, time) ? run.faults.find_file_loss(status.orbital_node, base_index, time) : nullptr;
+}
+
+const ObservedFault* find_failure_cause(const RunIndex& run, const TransferStatus& status, const TransferCopies& transfer, Duration time) {
+  if (status.direction == Direction::kPull) return run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
+  // The store has the only copy of a published push.
+  if (const auto* loss = run.faults.find_file_loss(kObjectStore, transfer.row_index, time); loss || status.is_missing)
+    return loss;
+  for (const ObservedFile* file : run.rows[transfer.row_index].files) {
+    if (const auto* loss = run.faults.find_record_loss(kObjectStore, {file->time, file->time}, time)) return loss;
+  }
+  if (status.reason.code == ReasonCode::kBaseLost) return find_base_loss(run, status, time);
+  // The copies of an abandoned push are released, and the store can then lose the abandonment.
+  if (const auto& request_time = run.observation.transfers[transfer.row_index].abandon_request_time; request_time && !transfer.fatal_fault)
+    return run.faults.find_record_loss(kObjectStore, {*request_time, time}, time);
+  return transfer.fatal_fault;
+}
+
+// A node may report a transfer as failed, however briefly, only after faults have hit every copy of a range.
+void check_failures(const RunIndex& run, Findings& findings) {
+  CopyTracker tracker(run);
+  for (const auto& [time, end_time, node, status] : run.statuses) {
+    if (get_reported_state(*status) != TransferState::kFailed) continue;
+    tracker.advance_to(time);
+    const TransferCopies* transfer = tracker.find_copies(status->id);
+    if (transfer == nullptr || findings.add_exemption(Promise::kCustody, Limit::kDestroyedCopies, transfer->row_index,
+                                                      find_failure_cause(run, *status, *transfer, time)))
+      continue;
+    findings.violations.push_back({Promise::kCustody, time, transfer->row_index,
+                                   fmt::format("{} reports it failed ({}) although no fault destroyed its last copy",
+                                               run.scenario.get_node(node).name, status->reason.text)});
+  }
+}
 
 }  // namespace
 
-void check_custody(const RunIndex& run, std::vector<Violation>& violations) {
-  CustodyChecker checker(run);
-  for (const ObservedTraceEvent* observed : run.trace) {
-    const std::optional<std::size_t> row_index = run.find_row_index(observed->event.id);
-    if (!row_index) continue;
-    if (const auto defect = checker.apply_event(*observed, *row_index)) {
-      violations.push_back({Promise::kCustody, observed->time, row_index,
-                            run.scenario.get_node(observed->node).name + " " + *defect});
-    }
-  }
+void check_custody(const RunIndex& run, Findings& findings) {
+  EventChecker(run, findings).check_events();
+  check_failures(run, findings);
+  if (!run.faults.get_faults().empty()) check_rebuilt_copies(run, findings);
 }
 
 }  // namespace obt

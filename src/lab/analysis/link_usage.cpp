@@ -154,8 +154,8 @@ class IdealSender {
 
 IntervalSet find_crash_times(const RunIndex& run, NodeId node) {
   IntervalSet times;
-  for (const ObservedFault& fault : run.get_faults(node)) {
-    if (fault.type == FaultType::kCrash || fault.type == FaultType::kDiskLoss)
+  for (const ObservedFault& fault : run.faults.get_faults()) {
+    if (fault.node == node && (fault.type == FaultType::kCrash || fault.type == FaultType::kDiskLoss))
       times.add_range(to_time_range(fault.start, fault.end));
   }
   return times;

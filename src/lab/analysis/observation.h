@@ -15,10 +15,10 @@ struct ObservedTransfer {
   Sha256Digest source_sha256{};
   std::optional<TransferStatus> reply;  // To the submission; nullopt if no attempt got one.
   Duration reply_time{};
-  std::optional<Duration> abandon_request_time;  // Taken before the first attempt is sent.
+  // Of the first request to abandon it that was not rejected. Taken before the request is sent.
+  std::optional<Duration> abandon_request_time;
   std::optional<Duration> overlap_time;   // When it was submitted, if that did not wait for earlier replies.
   std::optional<Duration> recovery_time;  // Simulator only: when its file appeared below recovered/.
-  bool is_lost_with_store = false;        // Simulator only: a restore removed its file or its ticket.
 };
 
 // A file that appeared below objects/ or an inbox. An observer that finds sequence N looks for the stream's
@@ -33,7 +33,6 @@ struct ObservedFile {
   std::string name;
   Sha256Digest sha256{};            // Of its bytes when it appeared.
   bool is_intact_at_end = true;     // False if it changed or disappeared afterwards.
-  bool is_lost_with_store = false;  // The store was restored from a backup that lacks it.
 };
 
 struct ObservedTraceEvent {
@@ -42,13 +41,22 @@ struct ObservedTraceEvent {
   TraceEvent event;
 };
 
+inline constexpr NodeId kObjectStore = kNoNode;  // The `node` of a fault of the archive's store.
+
 enum class FaultType {
-  kCrash,     // A kill or a power loss.
-  kDiskLoss,  // A crash with a wipe or a rollback.
+  kCrash,     // A kill or a power loss. Without an end, it destroys the machine.
+  kDiskLoss,  // A crash with a wipe or a rollback, or a restore of the object store.
   kPause,
   kPartition,
-  kCorruption,
-  kDiskError,  // Failed operations, a full disk or a slow disk.
+  kCorruption,    // Of the node's payload of transfer_id.
+  kDiskError,     // Failed operations, a full disk or a slow disk.
+  kStoreError,    // Requests to the object store fail or are slow.
+  kRecordLoss,    // The object store has lost log records that it had at snapshot_time.
+  kFileLoss,      // A copy of the file of row_index is deleted or damaged: a shard, a base or a visible file.
+  kDecommission,  // An operator has declared the node gone.
+  kClockError,
+  kDrain,  // The station takes no custody.
+  kKeyChange,
 };
 
 struct ObservedFault {
@@ -56,6 +64,42 @@ struct ObservedFault {
   NodeId node = kNoNode;
   Duration start{};                   // For a crash: when the signal was sent.
   Duration end = kUnlimitedDuration;  // For a crash: just before the new process was started.
+  Duration snapshot_time{};           // kDiskLoss keeps what was written before it.
+  TransferId transfer_id;
+  std::size_t row_index = 0;
+
+  bool is_outage() const {  // Whether it makes the node silent.
+    using enum FaultType;
+    return type == kCrash || type == kDiskLoss || type == kPause || type == kPartition;
+  }
+  bool destroys_machine() const { return type == FaultType::kCrash && end == kUnlimitedDuration; }
+};
+
+// A period in which a node listed a pending transfer with one state, reason code and priority.
+struct ObservedStatus {
+  Duration start{};
+  Duration end{};
+  NodeId node = kNoNode;
+  TransferStatus status;
+};
+
+// A period in which a node listed a kind of problem.
+struct ObservedProblem {
+  Duration start{};
+  Duration end{};
+  NodeId node = kNoNode;
+  std::string kind;
+  std::string message;
+  NodeId orbital_node = kNoNode;  // The one that lists it or that it concerns, if any. It can last until a contact.
+};
+
+// An operator's command that `node` has acknowledged.
+struct ObservedCommand {
+  Duration request_time{};
+  Duration reply_time{};
+  NodeId node = kNoNode;
+  std::optional<std::int32_t> priority;  // nullopt: it abandons the transfer.
+  TransferStatus reply;
 };
 
 struct ResourceUsage {
@@ -82,13 +126,12 @@ struct Observation {
       unexpected_paths;                   // Entries below objects/ or an inbox that do not fit the layout.
   std::vector<ObservedTraceEvent> trace;  // Each node's events in order; nodes may interleave in any way.
   std::vector<ObservedFault> faults;
+  bool has_all_faults = false;  // A real machine has others besides, such as a slow or a full disk.
   std::map<NodeId, std::vector<TransferStatus>>
       final_statuses;  // Of the orbital and archive nodes that are up.
-  // Simulator only: the orbital nodes whose logs show that every ground node answered every survey.
-  std::set<NodeId> fully_surveyed_nodes;
-  bool has_store_loss = false;        // Simulator only: the store was restored, or records expired.
-  std::set<ChainId> excluded_chains;  // Simulator only.
-  bool has_decommission = false;
+  std::vector<ObservedStatus> pending_statuses;  // This and the next two are from the simulator only.
+  std::vector<ObservedProblem> problems;
+  std::vector<ObservedCommand> commands;
   std::map<NodePair, ChannelCounters> space_channels;
   std::map<NodePair, ReportedTraffic>
       reported_traffic;                            // By sender and receiver. Of the senders that are up.

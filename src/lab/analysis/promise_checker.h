@@ -23,12 +23,43 @@ struct Violation {
 };
 std::string format_violation(const Violation& violation);
 
-std::vector<Violation> check_promises(const RunIndex& run);  // All the checks below, sorted by time.
+// The limits of docs/promises.md, which no design can avoid.
+enum class Limit {
+  kDestroyedCopies,   // Bytes whose every copy is destroyed are lost.
+  kForgottenFact,     // A fact that only lost disks knew is forgotten.
+  kSilence,           // Silence looks like loss, and a returning disk like a new one.
+  kUnnoticedRestore,  // A restore is unnoticed until a node with a newer receipt is heard.
+};
+std::string_view to_string(Limit limit);
 
-void check_integrity(const RunIndex& run, std::vector<Violation>& violations);
-void check_custody(const RunIndex& run, std::vector<Violation>& violations);
-void check_resends(const RunIndex& run, std::vector<Violation>& violations);
-void check_stream_order(const RunIndex& run, std::vector<Violation>& violations);
-void check_statuses(const RunIndex& run, std::vector<Violation>& violations);
+// A row that would break a promise, had `fault` not taken it beyond a limit.
+struct Exemption {
+  Promise promise = Promise::kIntegrity;
+  Limit limit = Limit::kDestroyedCopies;
+  std::size_t row_index = 0;
+  ObservedFault fault;
+};
+std::string format_exemption(const Scenario& scenario, const Exemption& exemption);
+
+struct Findings {
+  // Returns false, and adds nothing, if `fault` is null.
+  bool add_exemption(Promise promise, Limit limit, std::size_t row_index, const ObservedFault* fault);
+
+  std::vector<Violation> violations;
+  std::vector<Exemption> exemptions;  // One for each row, promise and limit.
+};
+
+Findings check_promises(const RunIndex& run);  // All the checks below. Violations are sorted by time.
+
+// Whether a problem of this kind may stay after its cause, until an operator acts or a period ends.
+bool is_persistent_problem(std::string_view kind);
+
+void check_integrity(const RunIndex& run, Findings& findings);
+void check_custody(const RunIndex& run, Findings& findings);
+void check_resends(const RunIndex& run, Findings& findings);
+void check_stream_order(const RunIndex& run, Findings& findings);
+void check_statuses(const RunIndex& run, Findings& findings);
+void check_reasons(const RunIndex& run, Findings& findings);
+void check_commands(const RunIndex& run, Findings& findings);
 
 }  // namespace obt

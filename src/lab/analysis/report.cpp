@@ -90,6 +90,17 @@ ReportJson format_violations(const Report& report) {
   return violations;
 }
 
+ReportJson format_exemptions(const Scenario& scenario, const Report& report) {
+  ReportJson exemptions = ReportJson::array();
+  for (const Exemption& exemption : report.exemptions) {
+    exemptions.push_back({{"promise", to_string(exemption.promise)},
+                          {"row", exemption.row_index + 1},
+                          {"limit", to_string(exemption.limit)},
+                          {"fault", format_fault(scenario, exemption.fault)}});
+  }
+  return exemptions;
+}
+
 template <typename Usage>
 ReportJson format_by_role(const std::map<Role, Usage>& usage_by_role, const auto& get_value) {
   ReportJson values = ReportJson::object();
@@ -153,7 +164,8 @@ std::string format_metric_lines(const Metrics& metrics) {
 
 Report evaluate_run(const Scenario& scenario, const Observation& observation) {
   const RunIndex run(scenario, observation);
-  Report report{.metrics = compute_metrics(run), .violations = check_promises(run)};
+  Findings findings = check_promises(run);
+  Report report{.metrics = compute_metrics(run), .violations = std::move(findings.violations), .exemptions = std::move(findings.exemptions)};
   for (const IndexedRow& row : run.rows) report.rows.push_back(row.outcome);
   return report;
 }
@@ -189,6 +201,7 @@ ReportJson format_report_json(const Scenario& scenario, const Report& report) {
           {"missed_admitted_deadline_count", metrics.missed_admitted_deadline_count},
           {"transfers", format_counts(report)},
           {"violations", format_violations(report)},
+{"exemptions", format_exemptions(scenario, report)},
           {"cpu_seconds",
            format_by_role(metrics.role_usage, [](const RoleUsage& usage) { return usage.cpu_seconds; })},
           {"cpu_seconds_per_gb",

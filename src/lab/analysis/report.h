@@ -12,6 +12,7 @@ struct Report {
   std::vector<RowOutcome> rows;  // Parallel to Scenario::transfers.
   Metrics metrics;
   std::vector<Violation> violations;
+  std::vector<Exemption> exemptions;
 };
 
 Report evaluate_run(const Scenario& scenario, const Observation& observation);

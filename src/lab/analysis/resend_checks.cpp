@@ -4,7 +4,6 @@
 namespace obt {
 namespace {
 
-constexpr Duration kCheckpointInterval = 100ms;
 // A shorter outage of a custodian is no cause for a repair.
 constexpr Duration kMinimumRepairOutage = 1s;
 // How long after the end of an outage the other nodes may still take the custodian for silent.
@@ -20,6 +19,7 @@ struct Acknowledgments {
 };
 
 struct TransferHistory {
+  Duration start_time{};
   std::map<NodePair, Acknowledgments> acknowledgments;  // By sender and custodian.
   std::map<NodeId, IntervalSet> dropped;                // Evicted or discarded.
 };
@@ -36,12 +36,12 @@ std::vector<NodeId> list_custodians(const TransferHistory& history, NodePair pai
 
 class ResendChecker {
  public:
-  explicit ResendChecker(const RunIndex& run) : run_(run) {}
+  ResendChecker(const RunIndex& run, Findings& findings) : run_(run), findings_(findings) {}
 
   // Returns what is wrong with the event.
   std::optional<std::string> apply_event(const ObservedTraceEvent& observed) {
     const TraceEvent& event = observed.event;
-    TransferHistory& history = transfers_[event.id];
+    TransferHistory& history = transfers_.try_emplace(event.id, TransferHistory{observed.time}).first->second;
     const NodePair pair{observed.node, event.peer};
     switch (event.type) {
       case TraceEventType::kSent:
@@ -56,7 +56,7 @@ class ResendChecker {
       case TraceEventType::kRevoked:
         history.acknowledgments[pair].valid -= event.ranges;
         if (std::ranges::none_of(list_custodians(history, pair),
-                                 [&](NodeId custodian) { return has_outage(custodian, observed.time); }))
+                                 [&](NodeId custodian) { return is_revocation_exempt(custodian, observed); }))
           history.acknowledgments[pair].revoked |= event.ranges;
         break;
       case TraceEventType::kEvicted:
@@ -68,6 +68,7 @@ class ResendChecker {
         std::erase_if(history.acknowledgments,
                       [&](const auto& entry) { return entry.first.first == observed.node; });
         break;
+      case TraceEventType::kManifestStored:
       case TraceEventType::kStored:
       case TraceEventType::kSignalled:
         break;
@@ -84,14 +85,14 @@ class ResendChecker {
       IntervalSet resent = send.event.ranges & acknowledgments.valid;
       // The receiver of a pull asks again for what it lost, and that demand can precede its signal.
       if (send.event.direction == Direction::kPull && !resent.empty())
-        resent = select_retained(resent, pair.second, send.time, history);
+        resent = select_retained(resent, pair.second, send, history);
       resent = select_remembered(resent, send, acknowledgments, *cutoff_time);
       if (!resent.empty())
         return fmt::format("resent {}, which {} had acknowledged", resent.to_string(), custodian_name);
       IntervalSet repaired = send.event.ranges & acknowledgments.revoked;
       if (repaired.empty() || run_.is_decided(send)) continue;
       for (const NodeId custodian : list_custodians(history, pair))
-        repaired = select_retained(repaired, custodian, send.time, history);
+        repaired = select_retained(repaired, custodian, send, history);
       if (!repaired.empty()) {
         return fmt::format("resent {} as a repair, although {} had neither lost it nor been unreachable",
                            repaired.to_string(), custodian_name);
@@ -109,8 +110,8 @@ class ResendChecker {
     const std::optional<std::size_t> pass_index = run_.find_pass_index(send.node, custodian, send.time);
     if (!pass_index) return std::nullopt;
     Duration oldest_demand_time = run_.passes[*pass_index].start;
-    for (const ObservedFault& fault : run_.get_faults(send.node)) {
-      if (fault.type != FaultType::kPause || fault.end < send.time - kMaximumStaleDemandTime) continue;
+    for (const ObservedFault& fault : run_.faults.get_faults()) {
+      if (fault.node != send.node || fault.start > send.time || fault.type != FaultType::kPause || fault.end < send.time - kMaximumStaleDemandTime) continue;
       const std::optional<std::size_t> paused_index = run_.find_pass_index(send.node, custodian, fault.start);
       oldest_demand_time =
           std::min(oldest_demand_time, paused_index ? run_.passes[*paused_index].start : fault.start);
@@ -125,7 +126,7 @@ class ResendChecker {
     for (std::size_t index = acknowledgments.events.size(); index > 0 && !ranges.empty(); --index) {
       const ObservedTraceEvent& acknowledgment = *acknowledgments.events[index - 1];
       if (acknowledgment.time <= cutoff_time &&
-          !may_have_forgotten(send.node, acknowledgment.time, send.time)) {
+          !run_.find_ledger_loss(send.node, acknowledgment.time, send.time)) {
         remembered |= ranges & acknowledgment.event.ranges;
       }
       ranges -= acknowledgment.event.ranges;
@@ -133,42 +134,43 @@ class ResendChecker {
     return remembered;
   }
 
-  bool may_have_forgotten(NodeId node, Duration acknowledgment_time, Duration now) const {
-    const Duration durable_time =
-        acknowledgment_time + kCheckpointInterval + run_.observation.maximum_sync_delay;
-    const bool is_checkpoint_delayed =
-        run_.has_fault(node, FaultType::kPause, acknowledgment_time, durable_time) ||
-        run_.has_fault(node, FaultType::kDiskError, acknowledgment_time, durable_time);
-    return run_.has_fault(node, FaultType::kDiskLoss, acknowledgment_time, now) ||
-           run_.has_fault(node, FaultType::kCrash, acknowledgment_time,
-                          is_checkpoint_delayed ? now : std::min(now, durable_time));
-  }
-
-  IntervalSet select_retained(const IntervalSet& ranges, NodeId custodian, Duration now,
+  // The part of `ranges` that `custodian` cannot have lost.
+  IntervalSet select_retained(const IntervalSet& ranges, NodeId custodian, const ObservedTraceEvent& send,
                               TransferHistory& history) const {
-    const bool has_lost_data = run_.has_fault(custodian, FaultType::kDiskLoss, {}, now) ||
-                               run_.has_fault(custodian, FaultType::kCorruption, {}, now);
+    const bool has_lost_data =
+        run_.faults.find_disk_loss(custodian, {history.start_time, send.time}, send.time) ||
+        run_.faults.find_corruption(custodian, send.event.id, send.time);
     return has_lost_data ? IntervalSet() : ranges - history.dropped[custodian];
   }
 
-  bool has_outage(NodeId custodian, Duration now) const {
-    return std::ranges::any_of(run_.get_faults(custodian), [&](const ObservedFault& fault) {
-      return fault.type != FaultType::kDiskError && fault.end > now - kMaximumReconnectionTime &&
-             std::min(fault.end, now) - fault.start >= kMinimumRepairOutage;
+  // Whether the revocation took a silent or decommissioned custodian for lost.
+  bool is_revocation_exempt(NodeId custodian, const ObservedTraceEvent& revocation) {
+    const Duration now = revocation.time;
+    const ObservedFault* silence = run_.faults.find_fault([&](const ObservedFault& fault) {
+      const bool is_decommissioned = run_.faults.find_fault(custodian, {FaultType::kDecommission}, {{}, now});
+      // A gateway cannot confirm the custody that it keeps in a store that it cannot read.
+      if (fault.type == FaultType::kStoreError && run_.scenario.get_node(custodian).role == Role::kArchive)
+        return run_.faults.find_outage(custodian, {fault.start, now}) && fault.start <= now && fault.end > now - kMaximumReconnectionTime;
+      return fault.node == custodian && fault.is_outage() && fault.end > now - kMaximumReconnectionTime &&
+             std::min(fault.end, now) - fault.start >= (is_decommissioned ? 0s : kMinimumRepairOutage);
     });
+    if (const std::optional<std::size_t> row_index = run_.find_row_index(revocation.event.id))
+      findings_.add_exemption(Promise::kBoundedResend, Limit::kSilence, *row_index, silence);
+    return silence != nullptr;
   }
 
   const RunIndex& run_;
+  Findings& findings_;
   std::unordered_map<TransferId, TransferHistory> transfers_;
 };
 
 }  // namespace
 
-void check_resends(const RunIndex& run, std::vector<Violation>& violations) {
-  ResendChecker checker(run);
+void check_resends(const RunIndex& run, Findings& findings) {
+  ResendChecker checker(run, findings);
   for (const ObservedTraceEvent* observed : run.trace) {
     if (const auto defect = checker.apply_event(*observed)) {
-      violations.push_back({Promise::kBoundedResend, observed->time, run.find_row_index(observed->event.id),
+      findings.violations.push_back({Promise::kBoundedResend, observed->time, run.find_row_index(observed->event.id),
                             run.scenario.get_node(observed->node).name + " " + *defect});
     }
   }

@@ -3,6 +3,11 @@
 #include "lab/scenario_cluster.h"
 
 namespace obt {
+namespace {
+
+constexpr Duration kCheckpointInterval = 100ms;
+
+}  // namespace
 
 std::string_view to_string(RowState state) {
   constexpr std::array kNames{"visible", "refused", "abandoned", "pending", "failed", "recovered"};
@@ -12,16 +17,21 @@ std::string_view to_string(RowState state) {
 RunIndex::RunIndex(const Scenario& run_scenario, const Observation& run_observation)
     : scenario(run_scenario),
       observation(run_observation),
-      rows(scenario.transfers.size()),
-      faults_by_node_(scenario.nodes.size() + 1) {
+      faults(scenario, observation.faults),
+      rows(scenario.transfers.size()) {
   OBT_CHECK(observation.transfers.size() == rows.size());
-  for (const ObservedFault& fault : observation.faults) faults_by_node_.at(fault.node).push_back(fault);
   for (std::size_t index = 0; index < rows.size(); ++index) {
     rows[index].payload_bytes = scenario.transfers[index].size_bytes;
     if (const auto& reply = observation.transfers[index].reply) index_status(*reply, index);
   }
-  for (const auto& [node, statuses] : observation.final_statuses) {
-    for (const TransferStatus& status : statuses) {
+  for (const ObservedStatus& observed : observation.pending_statuses) {
+    statuses.push_back({observed.start, observed.end, observed.node, &observed.status});
+    if (const auto index = parse_transfer_name(observed.status.name); index && !is_supply_stream(observed.status.stream))
+      index_status(observed.status, *index);
+  }
+  for (const auto& [node, final_statuses] : observation.final_statuses) {
+    for (const TransferStatus& status : final_statuses) {
+      statuses.push_back({observation.end_time, observation.end_time, node, &status});
       const std::size_t index = parse_transfer_name(status.name).value_or(rows.size());
       if (index >= rows.size()) continue;
       index_status(status, index);
@@ -63,40 +73,60 @@ bool RunIndex::is_orbital(NodeId node) const {
   return node != kNoNode && scenario.get_node(node).role == Role::kOrbital;
 }
 
-bool RunIndex::has_fault(NodeId node, FaultType type, Duration start, Duration end) const {
-  return std::ranges::any_of(get_faults(node), [&](const ObservedFault& fault) {
-    return fault.type == type && fault.start <= end && fault.end >= start;
+const ObservedFault* RunIndex::find_submission_loss(std::size_t row_index, Duration time) const {
+  const ScenarioTransfer& transfer = scenario.transfers[row_index];
+  const ObservedTransfer& observed = observation.transfers[row_index];
+  return faults.find_record_loss(transfer.ordered_by == kNoNode ? transfer.node : kObjectStore,
+                                 {transfer.time, observed.reply ? observed.reply_time : time}, time);
+}
+
+const ObservedFault* RunIndex::find_file_loss(const ObservedFile& file, Duration time) const {
+  return faults.find_disk_loss(file.direction == Direction::kPull ? file.node : kObjectStore,
+                               {file.time - observation.maximum_detection_delay, file.time}, time);
+}
+
+const ObservedFault* RunIndex::find_ledger_loss(NodeId node, Duration write_time, Duration time) const {
+  using enum FaultType;
+  Period write_period{write_time, std::min(time, write_time + kCheckpointInterval + observation.maximum_sync_delay)};
+  if (faults.find_fault(node, {kPause, kDiskError}, write_period)) write_period.end = time;
+  if (const ObservedFault* disk_loss = faults.find_disk_loss(node, write_period, time)) return disk_loss;
+  return faults.find_fault([&](const ObservedFault& fault) {
+    return fault.type == kCrash && fault.node == node && fault.end >= write_time &&
+           fault.start <= (fault.destroys_machine() ? time : write_period.end);
   });
 }
 
-std::size_t RunIndex::count_faults(NodeId node, FaultType type) const {
-  return std::ranges::count(get_faults(node), type, &ObservedFault::type);
+const ObservedFault* RunIndex::find_ambiguous_disk_loss(std::size_t row_index) const {
+  const NodeId node = scenario.transfers[row_index].node;
+  const ObservedFault* submission_loss = find_submission_loss(row_index);
+  // Two disks that were both lost have no provable order. A current one is dated by the node's clock.
+  return faults.find_fault([&](const ObservedFault& fault) {
+    if (fault.type != FaultType::kDiskLoss || fault.node != node) return false;
+    return (submission_loss != nullptr && &fault != submission_loss) ||
+           (fault.start <= observation.transfers[row_index].reply_time && faults.find_fault(node, {FaultType::kClockError}));
+  });
 }
 
-bool RunIndex::has_lost_submission(std::size_t row_index) const {
-  const ScenarioTransfer& transfer = scenario.transfers[row_index];
-  if (transfer.ordered_by != kNoNode) return observation.transfers[row_index].is_lost_with_store;
-  return has_fault(transfer.node, FaultType::kDiskLoss, transfer.time);
+std::uint64_t RunIndex::get_payload_bytes(const TransferId& id) const {
+  const auto size = payload_sizes_.find(id);
+  return size == payload_sizes_.end() ? scenario.transfers[row_indexes_.at(id)].size_bytes : size->second;
 }
 
-bool RunIndex::is_decided(const ObservedTraceEvent& observed) const {
-  const std::optional<std::size_t> row_index = find_row_index(observed.event.id);
+bool RunIndex::is_decided(const TransferId& id, Duration time) const {
+  const std::optional<std::size_t> row_index = find_row_index(id);
   if (!row_index) return false;
   const RowOutcome& outcome = rows[*row_index].outcome;
   const ObservedTransfer& transfer = observation.transfers[*row_index];
-  const bool is_accepted =
-      transfer.reply && transfer.reply->id == observed.event.id && outcome.state != RowState::kRefused;
-  const bool is_visible =
-      outcome.visible_time && *outcome.visible_time <= observed.time + observation.maximum_detection_delay;
-  const bool is_abandoned = transfer.abandon_request_time.value_or(kUnlimitedDuration) <= observed.time;
-  const bool is_recovered = transfer.recovery_time ? *transfer.recovery_time <= observed.time
-                                                   : outcome.state == RowState::kRecovered;
+  const bool is_accepted = transfer.reply && transfer.reply->id == id && outcome.state != RowState::kRefused;
+  const bool is_visible = outcome.visible_time && *outcome.visible_time <= time + observation.maximum_detection_delay;
+  const bool is_abandoned = transfer.abandon_request_time.value_or(kUnlimitedDuration) <= time;
+  const bool is_recovered = transfer.recovery_time ? *transfer.recovery_time <= time : outcome.state == RowState::kRecovered;
   return !is_accepted || is_visible || is_abandoned || is_recovered;
 }
 
 void RunIndex::index_status(const TransferStatus& status, std::size_t row_index) {
   row_indexes_[status.id] = row_index;
-  if (status.content) rows[row_index].payload_bytes = status.content->payload_bytes;
+  if (status.content) payload_sizes_[status.id] = rows[row_index].payload_bytes = status.content->payload_bytes;
 }
 
 void RunIndex::index_passes() {
@@ -129,7 +159,7 @@ RowOutcome RunIndex::determine_outcome(std::size_t row_index) const {
     }
   }
   if (!row.final_statuses.empty()) return {.reason = row.final_statuses.front().status->reason.text};
-  if (reply && has_lost_submission(row_index)) {
+  if (reply && find_submission_loss(row_index)) {
     return {.state = RowState::kFailed, .reason = "the node that accepted it lost its disk"};
   }
   return {.reason = reply ? "no running node reports it" : "the submission got no reply"};

@@ -4,7 +4,7 @@
 #include <functional>
 #include <unordered_map>
 
-#include "lab/analysis/observation.h"
+#include "lab/analysis/fault_index.h"
 
 namespace obt {
 
@@ -20,6 +20,13 @@ struct RowOutcome {
 };
 
 struct NodeStatus {
+  NodeId node = kNoNode;
+  const TransferStatus* status = nullptr;
+};
+
+struct StatusPeriod {
+  Duration start{};
+  Duration end{};
   NodeId node = kNoNode;
   const TransferStatus* status = nullptr;
 };
@@ -49,20 +56,28 @@ class RunIndex {
   // The latest pass of the two nodes, in either order, that started by `time`.
   std::optional<std::size_t> find_pass_index(NodeId first, NodeId second, Duration time) const;
   bool is_orbital(NodeId node) const;
-  const std::vector<ObservedFault>& get_faults(NodeId node) const { return faults_by_node_.at(node); }
-  // Whether such a fault of `node` overlaps the closed interval [start, end].
-  bool has_fault(NodeId node, FaultType type, Duration start = {}, Duration end = kUnlimitedDuration) const;
-  std::size_t count_faults(NodeId node, FaultType type) const;
-  // Whether a node that records the row's submission lost its disk after the row's time.
-  bool has_lost_submission(std::size_t row_index) const;
+  // The fault by `time` that removed the row's submission from the disk or the store that had accepted it.
+  const ObservedFault* find_submission_loss(std::size_t row_index, Duration time = kUnlimitedDuration) const;
+  // The fault by `time` that removed `file` from its inbox or from the store.
+  const ObservedFault* find_file_loss(const ObservedFile& file, Duration time = kUnlimitedDuration) const;
+  // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine, or a
+  // crash before the next checkpoint.
+  const ObservedFault* find_ledger_loss(NodeId node, Duration write_time, Duration time) const;
+  // The disk loss after which the archive cannot tell the disk that accepted the row from an older one that has
+  // returned (docs/disk-loss.md).
+  const ObservedFault* find_ambiguous_disk_loss(std::size_t row_index) const;
+  std::uint64_t get_payload_bytes(const TransferId& id) const;  // `id` must belong to a row.
   // Whether the transfer was visible, refused or being abandoned at the time of the event.
-  bool is_decided(const ObservedTraceEvent& observed) const;
+  bool is_decided(const ObservedTraceEvent& observed) const { return is_decided(observed.event.id, observed.time); }
+  bool is_decided(const TransferId& id, Duration time) const;
 
   const Scenario& scenario;
   const Observation& observation;
+  FaultIndex faults;
   std::vector<IndexedRow> rows;
   std::vector<ActualPass> passes;                // Sorted by node, station and start.
   std::vector<const ObservedTraceEvent*> trace;  // Sorted by time.
+  std::vector<StatusPeriod> statuses;  // The pending ones sorted by start, and then those at the end of the run.
 
  private:
   void index_status(const TransferStatus& status, std::size_t row_index);
@@ -70,7 +85,7 @@ class RunIndex {
   RowOutcome determine_outcome(std::size_t row_index) const;
 
   std::unordered_map<TransferId, std::size_t> row_indexes_;
-  std::vector<std::vector<ObservedFault>> faults_by_node_;
+  std::unordered_map<TransferId, std::uint64_t> payload_sizes_;  // A row that is submitted twice can have two.
 };
 
 }  // namespace obt

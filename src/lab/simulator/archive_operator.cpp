@@ -18,7 +18,7 @@ ArchiveOperator::ArchiveOperator(SimulationContext& context, const SimulatedNode
 const SimulatedNode* ArchiveOperator::find_stopped_gateway() const {
   for (const NodeId id : context_.cluster.list_nodes(Role::kArchive)) {
     const SimulatedNode& gateway = nodes_.at(id);
-    if (gateway.is_running() && gateway.get_engine().is_store_rolled_back()) return &gateway;
+    if (gateway.is_responsive() && gateway.get_engine().is_store_rolled_back()) return &gateway;
   }
   return nullptr;
 }
@@ -28,7 +28,7 @@ void ArchiveOperator::check_gateways() {
   const SimulatedNode* gateway = find_stopped_gateway();
   if (gateway == nullptr) return report_time_.reset();
   if (!report_time_) report_time_ = context_.get_time();
-  if (!context_.observation.has_store_loss && context_.violations.empty()) {
+  if (!context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss}) && context_.violations.empty()) {
     context_.add_violation(
         Promise::kLiveness, std::nullopt,
         gateway->get_config().name + " reports a rollback of a store that has lost nothing");
@@ -36,6 +36,7 @@ void ArchiveOperator::check_gateways() {
   if (context_.get_time() < *report_time_ + kReactionTimes[context_.scenario.seed % kReactionTimes.size()])
     return;
   report_time_.reset();
+  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s);  // The outage lasts until now.
   gateway->get_loop().run_callback([gateway] {
     if (!gateway->get_engine().is_store_rolled_back()) return;
     spdlog::info("OPERATOR accepts the store");

@@ -21,9 +21,6 @@ void apply_base_fault(SimulationContext& context, const SimulatedNode& orbital_n
   const NodeConfig& config = orbital_node.get_config();
   const Path pin_directory = Path(context.cluster.archive.store) / "bases" / config.name;
   spdlog::info("FAULT {} of {}", kBaseFaultNames.at(static_cast<std::size_t>(type)), config.name);
-  if (could_faults_destroy_base(context, config.id))
-    context.observation.faults.push_back(
-        {FaultType::kCorruption, config.id, context.get_time(), context.get_time()});
   switch (type) {
     case BaseFaultType::kPrunedFiles:
       return publications.delete_files(config.id, Direction::kPush);
@@ -38,25 +35,6 @@ void apply_base_fault(SimulationContext& context, const SimulatedNode& orbital_n
     case BaseFaultType::kDeletedInboxFiles:
       return publications.delete_files(config.id, Direction::kPull);
   }
-}
-
-bool could_faults_destroy_base(const SimulationContext& context, NodeId orbital_node) {
-  using enum BaseFaultType;
-  const auto has_occurred = [&](BaseFaultType type) {
-    return std::ranges::any_of(context.settings.base_faults, [&](const BaseFault& fault) {
-      return fault.type == type && fault.orbital_node == orbital_node && fault.time <= context.get_time();
-    });
-  };
-  const auto disk_loss_count =
-      std::ranges::count_if(context.observation.faults, [&](const ObservedFault& fault) {
-        return fault.type == FaultType::kDiskLoss && fault.node == orbital_node;
-      });
-  const std::optional<StoreFault>& store_fault = context.settings.store_fault;
-  const bool was_store_restored =
-      store_fault && store_fault->type == StoreFaultType::kRestore && store_fault->time <= context.get_time();
-  const bool has_lost_pins = has_occurred(kLostPins) || has_occurred(kCorruptPin);
-  return (was_store_restored || (has_occurred(kPrunedFiles) && has_lost_pins)) &&
-         (has_occurred(kCorruptCopy) || disk_loss_count > 0);
 }
 
 }  // namespace obt

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/payload/stored_extents.h"
+
 namespace obt {
 
-bool BlockFaults::damage_random_block(SimulatedNode& node) {
+void BlockFaults::damage_random_block(SimulatedNode& node) {
   SimulatedFileSystem& disk = node.get_disk();
   std::vector<Path> paths;
   for (const char* directory : {"journal", "payload", "records"}) {
@@ -17,7 +19,7 @@ bool BlockFaults::damage_random_block(SimulatedNode& node) {
                        }
                      });
   }
-  if (paths.empty()) return false;
+  if (paths.empty()) return;
 
   using enum BlockFault;
   const Path path = random_.draw_element(paths);
@@ -27,8 +29,19 @@ bool BlockFaults::damage_random_block(SimulatedNode& node) {
                static_cast<int>(fault));
   disk.damage_block(path, offset, fault);
   damaged_paths_.insert(path);
-  return path.parent_path().filename() == "payload" &&
-         !disk.get_status(Path(path).replace_extension("parity"));
+  if (path.parent_path().filename() == "payload") unattributed_paths_[node.get_config().id].insert(path);
+}
+
+std::set<TransferId> BlockFaults::take_damaged_transfers(const SimulatedNode& node) {
+  std::set<Path>& paths = unattributed_paths_[node.get_config().id];
+  std::erase_if(paths, [&](const Path& path) { return !node.get_disk().get_status(path); });
+  std::set<TransferId> ids;
+  if (paths.empty()) return ids;
+  for (const StoredExtent& extent : list_stored_extents(node.get_disk(), node.get_config().data_directory)) {
+    if (std::erase_if(paths, [&](const Path& path) { return Path(path).replace_extension(extent.path.extension()) == extent.path; }) > 0)
+      ids.insert(extent.descriptor.id);
+  }
+  return ids;
 }
 
 bool BlockFaults::reserve_for_bit_flips(const Path& path) {

@@ -12,14 +12,16 @@ class BlockFaults {
  public:
   explicit BlockFaults(SeededRandom& random) : random_(random) {}
 
-  // Returns whether the node needs another holder to repair the block.
-  bool damage_random_block(SimulatedNode& node);
+  void damage_random_block(SimulatedNode& node);
+  // Returns each transfer with a damaged payload file once, as soon as the node's journal names that file.
+  std::set<TransferId> take_damaged_transfers(const SimulatedNode& node);
   // Returns false if the file has lost a block.
   bool reserve_for_bit_flips(const Path& path);
 
  private:
   SeededRandom& random_;
   std::set<Path> damaged_paths_;
+  std::map<NodeId, std::set<Path>> unattributed_paths_;
   std::set<Path> flipped_paths_;
 };
 

@@ -1,14 +1,12 @@
 #include "lab/simulator/drain_monitor.h"
 
 #include "lab/scenario_cluster.h"
-#include "lab/simulator/base_faults.h"
 #include "lab/simulator/durability_audit.h"
-#include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {
 
-constexpr Duration kOperatorDelay = 200s;  // A failed transfer may still be supplied again before that.
+constexpr Duration kOperatorDelay = 70s;  // A failed transfer may still be supplied again before that.
 constexpr Duration kKnownGapDelay = 20s;
 constexpr Duration kDecommissionDelay = 60s;
 
@@ -28,15 +26,39 @@ bool awaits_unknown_pushes(const TransferStatus& status) {
 
 }  // namespace
 
+void DrainMonitor::run_due_actions() {
+  free_full_inboxes();
+  decommission_destroyed_nodes();
+  abandon_failed_transfers();
+}
+
+// Pulls and the inbox are always entitled to half of a node's storage (docs/pulls.md).
+void DrainMonitor::free_full_inboxes() {
+  for (const NodeId id : context_.cluster.list_nodes(Role::kOrbital)) {
+    const SimulatedNode& node = nodes_.at(id);
+    const std::optional<std::uint64_t>& storage_bytes = node.get_config().storage_bytes;
+    if (!storage_bytes || !node.is_running()) continue;
+    std::uint64_t pull_bytes = 0;
+    node.get_engine().get_catalog().visit_pending_statuses([&](const TransferStatus& status) {
+      if (status.direction == Direction::kPull && status.content) pull_bytes = std::max(pull_bytes, status.content->size_bytes);
+    });
+    // A deleted inbox file takes space as long as a pending delta needs it.
+    node.get_disk().visit_files(node.get_config().data_directory / "bases/inbox", [&](const Path& path, const SparseBytes& bytes) {
+      if (node.get_disk().get_status(path)->link_count == 1) pull_bytes += bytes.get_size();
+    });
+    if (node.count_inbox_bytes() + pull_bytes > *storage_bytes / 2) publications_.delete_files(id, Direction::kPull);
+  }
+}
+
 void DrainMonitor::decommission_destroyed_nodes() {
   const auto gateway = std::ranges::find_if(nodes_, [](const auto& entry) {
     return entry.second.is_running() && entry.second.get_config().role == Role::kArchive;
   });
-  for (const ObservedFault& fault : context_.observation.faults) {
-    const bool is_destroyed = fault.type == FaultType::kCrash && fault.end == kUnlimitedDuration;
-    if (is_destroyed && gateway != nodes_.end() && context_.get_time() >= fault.start + kDecommissionDelay &&
-        decommissioned_nodes_.insert(fault.node).second)
+  for (const ObservedFault& fault : std::vector(context_.observation.faults)) {  // A decommission adds one.
+    if (fault.destroys_machine() && gateway != nodes_.end() && context_.get_time() >= fault.start + kDecommissionDelay &&
+        decommissioned_nodes_.insert(fault.node).second) {
       client_.decommission_node(gateway->first, fault.node);
+    }
   }
 }
 
@@ -58,10 +80,14 @@ void DrainMonitor::abandon_failed_transfers() {
       if (awaits_unknown_pushes(status)) nodes_with_gaps_.insert(status.orbital_node);
     }
   });
-  for (const auto& [node, status] : overdue) audit_failure(status);
-  for (const auto& [node, status] : overdue)
-    awaits_unknown_pushes(status) ? client_.abandon_predecessors(node, status)
-                                  : client_.abandon_transfer(node, status);
+  for (const auto& [node, status] : overdue) {
+    const bool has_gap = awaits_unknown_pushes(status);
+    if (!context_.index_faults().has_converged({{}, context_.get_time()}, status.orbital_node)) continue;
+    if (!sent_commands_.emplace(status.id, has_gap).second) continue;
+    context_.record_progress();
+    has_gap ? audit_gap(status) : audit_failure(status);
+    has_gap ? client_.abandon_predecessors(node, status) : client_.abandon_transfer(node, status);
+  }
 }
 
 std::optional<std::string> DrainMonitor::find_pending_transfer() const {
@@ -75,63 +101,25 @@ std::optional<std::string> DrainMonitor::find_pending_transfer() const {
   return description;
 }
 
-std::optional<std::string> DrainMonitor::find_stored_data() const {
-  for (const auto& [id, node] : nodes_) {
-    if (!node.is_running()) continue;
-    const NodeConfig& config = node.get_config();
-    const std::uint64_t used_bytes = node.get_engine().get_snapshot().nodes.front().used_bytes;
-    std::uint64_t inbox_bytes = 0;  // A disk loss can bring back files that the user has deleted.
-    node.get_disk().visit_files(config.data_directory / "inbox", [&](const Path&, const SparseBytes& bytes) {
-      inbox_bytes += bytes.get_size();
-    });
-    if (used_bytes > inbox_bytes || !list_stored_extents(node.get_disk(), config.data_directory).empty()) {
-      return fmt::format("{} still reports used_bytes={}", config.name, used_bytes);
-    }
-    std::optional<std::string> description;
-    node.get_disk().visit_files(config.data_directory / "payload", [&](const Path& path, const SparseBytes&) {
-      description = path.string() + " was never deleted";
-    });
-    if (description) return description;
-  }
-  return std::nullopt;
-}
-
+// check_custody() checks that faults have hit every copy. This checks on the disks that none has survived them.
 void DrainMonitor::audit_failure(const TransferStatus& status) {
-  const std::optional<std::size_t> row_index = context_.find_row_index(status.id);
-  if (status.reason.code == ReasonCode::kBaseLost && could_faults_destroy_base(context_, status.orbital_node))
-    return;
-  if (!could_faults_destroy(status)) {
-    return context_.add_violation(
-        Promise::kCustody, row_index,
-        fmt::format("failed ({}) although the design tolerates its faults", status.reason.text));
-  }
-  if (!status.content || status.state != TransferState::kFailed) return;  // A manifest is lost.
-  IntervalSet missing = Range{0, status.content->payload_bytes};
+  const bool is_lost_push = status.direction == Direction::kPush && (!status.content || status.reason.code == ReasonCode::kBaseLost);
+  if (is_lost_push) return;
+  IntervalSet missing = status.direction == Direction::kPush ? Range{0, status.content->payload_bytes} : Range();
   for (const auto& [id, node] : nodes_) {
     if (node.is_running()) missing -= find_recoverable_ranges(node, status.id, missing);
   }
   if (!missing.empty()) return;
-  context_.add_violation(
-      Promise::kLiveness, row_index,
-      fmt::format("failed ({}) although running nodes hold every byte", status.reason.text));
+  context_.add_violation(Promise::kLiveness, context_.find_row_index(status.id),
+                         fmt::format("stays failed ({}) although the fleet has every byte", status.reason.text));
 }
 
-// The design tolerates one lost ground machine or one bit flip, but not the loss of the source's disk.
-bool DrainMonitor::could_faults_destroy(const TransferStatus& status) const {
-  if (status.direction == Direction::kPull) return false;
-  // The other copies of a published file are freed.
-  const std::optional<std::size_t> row_index = context_.find_row_index(status.id);
-  if (row_index && context_.observation.transfers[*row_index].is_lost_with_store) return true;
-  int lost_copy_count = 0;
-  for (const ObservedFault& fault : context_.observation.faults) {
-    const bool is_machine_lost = fault.type == FaultType::kDiskLoss ||
-                                 (fault.type == FaultType::kCrash && fault.end == kUnlimitedDuration);
-    if (is_machine_lost && fault.node == status.orbital_node) return true;
-    const bool may_hold_copy =
-        fault.node == status.orbital_node || context_.scenario.get_node(fault.node).role != Role::kOrbital;
-    if (may_hold_copy && (is_machine_lost || fault.type == FaultType::kCorruption)) ++lost_copy_count;
-  }
-  return lost_copy_count >= 2;
+// Only a lost disk can leave a push without the manifest of a predecessor.
+void DrainMonitor::audit_gap(const TransferStatus& successor) {
+  const std::optional<std::size_t> row_index = context_.find_row_index(successor.id);
+  const FaultIndex faults = context_.index_faults();
+  if (faults.find_fault(successor.orbital_node, {FaultType::kDiskLoss})) return;
+  context_.add_violation(Promise::kLiveness, row_index, fmt::format("stays queued ({}) although its node has lost no disk", successor.reason.text));
 }
 
 }  // namespace obt

@@ -1,29 +1,33 @@
-// The liveness check: once faults stop, every transfer becomes final and every store becomes empty.
+// The operator and the users after the faults have stopped. They do only what the limits of docs/promises.md
+// require, and each thing once, so that they hide no stall.
 #pragma once
 
+#include "lab/simulator/publication_monitor.h"
 #include "lab/simulator/simulated_client.h"
 
 namespace obt {
 
 class DrainMonitor {
  public:
-  DrainMonitor(SimulationContext& context, SimulatedNodes& nodes, SimulatedClient& client)
-      : context_(context), nodes_(nodes), client_(client) {}
+  DrainMonitor(SimulationContext& context, SimulatedNodes& nodes, SimulatedClient& client, PublicationMonitor& publications)
+      : context_(context), nodes_(nodes), client_(client), publications_(publications) {}
 
-  void decommission_destroyed_nodes();  // As an operator would, after some time.
-  // As an operator would, abandons transfers that stay failed. Adds a violation if one need not have failed.
-  void abandon_failed_transfers();
+  void run_due_actions();
   std::optional<std::string> find_pending_transfer() const;
-  std::optional<std::string> find_stored_data() const;
 
  private:
+  void free_full_inboxes();
+  void decommission_destroyed_nodes();
+  void abandon_failed_transfers();  // Adds a violation if one need not have failed.
   void audit_failure(const TransferStatus& status);
-  bool could_faults_destroy(const TransferStatus& status) const;
+  void audit_gap(const TransferStatus& successor);
 
   SimulationContext& context_;
   SimulatedNodes& nodes_;
   SimulatedClient& client_;
+  PublicationMonitor& publications_;
   std::map<std::pair<NodeId, TransferId>, Duration> failure_times_;
+  std::set<std::pair<TransferId, bool>> sent_commands_;  // The flag: it abandons the predecessors.
   std::set<NodeId> nodes_with_gaps_;
   std::set<NodeId> decommissioned_nodes_;
 };

@@ -18,35 +18,40 @@ bool is_segment_intact(PayloadReader& reader, Range segment) {
   }
 }
 
-// Copies the node's synced bytes to `disk`: its data directory, and what a gateway keeps in the object store.
-std::unique_ptr<CustodyStore> open_durable_copy(const SimulatedNode& node, SimulatedFileSystem& disk,
-                                                EventLoop& loop) {
-  const NodeConfig& config = node.get_config();
-  disk.restore_snapshot(node.get_disk().take_durable_snapshot(config.data_directory), "/data");
-  auto store = open_custody_store({.directory = "/data", .use_ingest_threads = false}, disk, loop);
-  if (config.role != Role::kArchive) return store;
-  disk.restore_snapshot(node.get_store_disk().take_durable_snapshot("/archive/spill"), "/spill");
-  SeededRandom random(1);
-  static ProblemRegistry problems;  // It outlives the returned store.
-  return open_gateway_store(std::move(store), create_directory_store({"/", config.name}, disk, random),
-                            config, loop, problems);
-}
+// A store on a copy of the node's synced bytes: its data directory, and what a gateway keeps in the object store.
+struct DurableCopy {
+  explicit DurableCopy(const SimulatedNode& node) {
+    const NodeConfig& config = node.get_config();
+    loop.stop();
+    disk.restore_snapshot(node.get_disk().take_durable_snapshot(config.data_directory), "/data");
+    store = open_custody_store({.directory = "/data", .use_ingest_threads = false}, disk, loop);
+    if (config.role != Role::kArchive) return;
+    disk.restore_snapshot(node.get_store_disk().take_durable_snapshot("/archive/spill"), "/spill");
+    store = open_gateway_store(std::move(store), create_directory_store({"/", config.name}, disk, random), config, loop, problems);
+  }
 
-bool has_corrupt_disk(const SimulationContext& context, NodeId node) {
-  return std::ranges::any_of(context.observation.faults, [&](const ObservedFault& fault) {
-    return fault.node == node && fault.type == FaultType::kCorruption;
-  });
-}
+  SimulatedFileSystem disk;
+  SeededRandom random{1};
+  ProblemRegistry problems;
+  VirtualScheduler scheduler;
+  SimulatedEventLoop loop{scheduler};
+  std::unique_ptr<CustodyStore> store;
+};
 
 }  // namespace
 
+DurableRanges list_durable_ranges(const SimulatedNode& node) {
+  const DurableCopy copy(node);
+  DurableRanges ranges;
+  for (const PayloadDescriptor& descriptor : copy.store->list_payloads())
+    ranges[descriptor.id] = copy.store->get_durable_ranges(descriptor.id);
+  return ranges;
+}
+
 IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId& id,
                                     const IntervalSet& ranges) {
-  SimulatedFileSystem disk;
-  VirtualScheduler scheduler;
-  SimulatedEventLoop loop(scheduler);
-  loop.stop();
-  const auto store = open_durable_copy(node, disk, loop);
+  const DurableCopy copy(node);
+  const auto& store = copy.store;
   IntervalSet recoverable;
   for (const PayloadDescriptor& descriptor : store->list_payloads()) {
     if (descriptor.id != id) continue;
@@ -63,15 +68,18 @@ IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId&
 
 void audit_durable_ranges(SimulationContext& context, const SimulatedNode& node, const TransferId& id,
                           const IntervalSet& ranges) {
-  if (ranges.empty() || context.audited_bytes > kMaximumAuditedBytes ||
-      has_corrupt_disk(context, node.get_config().id))
+  if (ranges.empty() || context.audited_bytes > kMaximumAuditedBytes)
     return;
   context.audited_bytes += node.get_disk().get_used_bytes();
   const IntervalSet lost = ranges - find_recoverable_ranges(node, id, ranges);
-  if (lost.empty()) return;
+  const NodeConfig& config = node.get_config();
+  // The audit cannot read the spilled ranges of a gateway while the store is unmounted.
+  if (lost.empty() || (config.role == Role::kArchive && !context.is_store_mounted) ||
+      context.index_faults().find_corruption(config.id, id, context.get_time()))
+    return;
   context.add_violation(Promise::kCustody, context.find_row_index(id),
                         fmt::format("{} confirmed {}, which a power loss at that moment destroys",
-                                    node.get_config().name, lost.to_string()));
+                                    config.name, lost.to_string()));
 }
 
 }  // namespace obt

@@ -49,14 +49,17 @@ void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("replacement_plan", value.scenario.replacement_plans);
   visit("contact", value.scenario.contacts);
   visit(kTransferRecordType, value.scenario.transfers);
+  visit("directory", value.directory_rows);
   visit("event", value.scenario.events);
   visit("device_fault", value.device_faults);
   visit("base_fault", value.base_faults);
-  visit("store_fault", value.store_fault);
+  visit("store_fault", value.store_faults);
   visit("station_drain", value.station_drain);
   visit("priority_change", value.priority_changes);
   visit("decommission", value.decommissions);
   visit("stream_release", value.stream_releases);
+  visit("file_deletion", value.file_deletions);
+  visit("station_addition", value.station_addition);
   visit("key_rotation", value.key_rotation_times);
 }
 
@@ -79,6 +82,7 @@ void visit_fields(SimulationCase& value, auto&& visit) {
 }
 
 void visit_fields(DrainPasses& value, auto&& visit) {
+  visit("first_pass_delay", value.delay);
   visit("downlink_mbps", value.downlink);
   visit("uplink_mbps", value.uplink);
 }
@@ -179,6 +183,21 @@ void visit_fields(StreamRelease& value, auto&& visit) {
   visit("node", NodeField{value.node});
   visit(kRowFieldName, RowField{value.row_index});
 }
+
+void visit_fields(FileDeletion& value, auto&& visit) {
+  visit("time", value.time);
+  visit("node", NodeField{value.node});
+  visit(kRowFieldName, RowField{value.row_index});
+  visit("kept_count", value.kept_count);
+}
+
+void visit_fields(StationAddition& value, auto&& visit) {
+  visit("time", value.time);
+  visit("station", NodeField{value.station});
+  visit("reload_delay", value.reload_delay);
+}
+
+void visit_fields(DirectoryRow& value, auto&& visit) { visit(kRowFieldName, RowField{value.row_index}); }
 
 void visit_fields(Duration& value, auto&& visit) { visit("time", value); }
 

@@ -22,7 +22,7 @@ SimulatedFileSystem& NodeFileSystem::select_disk(const Path& path) const {
 }
 
 SimulatedFileSystem& NodeFileSystem::access_disk(const Path& path) const {
-  if (!is_store_reachable_ && is_below(path, store_directory_))
+  if (is_process_killed_ || (!is_store_reachable_ && is_below(path, store_directory_)))
     throw Error(ErrorCode::kIo, "cannot access {}: Host is down", path.string());
   return select_disk(path);
 }
@@ -38,8 +38,13 @@ void NodeFileSystem::rename_path(const Path& from, const Path& to, RenameMode mo
     throw Error(ErrorCode::kIo, "cannot rename {} to {}: Invalid cross-device link", from.string(),
                 to.string());
   }
-  access_disk(to).rename_path(from, to, mode);
-  observer_(to);
+  const auto apply = [&] {
+    access_disk(to).rename_path(from, to, mode);
+    observer_(to);
+  };
+  if (!run_store_change_ || !is_below(to, store_directory_)) return apply();
+  const bool is_record = !access_disk(from).get_status(from).value_or(FileStatus()).is_directory;
+  run_store_change_({to, is_record && mode == RenameMode::kNoReplace, apply});
 }
 
 bool NodeFileSystem::create_hard_link(const Path& existing_path, const Path& new_path) {

@@ -7,6 +7,13 @@ namespace obt {
 
 bool is_below(const Path& path, const Path& directory);  // Also true for `directory` itself.
 
+// A rename in the object store, which is how every record and object appears there.
+struct StoreChange {
+  Path path;
+  bool is_conditional_record = false;  // It creates a record, unless that exists.
+  std::function<void()> apply;
+};
+
 class NodeFileSystem final : public FileSystem {
  public:
   using CreationObserver = std::function<void(const Path&)>;  // Called after a file may have appeared.
@@ -16,6 +23,11 @@ class NodeFileSystem final : public FileSystem {
 
   SimulatedFileSystem& select_disk(const Path& path) const;
   void set_store_reachable(bool is_reachable) { is_store_reachable_ = is_reachable; }
+  void set_change_interceptor(std::function<void(const StoreChange&)> interceptor) { run_store_change_ = std::move(interceptor); }
+  // The rest of a job whose process has been killed must have no effect.
+  void fail_until_restart() { is_process_killed_ = true; }
+  bool is_process_killed() const { return is_process_killed_; }
+  void handle_restart() { is_process_killed_ = false; }
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode, CacheMode cache_mode) override;
   std::optional<FileStatus> get_status(const Path& path) override {
@@ -40,7 +52,9 @@ class NodeFileSystem final : public FileSystem {
   SimulatedFileSystem& store_disk_;
   Path store_directory_;
   CreationObserver observer_;
+  std::function<void(const StoreChange&)> run_store_change_;
   bool is_store_reachable_ = true;
+  bool is_process_killed_ = false;
 };
 
 }  // namespace obt

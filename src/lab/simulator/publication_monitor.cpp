@@ -4,24 +4,24 @@
 
 #include "lab/analysis/visible_path.h"
 #include "lab/scenario_cluster.h"
-#include "manifest/hash_chain.h"
+#include "lab/simulator/simulated_content.h"
 
 namespace obt {
 namespace {
 
 constexpr Duration kPulledFileLifetime = 5s;
 
-std::optional<Sha256Digest> hash_file(const SimulatedFileSystem& disk, const Path& path) {
-  std::optional<Sha256Digest> digest;
-  disk.visit_files(path, [&](const Path&, const SparseBytes& bytes) {
-    Sha256Hasher hasher;
-    Bytes block(64 * kKibibyte);
-    for (std::uint64_t offset = 0; offset < bytes.get_size(); offset += block.size()) {
-      hasher.append_bytes(ByteView(block).first(bytes.read_at(offset, block)));
+// The published files and directories at or below `path`, or the one that contains it.
+std::set<Path> list_objects(const SimulatedFileSystem& disk, const Path& path) {
+  std::set<Path> objects;
+  disk.visit_files(path, [&](const Path& file_path, const SparseBytes&) {
+    Path object;
+    for (const Path& name : file_path) {
+      if (parse_transfer_name((object /= name).filename().native())) break;
     }
-    digest = hasher.get_digest();
+    objects.insert(object);
   });
-  return digest;
+  return objects;
 }
 
 }  // namespace
@@ -35,12 +35,10 @@ void PublicationMonitor::handle_created_path(const SimulatedNode& node, const Pa
   const NodeConfig& config = node.get_config();
   const Path root = config.role == Role::kOrbital ? config.data_directory / "inbox" : objects_directory_;
   if (is_below(path, recovered_directory_)) {
-    node.get_store_disk().visit_files(
-        path, [&](const Path& file_path, const SparseBytes&) { record_recovered_file(node, file_path); });
+    for (const Path& object : list_objects(node.get_store_disk(), path)) record_recovered_file(node, object);
   }
   if (!is_below(path, root)) return;
-  node.get_file_system().select_disk(path).visit_files(
-      path, [&](const Path& file_path, const SparseBytes&) { record_file(node, root, file_path); });
+  for (const Path& object : list_objects(node.get_file_system().select_disk(path), path)) record_file(node, root, object);
 }
 
 void PublicationMonitor::audit_release(const SimulatedNode& node, const TransferId& id) {
@@ -51,7 +49,7 @@ void PublicationMonitor::audit_release(const SimulatedNode& node, const Transfer
   const StoredPush& file = entry.mapped();
   SimulatedFileSystem disk;
   disk.restore_snapshot(node.get_store_disk().take_durable_snapshot(file.path), "/object");
-  if (hash_file(disk, "/object") == file.sha256) return;
+  if (hash_path(disk, "/object") == file.sha256) return;
   context_.add_violation(
       Promise::kCustody, row_index,
       fmt::format("{} released its copy before {} was durable", node.get_config().name, file.path.string()));
@@ -77,16 +75,15 @@ void PublicationMonitor::delete_files_if(const std::function<bool(const Observed
     if (!present.disk->take_durable_snapshot(file.path)) return false;  // Its publication is not finished.
     verify_file(present);
     spdlog::info("user deletes {}", file.path);
+    deleted_paths_.insert(file.path);
     present.disk->restore_snapshot(nullptr, file.path);
     return true;
   });
 }
 
-void PublicationMonitor::mark_lost_files() {
-  for (const PresentFile& present : present_files_) {
-    ObservedFile& file = context_.observation.files[present.file_index];
-    file.is_lost_with_store = file.direction == Direction::kPush && !present.disk->get_status(file.path);
-  }
+void PublicationMonitor::expect_deletion(const std::string& path) {
+  deleted_paths_.insert(path);
+  std::erase_if(present_files_, [&](const PresentFile& present) { return context_.observation.files[present.file_index].path == path; });
 }
 
 void PublicationMonitor::verify_files() {
@@ -102,7 +99,7 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   file->time = context_.get_time();
   file->path = path;
   file->direction = is_push ? Direction::kPush : Direction::kPull;
-  file->sha256 = hash_file(*present.disk, path).value();
+  file->sha256 = hash_path(*present.disk, path).value();
   spdlog::info("visible {}", file->path);
   // A publication that a power loss interrupted is repeated under the same path.
   if (!recorded_files_.emplace(file->path, file->sha256).second)
@@ -128,9 +125,10 @@ void PublicationMonitor::track_repeated_pull(const ObservedFile& file, Simulated
 
 void PublicationMonitor::record_recovered_file(const SimulatedNode& node, const Path& path) {
   spdlog::info("recovered {}", path.string());
-  const std::size_t row_index = parse_transfer_name(path.filename().string()).value();
+  const std::size_t row_index = parse_transfer_name(path.filename().string()).value_or(SIZE_MAX);
+  if (row_index == SIZE_MAX) return context_.observation.unexpected_paths.push_back(path);
   ObservedTransfer& transfer = context_.observation.transfers.at(row_index);
-  if (hash_file(node.get_store_disk(), path) != transfer.source_sha256)
+  if (hash_path(node.get_store_disk(), path) != transfer.source_sha256)
     context_.add_violation(Promise::kIntegrity, row_index, path.string() + " differs from its source");
   transfer.recovery_time = transfer.recovery_time.value_or(context_.get_time());
   unaudited_pushes_[row_index] = {path, transfer.source_sha256};
@@ -138,7 +136,7 @@ void PublicationMonitor::record_recovered_file(const SimulatedNode& node, const 
 
 void PublicationMonitor::verify_file(const PresentFile& present) {
   ObservedFile& file = context_.observation.files[present.file_index];
-  file.is_intact_at_end = hash_file(*present.disk, file.path) == file.sha256;
+  file.is_intact_at_end = hash_path(*present.disk, file.path) == file.sha256;
 }
 
 }  // namespace obt

@@ -16,7 +16,8 @@ class PublicationMonitor {
                      const TransferId& id);  // A visible push must be durable by then.
   void delete_pulled_files();
   void delete_files(NodeId orbital_node, Direction direction);
-  void mark_lost_files();  // Sets ObservedFile::is_lost_with_store.
+  void expect_deletion(const std::string& path);  // A user has asked a node to delete the file.
+  bool was_deleted(const std::string& path) const { return deleted_paths_.contains(path); }
   void cancel_release_audits() { unaudited_pushes_.clear(); }
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
 
@@ -42,6 +43,7 @@ class PublicationMonitor {
   Path recovered_directory_;
   std::set<std::pair<std::string, Sha256Digest>> recorded_files_;
   std::vector<PresentFile> present_files_;
+  std::set<std::string> deleted_paths_;
   std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
 };
 

@@ -21,7 +21,6 @@ namespace {
 
 constexpr std::size_t kMaximumJobs = 1024;
 constexpr std::size_t kMaximumFailures = 2000;
-constexpr unsigned kSeedTimeoutSeconds = 300;
 
 // In memory that the parent and the workers share.
 struct SweepState {
@@ -57,7 +56,7 @@ std::shared_ptr<SweepState> map_shared_state() {
     const std::uint64_t index = state.started_count++;
     if (index >= options.seeds.size()) break;
     const std::uint64_t seed = state.running_seeds.at(job_index) = options.seeds.begin + index;
-    alarm(kSeedTimeoutSeconds);
+    alarm(options.timeout.count());
     try {
       if (const auto message = options.find_failure(seed)) state.add_failure(seed, *message);
     } catch (const std::exception& exception) {
@@ -83,7 +82,7 @@ std::string describe_exit(int status) {
 }  // namespace
 
 std::string get_failure_kind(const std::string& message) {
-  static const std::regex kValuePattern(R"(\{[^}]*\}|/[^ ]+|[0-9a-f]*[0-9][-0-9a-f.:TZ]*)");
+  static const std::regex kValuePattern(R"(\{[^}]*\}|/[^ ]+|\b[0-9a-f]*[0-9][0-9a-f]*([-.:T][0-9]+)*)");
   return std::regex_replace(message, kValuePattern, "#");
 }
 

@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "lab/content_generator.h"
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
-#include "manifest/hash_chain.h"
+#include "lab/simulator/simulated_content.h"
 
 namespace obt {
 namespace {
@@ -16,11 +15,10 @@ constexpr Duration kRetryInterval = 200ms;
 
 void SimulatedClient::prepare_sources(Archive& archive) {
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
-    const ContentGenerator content(context_.scenario, index);
+    const RowContent content = open_row_content(context_.settings, index);
     if (context_.scenario.transfers[index].direction == Direction::kPull)
-      archive.put_shard({.object = format_transfer_name(index), .source = content.create_source()});
-    context_.observation.transfers[index].source_sha256 =
-        compute_streamed_sha256(std::bind_front(&ContentGenerator::stream_bytes, content));
+      archive.put_shard({.object = format_transfer_name(index), .is_directory = content.is_directory, .source = content.source});
+    context_.observation.transfers[index].source_sha256 = hash_source(content.source);
   }
 }
 
@@ -54,11 +52,16 @@ void SimulatedClient::schedule_operator_actions() {
   for (int step = 0; const Duration time : context_.settings.key_rotation_times) {
     context_.scheduler.schedule_at(time, [this, step = ++step] {
       spdlog::info("operator distributes step {} of a key rotation", step);
-      for (auto& [id, node] : nodes_) node.set_key_rotation_step(step);
+      for (auto& [id, node] : nodes_) {
+        node.set_key_rotation_step(step);
+        context_.record_fault(FaultType::kKeyChange, id, 0s);
+      }
     });
   }
   const std::optional<StationDrain>& drain = context_.settings.station_drain;
   if (!drain) return;
+  context_.observation.faults.push_back({FaultType::kDrain, drain->station, drain->start, drain->end});
+  context_.progress_time = drain->end;
   const Request update_draining = [this, &drain](SimulatedNode& station, const Completion& completion) {
     spdlog::info("client sets draining={}", context_.get_time() < drain->end);
     station.get_engine().set_draining(context_.get_time() < drain->end);
@@ -72,15 +75,11 @@ void SimulatedClient::schedule_operator_actions() {
 void SimulatedClient::change_priority(const PriorityChange& change) {
   const std::optional<TransferStatus>& reply = context_.observation.transfers[change.row_index].reply;
   if (!reply) return;
-  send_request(
-      change.node, [this, &change, id = reply->id](SimulatedNode& target, const Completion& completion) {
-        Engine& engine = target.get_engine();
-        if (!engine.get_catalog().find_status(id)) return completion();
-        spdlog::info("client sets the priority of row {} to {}", change.row_index + 1, change.priority);
-        engine.set_priority(
-            id, change.priority, [completion](const TransferStatus&) { completion(); },
-            create_retry(completion, [this, &change] { change_priority(change); }));
-      });
+  send_command(change.node, fmt::format("sets the priority of {} to {}", reply->name, change.priority),
+               [this, &change, id = reply->id](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+                 if (!engine.get_catalog().find_status(id)) return completion();
+                 engine.set_priority(id, change.priority, create_acknowledgment_recorder(change.node, change.priority, completion), retry);
+               });
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
@@ -92,46 +91,54 @@ void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status) {
-  // A gateway may know a transfer by its id alone.
-  if (const auto row_index =
-          status.name.empty() ? context_.find_row_index(status.id) : parse_transfer_name(status.name)) {
-    std::optional<Duration>& request_time =
-        context_.observation.transfers.at(*row_index).abandon_request_time;
-    request_time = request_time.value_or(context_.get_time());
-  }
-  send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
-    spdlog::info("client abandons {}", status.name);
-    try {
-      target.get_engine().abandon_transfer(
-          status.id, [completion](const TransferStatus&) { completion(); },
-          create_retry(completion, [=, this] { abandon_transfer(node, status); }));
-    } catch (const Error& error) {
-      spdlog::info("abandoning {} was rejected: {}", status.name, error.what());
-      completion();
-    }
+  send_command(node, "abandons " + status.name, [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+    engine.abandon_transfer(status.id, create_acknowledgment_recorder(node, std::nullopt, completion), retry);
+    // A gateway may know a transfer by its id alone.
+    if (const auto row_index = status.name.empty() ? context_.find_row_index(status.id) : parse_transfer_name(status.name))
+      record_abandon_request(*row_index);
   });
 }
 
 void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& status) {
-  const std::size_t row_index = parse_transfer_name(status.name).value();
-  const Duration reply_time = context_.observation.transfers[row_index].reply_time;
-  for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
-    const ScenarioTransfer& row = context_.scenario.transfers[index];
-    ObservedTransfer& observed = context_.observation.transfers[index];
-    // The row itself may have an earlier attempt, whose reply was lost. A later ground request may reach the
-    // archive first.
-    const bool may_precede = index <= row_index || row.ordered_by != kNoNode ||
-                             observed.overlap_time.value_or(kUnlimitedDuration) <= reply_time;
-    if (may_precede && row.node == status.orbital_node && row.direction == status.direction &&
-        row.stream == status.stream)
-      observed.abandon_request_time = observed.abandon_request_time.value_or(context_.get_time());
-  }
+  send_command(node, "abandons the predecessors of " + status.name, [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+    engine.abandon_predecessors(status.id, [completion](const TransferStatus&) { completion(); }, retry);
+    const std::size_t row_index = parse_transfer_name(status.name).value();
+    const Duration reply_time = context_.observation.transfers[row_index].reply_time;
+    for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
+      const ScenarioTransfer& row = context_.scenario.transfers[index];
+      // The row itself may have an earlier attempt, whose reply was lost. A later ground request may reach the
+      // archive first.
+      const bool may_precede = index <= row_index || row.ordered_by != kNoNode ||
+                               context_.observation.transfers[index].overlap_time.value_or(kUnlimitedDuration) <= reply_time;
+      if (may_precede && row.node == status.orbital_node && row.direction == status.direction && row.stream == status.stream)
+        record_abandon_request(index);
+    }
+  });
+}
+
+void SimulatedClient::record_abandon_request(std::size_t row_index) {
+  std::optional<Duration>& request_time = context_.observation.transfers.at(row_index).abandon_request_time;
+  request_time = request_time.value_or(context_.get_time());
+}
+
+Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority, const Completion& completion) {
+  return [=, this, request_time = context_.get_time()](const TransferStatus& reply) {
+    spdlog::info("the command for {} is acknowledged: state={}", reply.name, to_string(reply.state));
+    context_.observation.commands.push_back({request_time, context_.get_time(), node, priority, reply});
+    completion();
+  };
+}
+
+void SimulatedClient::send_command(NodeId node, const std::string& description, const TransferCommandCall& call) {
   send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
-    spdlog::info("client abandons the predecessors of {}", status.name);
+    spdlog::info("client {}", description);
+    const ErrorCallback retry = [=, this](const Error& error) {
+      spdlog::info("client will repeat its request: {}", error.what());
+      completion();
+      context_.scheduler.schedule_after(kRetryInterval, [=, this] { send_command(node, description, call); });
+    };
     try {
-      target.get_engine().abandon_predecessors(
-          status.id, [completion](const TransferStatus&) { completion(); },
-          create_retry(completion, [=, this] { abandon_predecessors(node, status); }));
+      call(target.get_engine(), completion, retry);
     } catch (const Error& error) {
       spdlog::info("that was rejected: {}", error.what());
       completion();
@@ -140,7 +147,7 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
 }
 
 void SimulatedClient::decommission_node(NodeId gateway, NodeId node) {
-  context_.observation.has_decommission = true;
+  context_.record_fault(FaultType::kDecommission, node, 0s);
   send_request(gateway, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client decommissions {}", context_.scenario.get_node(node).name);
     target.get_engine().decommission_node(node, [=, this](const std::optional<Error>& error) {
@@ -190,15 +197,6 @@ void SimulatedClient::schedule_submission(std::size_t row_index) {
   });
 }
 
-ErrorCallback SimulatedClient::create_retry(const Completion& completion,
-                                            const std::function<void()>& repeat_request) {
-  return [=, this](const Error& error) {
-    spdlog::info("client will repeat its request: {}", error.what());
-    completion();
-    context_.scheduler.schedule_after(kRetryInterval, repeat_request);
-  };
-}
-
 void SimulatedClient::submit_pull(SimulatedNode& node, std::size_t row_index,
                                   const Engine::StatusCallback& callback) {
   node.get_engine().submit_pull(context_.scenario.transfers[row_index].node,
@@ -208,7 +206,11 @@ void SimulatedClient::submit_pull(SimulatedNode& node, std::size_t row_index,
 
 void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,
                                   const Engine::StatusCallback& callback) {
-  node.get_engine().begin_push(create_submission(context_.scenario, row_index, kSimulationEpoch),
+  Submission submission = create_submission(context_.scenario, row_index, kSimulationEpoch);
+  const RowContent content = open_row_content(context_.settings, row_index);
+  submission.is_directory = content.is_directory;
+  submission.size_bytes = content.size_bytes;
+  node.get_engine().begin_push(submission,
                                [=, this, &node](const Engine::PushStart& start) {
                                  if (const auto* status = std::get_if<TransferStatus>(&start))
                                    return callback(*status);
@@ -221,7 +223,7 @@ void SimulatedClient::write_push(SimulatedNode& node, std::size_t row_index,
                                  const std::shared_ptr<PushWriter>& writer,
                                  const Engine::StatusCallback& callback) {
   const auto write_content = [=, this] {
-    writer->write_file(ContentGenerator(context_.scenario, row_index).create_source());
+    writer->write_file(open_row_content(context_.settings, row_index).source);
   };
   node.get_loop().submit_work(
       WorkLane::kWrite, write_content, [=, this, &node](const std::optional<Error>& error) {

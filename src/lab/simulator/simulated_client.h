@@ -19,7 +19,6 @@ class SimulatedClient {
   void load_plan(NodeId node, const std::vector<ScenarioContact>& plan);
   bool has_all_replies() const { return reply_count_ == context_.scenario.transfers.size(); }
 
- private:
   using Completion = std::function<void()>;
   using Request = std::function<void(SimulatedNode&, const Completion&)>;
 
@@ -27,9 +26,16 @@ class SimulatedClient {
   void send_request(NodeId node, const Request& request,
                     const std::shared_ptr<bool>& is_complete = std::make_shared<bool>(),
                     std::uint64_t attempted_start_count = 0);
+
+ private:
+  using TransferCommandCall = std::function<void(Engine&, const Completion&, const ErrorCallback& retry)>;
+
   void change_priority(const PriorityChange& change);
   void schedule_submission(std::size_t row_index);
-  ErrorCallback create_retry(const Completion& completion, const std::function<void()>& repeat_request);
+  void record_abandon_request(std::size_t row_index);
+  Engine::StatusCallback create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority, const Completion& completion);
+  // Repeats `call` while its outcome is unknown. An Error that it throws is a rejection.
+  void send_command(NodeId node, const std::string& description, const TransferCommandCall& call);
   void submit_pull(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void submit_push(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);
   void write_push(SimulatedNode& node, std::size_t row_index, const std::shared_ptr<PushWriter>& writer,

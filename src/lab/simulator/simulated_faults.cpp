@@ -4,49 +4,58 @@
 
 #include "lab/scenario_cluster.h"
 #include "lab/scenario_file.h"
+#include "lab/simulator/file_losses.h"
 #include "store/payload/stored_extents.h"
 
 namespace obt {
 namespace {
 
+constexpr Duration kBlockedPollInterval = 10ms;
 constexpr Duration kRestartInterval = 1s;
 constexpr Duration kSlowWorkDelay = 400ms;
-constexpr Duration kDiskErrorEffect = 2s;  // How long retries may delay a checkpoint.
+constexpr Duration kSlowStoreDelay = 3s;
 
 }  // namespace
 
 void SimulatedFaults::schedule_faults() {
+  if (context_.settings.station_addition) schedule_station_addition(*context_.settings.station_addition);
   for (const ScenarioEvent& event : context_.scenario.events) {
     if (event.action != EventAction::kRollback) continue;
-    schedule_step(event.snapshot_time, [this, &event] {
+    schedule_step(event.target, event.snapshot_time, [this, &event] {
       const SimulatedNode& node = nodes_.at(event.target);
       spdlog::info("FAULT snapshot of {}", node.get_config().name);
-      snapshots_[&event] = node.get_disk().take_snapshot(node.get_config().data_directory);
+      snapshots_[&event] = node.take_snapshot();
     });
   }
   for (const ScenarioEvent& event : context_.scenario.events)
-    schedule_step(event.time, [this, &event] { apply_event(event); });
+    schedule_step(event.target, event.time, [this, &event] { apply_event(event); });
   for (const DeviceFault& fault : context_.settings.device_faults) {
-    schedule_step(fault.time, [this, &fault] {
+    schedule_step(fault.node, fault.time, [this, &fault] {
       if (!fault.waits_for_activity) return apply_device_fault(fault);
       waiting_faults_.emplace(fault.node, &fault);
     });
   }
 }
 
+void SimulatedFaults::record_damaged_transfers(NodeId node) {
+  for (const TransferId& id : block_faults_.take_damaged_transfers(nodes_.at(node)))
+    context_.record_fault(FaultType::kCorruption, node, 0s).transfer_id = id;
+}
+
 void SimulatedFaults::handle_activity(NodeId node) {
+  record_damaged_transfers(node);
   const auto entry = waiting_faults_.find(node);
   if (entry == waiting_faults_.end() || context_.random.draw_bool(0.7)) return;
   const Duration delay = context_.random.draw_duration(0s, 10 * context_.settings.maximum_work_delay);
-  schedule_step(context_.get_time() + delay, [this, fault = entry->second] { apply_device_fault(*fault); });
+  schedule_step(node, context_.get_time() + delay, [this, fault = entry->second] { apply_device_fault(*fault); });
   waiting_faults_.erase(entry);
 }
 
-void SimulatedFaults::schedule_step(Duration time, std::function<void()> step) {
+void SimulatedFaults::schedule_step(NodeId node, Duration time, std::function<void()> step) {
   ++scheduled_count_;
-  context_.scheduler.schedule_at(time, [this, step = std::move(step)] {
+  context_.scheduler.schedule_at(time, [this, node, step = std::move(step)] {
     --scheduled_count_;
-    step();
+    nodes_.at(node).is_blocked() ? schedule_step(node, context_.get_time() + kBlockedPollInterval, step) : step();
   });
 }
 
@@ -54,16 +63,21 @@ void SimulatedFaults::schedule_recovery(const FaultKey& key, std::optional<Durat
                                         std::function<void()> recover) {
   ++active_counts_[key];
   if (!duration) return;
-  schedule_step(context_.get_time() + *duration, [this, key, recover = std::move(recover)] {
+  schedule_step(key.first, context_.get_time() + *duration, [this, key, recover = std::move(recover)] {
     if (--active_counts_[key] > 0) return;
     spdlog::info("FAULT {} of {} ends", key.second, context_.scenario.get_node(key.first).name);
     recover();
   });
 }
 
-void SimulatedFaults::record_fault(FaultType type, NodeId node, std::optional<Duration> duration) {
-  const Duration now = context_.get_time();
-  context_.observation.faults.push_back({type, node, now, duration ? now + *duration : kUnlimitedDuration});
+void SimulatedFaults::schedule_station_addition(const StationAddition& addition) {
+  nodes_.at(addition.station).reload_cluster();
+  crash_node(nodes_.at(addition.station), FaultType::kCrash, addition.time);
+  context_.record_fault(FaultType::kPartition, addition.station, addition.time + addition.reload_delay);
+  for (auto& entry : nodes_) {
+    const Duration time = addition.time + context_.random.draw_duration(0s, addition.reload_delay);
+    schedule_step(entry.first, time, [&entry] { entry.second.reload_cluster(); });
+  }
 }
 
 void SimulatedFaults::apply_event(const ScenarioEvent& event) {
@@ -77,12 +91,13 @@ void SimulatedFaults::apply_event(const ScenarioEvent& event) {
     case EventAction::kPause:
       return pause_node(node, event.duration);
     case EventAction::kPartition:  // The network has the schedule.
-      return record_fault(FaultType::kPartition, event.target, event.duration);
+      context_.record_fault(FaultType::kPartition, event.target, event.duration);
+      return;
     case EventAction::kWipe:
     case EventAction::kRollback:
       crash_node(node, FaultType::kDiskLoss, event.duration);
-      return node.get_disk().restore_snapshot(std::exchange(snapshots_[&event], nullptr),
-                                              node.get_config().data_directory);
+      if (event.action == EventAction::kRollback) context_.observation.faults.back().snapshot_time = event.snapshot_time;
+      return record_file_losses(context_, nodes_, [&] { node.restore_snapshot(snapshots_[&event]); });
     case EventAction::kCorrupt:
       return corrupt_payload(node);
     case EventAction::kClockSkew:
@@ -104,11 +119,15 @@ void SimulatedFaults::apply_device_fault(const DeviceFault& fault) {
   } else if (fault.type == DeviceFaultType::kOneWayPartition) {
     network_.block_direction({fault.node, fault.peer}, context_.get_time() + fault.duration);
     for (const NodeId end : {fault.node, fault.peer})
-      record_fault(FaultType::kPartition, end, fault.duration);
+      context_.record_fault(FaultType::kPartition, end, fault.duration);
   } else if (fault.type == DeviceFaultType::kBitFlip) {
     corrupt_payload(node);
   } else if (fault.type == DeviceFaultType::kLostBlock) {
-    if (block_faults_.damage_random_block(node)) record_fault(FaultType::kCorruption, fault.node, 0s);
+    context_.record_fault(FaultType::kDiskError, fault.node, 0s);
+    block_faults_.damage_random_block(node);
+    record_damaged_transfers(fault.node);
+  } else if (fault.type >= DeviceFaultType::kLostStoreReplies) {
+    store_request_faults_.add_fault(node, fault);
   } else {
     apply_disk_fault(node, fault);
   }
@@ -125,6 +144,9 @@ void SimulatedFaults::apply_disk_fault(SimulatedNode& node, const DeviceFault& f
   } else if (fault.type == DeviceFaultType::kStoreOutage) {
     node.set_store_reachable(false);
     schedule_recovery(key, fault.duration, [&node] { node.set_store_reachable(true); });
+  } else if (fault.type == DeviceFaultType::kSlowStore) {
+    node.set_maximum_store_delay(kSlowStoreDelay);
+    schedule_recovery(key, fault.duration, [&node] { node.set_maximum_store_delay(0s); });
   } else if (fault.type == DeviceFaultType::kSlowDisk) {
     node.set_maximum_work_delay(kSlowWorkDelay);
     schedule_recovery(key, fault.duration,
@@ -137,11 +159,12 @@ void SimulatedFaults::apply_disk_fault(SimulatedNode& node, const DeviceFault& f
       disk.fail_operation(disk.get_operation_count() + context_.random.draw_integer(0, 30));
     }
   }
-  record_fault(FaultType::kDiskError, fault.node, effect_duration);
+  const bool is_store_fault = fault.type == DeviceFaultType::kStoreOutage || fault.type == DeviceFaultType::kSlowStore;
+  context_.record_fault(is_store_fault ? FaultType::kStoreError : FaultType::kDiskError, fault.node, effect_duration);
 }
 
 void SimulatedFaults::crash_node(SimulatedNode& node, FaultType type, std::optional<Duration> duration) {
-  record_fault(type, node.get_config().id, duration);
+  context_.record_fault(type, node.get_config().id, duration);
   node.stop_process();
   schedule_recovery({node.get_config().id, "outage"}, duration, [this, &node] { restart_node(node); });
 }
@@ -161,7 +184,7 @@ void SimulatedFaults::restart_node(SimulatedNode& node) {
 }
 
 void SimulatedFaults::pause_node(SimulatedNode& node, std::optional<Duration> duration) {
-  record_fault(FaultType::kPause, node.get_config().id, duration);
+  context_.record_fault(FaultType::kPause, node.get_config().id, duration);
   if (node.is_running()) node.get_loop().pause();
   schedule_recovery({node.get_config().id, "pause"}, duration, [&node] {
     if (node.is_running()) node.get_loop().resume();
@@ -185,7 +208,7 @@ void SimulatedFaults::corrupt_payload(SimulatedNode& node) {
   spdlog::info("FAULT bit flip in row-{} at offset {}", *context_.find_row_index(extent.descriptor.id) + 1,
                extent.range.begin + offset);
   node.get_disk().flip_bit(extent.path, extent.file_offset + offset);
-  record_fault(FaultType::kCorruption, node.get_config().id, 0s);
+  context_.record_fault(FaultType::kCorruption, node.get_config().id, 0s).transfer_id = extent.descriptor.id;
 }
 
 }  // namespace obt

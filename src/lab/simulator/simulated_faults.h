@@ -3,6 +3,7 @@
 
 #include "lab/simulator/block_faults.h"
 #include "lab/simulator/simulated_client.h"
+#include "lab/simulator/store_request_faults.h"
 
 namespace obt {
 
@@ -20,17 +21,19 @@ class SimulatedFaults {
  private:
   using FaultKey = std::pair<NodeId, std::string_view>;
 
-  void schedule_step(Duration time, std::function<void()> step);
+  // A step waits while `node` is blocked inside a job, whose stack it would destroy.
+  void schedule_step(NodeId node, Duration time, std::function<void()> step);
   // Calls `recover` after `duration`, unless another fault with the same key is still active then.
   void schedule_recovery(const FaultKey& key, std::optional<Duration> duration,
                          std::function<void()> recover);
-  void record_fault(FaultType type, NodeId node, std::optional<Duration> duration);
+  void schedule_station_addition(const StationAddition& addition);
   void apply_event(const ScenarioEvent& event);
   void apply_device_fault(const DeviceFault& fault);
   void apply_disk_fault(SimulatedNode& node, const DeviceFault& fault);
   void crash_node(SimulatedNode& node, FaultType type, std::optional<Duration> duration);
   void restart_node(SimulatedNode& node);
   void pause_node(SimulatedNode& node, std::optional<Duration> duration);
+  void record_damaged_transfers(NodeId node);
   void corrupt_payload(SimulatedNode& node);
 
   SimulationContext& context_;
@@ -38,7 +41,10 @@ class SimulatedFaults {
   SimulatedNetwork& network_;
   SimulatedClient& client_;
   BlockFaults block_faults_{context_.random};
-  std::map<const ScenarioEvent*, SimulatedFileSystem::Snapshot> snapshots_;
+  StoreRequestFaults store_request_faults_{context_, [this](SimulatedNode& gateway, Duration outage) {
+    schedule_step(gateway.get_config().id, context_.get_time(), [this, &gateway, outage] { crash_node(gateway, FaultType::kCrash, outage); });
+  }};
+  std::map<const ScenarioEvent*, DiskSnapshot> snapshots_;
   std::multimap<NodeId, const DeviceFault*> waiting_faults_;
   std::map<FaultKey, int> active_counts_;
   std::size_t scheduled_count_ = 0;

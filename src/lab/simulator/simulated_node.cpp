@@ -1,5 +1,9 @@
 #include "lab/simulator/simulated_node.h"
 
+#include <numeric>
+
+#include "content/tar_packer.h"
+
 namespace obt {
 namespace {
 
@@ -29,11 +33,16 @@ void SimulatedNode::start_process() {
   loop_->set_wall_clock_offset(clock_offset_);
   loop_->set_maximum_work_delay(maximum_work_delay_);
   loop_->set_sync_delay(context_.scenario.get_node(config_.id).sync_delay);
-  link_threads_.emplace(LinkDevices{context_.cluster, *loop_, *this, this}, config_.id, *loop_);
+  loop_->set_maximum_store_delay(maximum_store_delay_);
+  file_system_.handle_restart();
+  cluster_ = context_.cluster;
+  if (const std::optional<StationAddition>& addition = context_.settings.station_addition; addition && !knows_added_station_)
+    std::erase_if(cluster_.nodes, [&](const NodeConfig& node) { return node.id == addition->station; });
+  link_threads_.emplace(LinkDevices{cluster_, *loop_, *this, this}, config_.id, *loop_);
   try {
     if (config_.role == Role::kArchive)
       archive_ = open_archive(context_.cluster.archive, config_.name, file_system_, random_);
-    engine_ = create_engine({.cluster = context_.cluster,
+    engine_ = create_engine({.cluster = cluster_,
                              .self = config_.id,
                              .initial_plan = context_.initial_plan,
                              .keys = keys_,
@@ -43,7 +52,7 @@ void SimulatedNode::start_process() {
                              .file_system = file_system_,
                              .archive = archive_.get(),
                              .trace = this,
-                             .use_ingest_threads = false});
+                             .use_ingest_threads = false, .catalog = {.database_path = catalog_file_.get_path()}});
   } catch (const Error&) {
     stop_process();
     throw;
@@ -71,6 +80,52 @@ void SimulatedNode::receive_datagram(NodeId sender, Bytes datagram) {
     queued_datagram_bytes_ -= datagram.size();
     link_threads_->handle_datagrams(sender, datagram, datagram.size());
   });
+}
+
+void SimulatedNode::block_in_job(Duration duration) {
+  is_blocked_ = true;
+  loop_->pause();
+  context_.scheduler.run_for(duration);
+  loop_->resume();
+  is_blocked_ = false;
+}
+
+DiskSnapshot SimulatedNode::take_snapshot() const {
+  return {disk_->take_snapshot(config_.data_directory), catalog_file_.take_snapshot()};
+}
+
+void SimulatedNode::restore_snapshot(const DiskSnapshot& snapshot) {
+  disk_->restore_snapshot(snapshot.files, config_.data_directory);
+  catalog_file_ = snapshot.catalog.take_snapshot();
+}
+
+std::uint64_t SimulatedNode::count_inbox_bytes() const {
+  const Path inbox = config_.data_directory / "inbox";
+  std::set<Path> pulls;  // STREAM/SEQUENCE/NAME
+  disk_->visit_files(inbox, [&](const Path& path, const SparseBytes&) {
+    const Path key = path.lexically_relative(inbox);
+    pulls.insert(std::accumulate(key.begin(), std::ranges::next(key.begin(), 3, key.end()), inbox, std::divides()));
+  });
+  std::uint64_t size_bytes = 0;
+  for (const Path& path : pulls) {
+    const FileStatus status = disk_->get_status(path).value();
+    size_bytes += status.is_directory ? TarPacker(*disk_, path).compute_size_bytes() : status.size_bytes;
+  }
+  return size_bytes;
+}
+
+void SimulatedNode::reload_cluster() {
+  knows_added_station_ = true;
+  if (!is_running()) return;
+  loop_->run_callback([this] {
+    cluster_.nodes = context_.cluster.nodes;
+    engine_->handle_cluster_change();
+  });
+}
+
+void SimulatedNode::set_maximum_store_delay(Duration delay) {
+  maximum_store_delay_ = delay;
+  if (loop_) loop_->set_maximum_store_delay(delay);
 }
 
 void SimulatedNode::set_clock_offset(Duration offset) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/simulator/node_file_system.h"
+#include "lab/simulator/simulated_catalog_file.h"
 #include "lab/simulator/simulated_network.h"
 #include "link/threads/single_loop_threads.h"
 #include "node/engine.h"
@@ -19,6 +20,11 @@ class NodeObserver {
   virtual void handle_created_path(SimulatedNode& node, const Path& path) = 0;
 };
 
+struct DiskSnapshot {  // The default is an empty disk.
+  SimulatedFileSystem::Snapshot files;
+  SimulatedCatalogFile catalog;
+};
+
 class SimulatedNode final : private DatagramSocket, private StreamNetwork, private TraceSink {
  public:
   SimulatedNode(SimulationContext& context, NodeId id, SimulatedNetwork& network,
@@ -29,7 +35,14 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   void start_process();  // Throws Error if the engine cannot open its disk.
   void stop_process();   // Like SIGKILL.
   void receive_datagram(NodeId sender, Bytes datagram);
+  // Call it inside a worker job of this node. It pauses the process, and runs the rest of the fleet meanwhile.
+  void block_in_job(Duration duration);
+  bool is_blocked() const { return is_blocked_; }  // Nothing may stop or resume the process then.
+  DiskSnapshot take_snapshot() const;
+  void restore_snapshot(const DiskSnapshot& snapshot);
   // These also apply to later processes.
+  void reload_cluster();  // Adds the station of SimulationCase::station_addition.
+  void set_maximum_store_delay(Duration delay);
   void set_key_rotation_step(int step) {
     keys_.replace_keys(create_seeded_key_set(config_.id, context_.scenario.seed, step));
   }
@@ -42,10 +55,14 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   SimulatedFileSystem& get_disk() const { return *disk_; }
   SimulatedFileSystem& get_store_disk() const { return store_disk_; }
   const NodeFileSystem& get_file_system() const { return file_system_; }
+  NodeFileSystem& get_file_system() { return file_system_; }
+  std::uint64_t count_inbox_bytes() const;
   bool is_running() const { return engine_ != nullptr; }
+  bool is_responsive() const { return is_running() && !loop_->is_paused() && !file_system_.is_process_killed(); }
   std::uint64_t get_start_count() const { return start_count_; }
-  // Both require is_running().
+  // These require is_running().
   Engine& get_engine() const { return *engine_; }
+  Archive* find_archive() const { return archive_.get(); }  // Null unless it is a gateway.
   SimulatedEventLoop& get_loop() const { return *loop_; }
 
  private:
@@ -66,10 +83,15 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   std::shared_ptr<SimulatedFileSystem> disk_;
   SimulatedFileSystem& store_disk_;
   NodeFileSystem file_system_;
+  SimulatedCatalogFile catalog_file_;
+  ClusterConfig cluster_;  // As the process has read it.
+  bool knows_added_station_ = false;
   SeededRandom random_;
   NodeKeyRing keys_;
   Duration clock_offset_{};
   Duration maximum_work_delay_;
+  Duration maximum_store_delay_{};
+  bool is_blocked_ = false;
   std::uint64_t start_count_ = 0;
   std::size_t queued_datagram_bytes_ = 0;
   std::unique_ptr<SimulatedEventLoop> loop_;

@@ -12,14 +12,18 @@
 #include "lab/simulator/publication_monitor.h"
 #include "lab/simulator/simulated_faults.h"
 #include "lab/simulator/store_faults.h"
-#include "object_store/directory/directory_store.h"
-#include "publication/publication_log.h"
+#include "lab/simulator/file_deleter.h"
+#include "lab/simulator/file_losses.h"
+#include "lab/simulator/leak_audit.h"
+#include "lab/simulator/status_monitor.h"
 
 namespace obt {
 namespace {
 
+// With a pass every 20 s. The longest wait of the design is 120 s, before a repair.
+constexpr Duration kMaximumStallTime = 180s;
 constexpr std::array kTraceEventNames{"sent",         "sent_blind", "sent_repair", "stored",    "signalled",
-                                      "acknowledged", "revoked",    "evicted",     "discarded", "released"};
+                                      "acknowledged", "revoked",    "evicted",     "discarded", "released", "manifest_stored"};
 static_assert(kTraceEventNames.size() == static_cast<std::size_t>(TraceEventType::kMaximum) + 1);
 
 class Simulation final : private NodeObserver {
@@ -31,11 +35,13 @@ class Simulation final : private NodeObserver {
     context_.cluster.archive.id = format_archive(context_.cluster.archive, *store_disk_, identity_random);
     client_.prepare_sources(*open_archive(context_.cluster.archive, "lab", *store_disk_, context_.random));
     for (const NodeConfig& config : context_.cluster.nodes) add_node(config);
-    for (auto& [id, node] : nodes_) node.start_process();
+    for (auto& [id, node] : nodes_) {
+      if (id != context_.settings.station_addition.value_or(StationAddition()).station) node.start_process();
+    }
     faults_.schedule_faults();
     for (const BaseFault& fault : context_.settings.base_faults) {
       context_.scheduler.schedule_at(fault.time, [this, &fault] {
-        apply_base_fault(context_, nodes_.at(fault.orbital_node), publications_, fault.type);
+        record_file_losses(context_, nodes_, [&] { apply_base_fault(context_, nodes_.at(fault.orbital_node), publications_, fault.type); });
       });
     }
     client_.schedule_submissions();
@@ -45,19 +51,7 @@ class Simulation final : private NodeObserver {
   Report run_to_end() {
     const Scenario& scenario = context_.scenario;
     while (context_.get_time() < scenario.duration) advance_time(scenario.duration);
-    const Duration end_time = scenario.duration + scenario.drain;
-    while (context_.get_time() < end_time && context_.violations.empty() && find_remaining_work()) {
-      if (context_.settings.must_drain) {
-        publications_.delete_pulled_files();
-        drain_.decommission_destroyed_nodes();
-        drain_.abandon_failed_transfers();
-      }
-      advance_time(end_time);
-    }
-    if (const auto work = find_remaining_work();
-        work && context_.settings.must_drain && context_.violations.empty()) {
-      context_.add_violation(Promise::kLiveness, std::nullopt, *work);
-    }
+    drain_fleet();
     complete_observation();
     Report report = evaluate_run(scenario, context_.observation);
     report.violations.insert(report.violations.begin(), context_.violations.begin(),
@@ -77,30 +71,53 @@ class Simulation final : private NodeObserver {
                        static_cast<NodeObserver&>(*this));
   }
 
+  void drain_fleet() {
+    const SimulationCase& settings = context_.settings;
+    const Duration end_time = context_.scenario.duration + context_.scenario.drain;
+    const Duration first_pass_time = settings.drain_passes ? context_.get_time() + settings.drain_passes->delay : end_time;
+    const auto get_stall_time = [&] { return context_.get_time() - std::max(first_pass_time, context_.progress_time); };
+    while (context_.violations.empty()) {
+      const std::optional<std::string> work = find_remaining_work();
+      if (!work && !statuses_.has_unsettled_problem()) return;
+      if (context_.get_time() >= end_time || get_stall_time() > kMaximumStallTime) {
+        if (work && settings.must_drain) context_.add_violation(Promise::kLiveness, std::nullopt, *work);
+        return;
+      }
+      if (settings.must_drain) drain_.run_due_actions();
+      advance_time(end_time);
+    }
+  }
+
   void advance_time(Duration end_time) {
     context_.scheduler.run_for(std::min<Duration>(1s, end_time - context_.get_time()));
     if (context_.settings.deletes_pulled_files) publications_.delete_pulled_files();
+    if (context_.observation.has_all_faults) statuses_.poll_nodes();
     if (options_.inspect_nodes) options_.inspect_nodes(context_, nodes_);
     if (options_.event_log) log_status_changes();
   }
 
   std::optional<std::string> find_remaining_work() const {
     if (auto transfer = drain_.find_pending_transfer()) return transfer;
-    if (!faults_.is_finished()) return "a node has not restarted";
+    if (!faults_.is_finished() || !store_faults_.is_finished()) return "a fault has not ended";
     // The API answers no listing before that.
     for (const auto& [id, node] : nodes_) {
       if (node.is_running() && node.get_engine().get_snapshot().is_catching_up)
         return node.get_config().name + " is still reading the archive's records";
     }
     if (auto loss = store_faults_.find_unreported_loss()) return loss;
-    return context_.settings.must_drain ? drain_.find_stored_data() : std::nullopt;
+    if (!context_.settings.must_drain) return std::nullopt;
+    if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults) return payload;
+    if (auto object = find_leaked_object(context_, nodes_)) return object;
+    if (auto file = file_deleter_.find_undeleted_file()) return file;
+    return statuses_.find_missing_event();
   }
 
   void handle_trace_event(SimulatedNode& node, const TraceEvent& event) override {
     const NodeId id = node.get_config().id;
     if (options_.event_log) log_trace_event(event);
     context_.observation.trace.push_back({context_.get_time(), id, event});
-    faults_.handle_activity(id);
+    if (event.type != TraceEventType::kManifestStored) faults_.handle_activity(id);
+    if (event.type == TraceEventType::kStored || event.type == TraceEventType::kReleased) context_.record_progress();
     if (event.type == TraceEventType::kSignalled) {
       IntervalSet& audited = audited_ranges_[{id, node.get_start_count(), event.id}];
       audit_durable_ranges(context_, node, event.id, event.ranges - audited);
@@ -156,29 +173,6 @@ class Simulation final : private NodeObserver {
       if (node.role != Role::kStation) observation.final_statuses[node.id].push_back(status);
     });
     publications_.verify_files();
-    read_surveys();
-  }
-
-  void read_surveys() {
-    store_disk_->clear_failures();
-    const auto store =
-        create_directory_store({context_.cluster.archive.store, "lab"}, *store_disk_, context_.random);
-    for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
-      const PublicationLog log(*store, context_.cluster.get_node(node).name, kNoNode);
-      bool is_fully_surveyed = true;
-      for (BatchSegment segment; !segment.is_at_end;) {
-        segment = log.read_batches(segment.end);
-        for (const CommitRecord& commit : segment.records) {
-          const ChainUpdate update = commit.chain_update.value_or(ChainUpdate());
-          for (const ChainDecision& decision : update.decisions) {
-            const bool is_excluded = decision.verdict == ChainVerdict::kExclude;
-            if (is_excluded) context_.observation.excluded_chains.insert(decision.chain);
-            is_fully_surveyed &= is_excluded || update.survey == SurveyOutcome::kComplete;
-          }
-        }
-      }
-      if (is_fully_surveyed) context_.observation.fully_surveyed_nodes.insert(node);
-    }
   }
 
   const SimulationOptions& options_;
@@ -195,7 +189,9 @@ class Simulation final : private NodeObserver {
   PublicationMonitor publications_{context_};
   StoreFaults store_faults_{context_, nodes_, *store_disk_, publications_};
   ArchiveOperator archive_operator_{context_, nodes_};
-  DrainMonitor drain_{context_, nodes_, client_};
+  DrainMonitor drain_{context_, nodes_, client_, publications_};
+  FileDeleter file_deleter_{context_, nodes_, client_, publications_};
+  StatusMonitor statuses_{context_, nodes_};
   std::map<std::tuple<NodeId, std::uint64_t, TransferId>, IntervalSet> audited_ranges_;  // Also by process.
   std::map<std::pair<NodeId, TransferId>, std::string> logged_statuses_;
 };

@@ -3,22 +3,21 @@
 namespace obt {
 namespace {
 
-constexpr Duration kFirstDrainPassDelay = 2s;
 constexpr Duration kDrainPassLength = 4s;
 constexpr Duration kDrainPassPeriod = 20s;
 
-std::vector<ScenarioContact> list_drain_passes(const Scenario& scenario, const DrainPasses& rates) {
+std::vector<ScenarioContact> list_drain_passes(const Scenario& scenario, const DrainPasses& settings) {
   const std::vector<NodeId> stations = list_nodes(scenario, Role::kStation);
   std::vector<ScenarioContact> passes;
   for (const NodeId node : list_nodes(scenario, Role::kOrbital)) {
     for (int index = 0; index < scenario.drain / kDrainPassPeriod; ++index) {
-      const Duration start = scenario.duration + kFirstDrainPassDelay + index * kDrainPassPeriod;
+      const Duration start = scenario.duration + settings.delay + index * kDrainPassPeriod;
       passes.push_back({.node = node,
                         .station = stations.at((index + node) % stations.size()),
                         .start = start,
                         .end = start + kDrainPassLength,
-                        .downlink = rates.downlink,
-                        .uplink = rates.uplink,
+                        .downlink = settings.downlink,
+                        .uplink = settings.uplink,
                         .loss_fraction = 0.03,
                         .delay = 30ms});
     }
@@ -30,14 +29,6 @@ std::vector<ScenarioContact> list_drain_passes(const Scenario& scenario, const D
 
 std::string_view to_string(DeviceFaultType type) {
   return kDeviceFaultNames.at(static_cast<std::size_t>(type));
-}
-
-std::vector<NodeId> list_nodes(const Scenario& scenario, Role role) {
-  std::vector<NodeId> nodes;
-  for (NodeId node = 1; node <= scenario.nodes.size(); ++node) {
-    if (scenario.get_node(node).role == role) nodes.push_back(node);
-  }
-  return nodes;
 }
 
 Scenario expand_scenario(const SimulationCase& simulation_case) {

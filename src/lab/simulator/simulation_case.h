@@ -17,10 +17,14 @@ enum class DeviceFaultType {
   kOneWayPartition,  // What ground node `node` sends to ground node `peer` is lost.
   kLostBlock,
   kStoreOutage,  // Archive node `node` cannot reach the object store.
+  kSlowStore,
+  kLostStoreReplies,  // Some of its changes of the store fail, before or after they take effect.
+  kStoreStall,        // It is paused inside one of its next changes of the store.
+  kStoreCrash,        // It is killed there.
 };
 inline constexpr auto kDeviceFaultNames = std::to_array<std::string_view>(
     {"power_loss", "failed_sync", "failed_operation", "full_disk", "slow_disk", "bit_flip",
-     "one_way_partition", "lost_block", "store_outage"});
+     "one_way_partition", "lost_block", "store_outage", "slow_store", "lost_store_replies", "store_stall", "store_crash"});
 
 struct DeviceFault {
   DeviceFaultType type = DeviceFaultType::kPowerLoss;
@@ -48,15 +52,15 @@ struct BaseFault {
   Duration time{};
 };
 
-enum class StoreFaultType { kRestore, kExpiry, kUnmount, kLostShards };
+enum class StoreFaultType { kRestore, kExpiry, kUnmount, kLostShards, kDamagedRecord, kFull };
 inline constexpr auto kStoreFaultNames =
-    std::to_array<std::string_view>({"restore", "expiry", "unmount", "lost_shards"});
+    std::to_array<std::string_view>({"restore", "expiry", "unmount", "lost_shards", "damaged_record", "full"});
 
 struct StoreFault {
   StoreFaultType type = StoreFaultType::kRestore;
   Duration time{};
   Duration snapshot_time{};  // Of the backup, or of the newest records that expire.
-  Duration duration{};       // Of an unmount, or until lost shards are put again.
+  Duration duration{};       // Of the other types: until the operator has repaired the store.
 };
 
 struct StationDrain {
@@ -85,9 +89,28 @@ struct StreamRelease {
   std::size_t row_index = 0;
 };
 
-// From scenario.duration on, each orbital node has a planned pass of 4 s every 20 s, over the stations in
-// turn.
+// `obt rm` of a row's file, or `obt prune --keep kept_count` of its stream.
+struct FileDeletion {
+  NodeId node = kNoNode;  // An archive node for a push, and the orbital node for a pull.
+  Duration time{};
+  std::size_t row_index = 0;
+  std::optional<std::uint64_t> kept_count;
+};
+
+// The station first starts at `time`. Each other node reloads its cluster file within reload_delay of that.
+struct StationAddition {
+  NodeId station = kNoNode;
+  Duration time{};
+  Duration reload_delay{};
+};
+
+struct DirectoryRow {  // The row's content is a directory.
+  std::size_t row_index = 0;
+};
+
+// After scenario.duration, each orbital node has a planned pass of 4 s every 20 s, over the stations in turn.
 struct DrainPasses {
+  Duration delay = 2s;  // Before the first one.
   BitRate downlink = BitRate::from_mbps(10);
   BitRate uplink = BitRate::from_mbps(4);
 };
@@ -101,11 +124,14 @@ struct SimulationCase {
   std::optional<DrainPasses> drain_passes;
   std::vector<DeviceFault> device_faults;
   std::vector<BaseFault> base_faults;
-  std::optional<StoreFault> store_fault;
+  std::vector<StoreFault> store_faults;
   std::optional<StationDrain> station_drain;
   std::vector<PriorityChange> priority_changes;
   std::vector<Decommission> decommissions;
   std::vector<StreamRelease> stream_releases;
+  std::vector<FileDeletion> file_deletions;
+  std::optional<StationAddition> station_addition;
+  std::vector<DirectoryRow> directory_rows;
   std::vector<Duration> key_rotation_times;  // Of up to three steps, in order.
   bool overlaps_submissions = false;  // A row does not wait for the reply to the previous row of its stream.
   double reorder_fraction = 0;
@@ -124,11 +150,12 @@ struct SimulationCase {
 // From this seed on, a case also has series of checkpoints, and faults of their bases.
 inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
 
-// A small fleet with a random workload and random faults, followed by fault-free contacts.
-SimulationCase generate_random_case(std::uint64_t seed);
+// A small fleet with a random workload and random faults, followed by fault-free contacts. With fault_kinds, which
+// are from list_fault_kinds(), it has faults of these kinds only, close together in time.
+SimulationCase generate_random_case(std::uint64_t seed, const std::vector<std::string>& fault_kinds = {});
+std::vector<std::string_view> list_fault_kinds();
 
 std::string_view to_string(DeviceFaultType type);
-std::vector<NodeId> list_nodes(const Scenario& scenario, Role role);
 // Returns the case's scenario with its drain passes added to the contacts and to every plan.
 Scenario expand_scenario(const SimulationCase& simulation_case);
 

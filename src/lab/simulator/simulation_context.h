@@ -8,12 +8,17 @@
 
 namespace obt {
 
+inline constexpr Duration kDiskErrorEffect = 2s;  // How long after a disk fault retries may delay a checkpoint.
+
 struct SimulationContext {
   explicit SimulationContext(const SimulationCase& simulation_case);
 
   Duration get_time() const { return scheduler.get_elapsed_time(); }
   std::optional<std::size_t> find_row_index(const TransferId& id) const;
   void add_violation(Promise promise, std::optional<std::size_t> row_index, std::string message);
+  ObservedFault& record_fault(FaultType type, NodeId node, std::optional<Duration> duration);  // It starts now.
+  void record_progress() { progress_time = std::max(progress_time, get_time()); }
+  FaultIndex index_faults() const { return {scenario, observation.faults}; }
 
   const SimulationCase& settings;
   const Scenario scenario;
@@ -25,6 +30,8 @@ struct SimulationContext {
   std::unordered_map<TransferId, std::size_t> row_indexes;
   std::vector<Violation> violations;  // Those that only the simulator can see.
   std::uint64_t audited_bytes = 0;
+  Duration progress_time{};  // Of the last stored range, release, operator action or end of a fault.
+  bool is_store_mounted = true;
 };
 
 }  // namespace obt

@@ -2,131 +2,155 @@
 
 #include <spdlog/spdlog.h>
 
-#include "lab/scenario_cluster.h"
-#include "publication/publication_log.h"
+#include "lab/simulator/durability_audit.h"
+#include "lab/simulator/file_losses.h"
+#include "lab/simulator/simulated_content.h"
 
 namespace obt {
 namespace {
 
-// If a file's record and its orbital node's disk are both lost, nothing may remain of its sequence number.
-bool has_orbital_disk_loss(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.events, [&](const ScenarioEvent& event) {
-    return (event.action == EventAction::kWipe || event.action == EventAction::kRollback) &&
-           scenario.get_node(event.target).role == Role::kOrbital;
-  });
-}
-
-// The store then holds part of a gateway's custody, which must not vanish under the running process.
-bool may_spill(const SimulationCase& simulation_case, NodeId gateway) {
-  return simulation_case.scenario.get_node(gateway).storage_bytes ||
-         std::ranges::any_of(simulation_case.device_faults, [&](const DeviceFault& fault) {
-           return fault.node == gateway && fault.type == DeviceFaultType::kFullDisk;
-         });
-}
+constexpr std::array kLogDirectories{"records", "pulls", "deletions", "logs"};
 
 }  // namespace
-
-void add_store_fault(SimulationCase& simulation_case, Duration time, SeededRandom& random) {
-  using enum StoreFaultType;
-  Scenario& scenario = simulation_case.scenario;
-  // A file that a user deletes in the store stays visible, like an unreported loss.
-  if (std::ranges::count(simulation_case.base_faults, BaseFaultType::kPrunedFiles, &BaseFault::type) > 0)
-    return;
-  const StoreFault fault{
-      random.draw_element<StoreFaultType>({kRestore, kRestore, kRestore, kExpiry, kUnmount, kLostShards}),
-      time, random.draw_duration(0s, time), random.draw_duration(10ms, 10s)};
-  const bool loses_records = fault.type == kRestore || fault.type == kExpiry;
-  if (loses_records && has_orbital_disk_loss(scenario)) return;
-  simulation_case.store_fault = fault;
-  for (NodeId node = 1; node <= scenario.nodes.size(); ++node) {
-    if (scenario.get_node(node).role != Role::kArchive) continue;
-    if (random.draw_bool(0.3) && !may_spill(simulation_case, node)) continue;
-    ScenarioEvent outage{
-        time,
-        random.draw_element<EventAction>({EventAction::kKill, EventAction::kWipe, EventAction::kRollback}),
-        node, random.draw_duration(10ms, 3s)};
-    outage.snapshot_time = fault.snapshot_time;
-    scenario.events.push_back(outage);
-  }
-  std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::time);
-}
 
 StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes, SimulatedFileSystem& disk,
                          PublicationMonitor& publications)
     : context_(context), nodes_(nodes), disk_(disk), publications_(publications) {
-  const std::optional<StoreFault>& fault = context_.settings.store_fault;
-  if (!fault) return;
-  context_.scheduler.schedule_at(fault->snapshot_time, [this] { snapshot_ = disk_.take_snapshot(root_); });
-  context_.scheduler.schedule_at(fault->time, [this, &fault] { apply_fault(*fault); });
+  for (const StoreFault& fault : context_.settings.store_faults) {
+    schedule_step(fault.snapshot_time, [this, &fault] { backups_[&fault] = {context_.get_time(), disk_.take_snapshot(root_)}; });
+    schedule_step(fault.time, [this, &fault] { apply_fault(fault); });
+  }
+}
+
+void StoreFaults::schedule_step(Duration time, const std::function<void()>& step) {
+  ++pending_count_;
+  context_.scheduler.schedule_at(time, [this, step] {
+    --pending_count_;
+    context_.get_time() < mount_time_ ? schedule_step(mount_time_, step) : step();
+  });
 }
 
 void StoreFaults::apply_fault(const StoreFault& fault) {
-  if (fault.type == StoreFaultType::kExpiry) return expire_records();
-  if (fault.type == StoreFaultType::kLostShards) return remove_shards(fault.duration);
-  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
-    if (!disk_.get_status(root_ / "spill" / context_.cluster.get_node(gateway).name)) continue;
-    context_.observation.faults.push_back({FaultType::kDiskLoss, gateway, fault.time, fault.time});
+  spdlog::info("FAULT {} of the store: snapshot_time={:.3f} duration={:.3f}", kStoreFaultNames.at(static_cast<std::size_t>(fault.type)),
+               to_seconds(backups_[&fault].time), to_seconds(fault.duration));
+  switch (fault.type) {
+    case StoreFaultType::kRestore:
+      return restore_backup(fault);
+    case StoreFaultType::kExpiry:
+      return expire_records(fault);
+    case StoreFaultType::kUnmount:
+      return unmount_store(fault.duration);
+    case StoreFaultType::kLostShards:
+      return remove_shards(fault.duration);
+    case StoreFaultType::kDamagedRecord:
+      return damage_record(fault.duration);
+    case StoreFaultType::kFull:
+      return fill_store(fault.duration);
   }
-  if (fault.type == StoreFaultType::kRestore) {
-    spdlog::info("FAULT the store is restored to time={:.3f}", to_seconds(fault.snapshot_time));
-    disk_.restore_snapshot(snapshot_, root_);
-    context_.observation.has_store_loss = true;
-    publications_.mark_lost_files();
-    mark_lost_transfers(fault);
-  } else {
-    spdlog::info("FAULT the store is unmounted for duration={:.3f}", to_seconds(fault.duration));
-    snapshot_ = disk_.take_snapshot(root_);
-    disk_.restore_snapshot(nullptr, root_);
-    context_.scheduler.schedule_after(fault.duration, [this] { disk_.restore_snapshot(snapshot_, root_); });
+}
+
+void StoreFaults::restore_backup(const StoreFault& fault) {
+  const Backup& backup = backups_[&fault];
+  std::map<NodeId, DurableRanges> previous_ranges;  // A gateway keeps part of its custody in the store.
+  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive))
+    previous_ranges[gateway] = list_durable_ranges(nodes_.at(gateway));
+  record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
+  context_.record_fault(FaultType::kDiskLoss, kObjectStore, 0s).snapshot_time = backup.time;
+  for (const auto& [gateway, payloads] : previous_ranges) {
+    DurableRanges remaining = list_durable_ranges(nodes_.at(gateway));
+    for (const auto& [id, ranges] : payloads) {
+      if (!(ranges - remaining[id]).empty()) context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id = id;
+    }
   }
+  for (const auto& repair : completed_repairs_) repair();
   publications_.cancel_release_audits();
 }
 
-void StoreFaults::mark_lost_transfers(const StoreFault& restore) {
-  std::vector<ObservedTransfer>& transfers = context_.observation.transfers;
-  for (std::size_t index = 0; index < transfers.size(); ++index) {
-    const ScenarioTransfer& row = context_.scenario.transfers[index];
-    ObservedTransfer& observed = transfers[index];
-    const bool precedes_backup = observed.reply && observed.reply_time < restore.snapshot_time;
-    const bool has_lost_ticket = row.ordered_by != kNoNode && row.time <= restore.time && !precedes_backup;
-    observed.is_lost_with_store = has_lost_ticket || observed.recovery_time >= restore.snapshot_time;
-  }
-  for (const ObservedFile& file : context_.observation.files)
-    transfers.at(parse_transfer_name(file.name).value()).is_lost_with_store |= file.is_lost_with_store;
+// Like a lifecycle rule, it removes the publication records that existed at the backup's time.
+void StoreFaults::expire_records(const StoreFault& fault) {
+  SimulatedFileSystem old_store;
+  old_store.restore_snapshot(backups_[&fault].snapshot);
+  std::size_t expired_count = 0;
+  old_store.visit_files("records", [&](const Path& key, const SparseBytes&) {
+    if (!disk_.get_status(root_ / key)) return;
+    spdlog::info("FAULT {} expires", key.string());
+    disk_.restore_snapshot(nullptr, root_ / key);
+    ++expired_count;
+  });
+  if (expired_count > 0) context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = backups_[&fault].time;
 }
 
+void StoreFaults::unmount_store(Duration duration) {
+  context_.record_fault(FaultType::kStoreError, kObjectStore, duration);
+  schedule_step(context_.get_time() + duration, [this, snapshot = disk_.take_snapshot(root_)] {
+    disk_.restore_snapshot(snapshot, root_);
+    context_.is_store_mounted = true;
+  });
+  mount_time_ = context_.get_time() + duration;
+  context_.is_store_mounted = false;
+  disk_.restore_snapshot(nullptr, root_);
+  publications_.cancel_release_audits();
+}
+
+// The operator puts the shards again after `duration`.
 void StoreFaults::remove_shards(Duration duration) {
   const Path directory = root_ / "shards/data";
   if (!disk_.get_status(directory)) return;
-  spdlog::info("FAULT the shards are lost for duration={:.3f}", to_seconds(duration));
   for (const std::string& name : disk_.list_directory(directory)) {
     const Path path = directory / name;
-    context_.scheduler.schedule_after(duration, [this, path, snapshot = disk_.take_snapshot(path)] {
-      disk_.restore_snapshot(snapshot, path);
-    });
+    const auto repair = [this, path, snapshot = disk_.take_snapshot(path)] { disk_.restore_snapshot(snapshot, path); };
+    schedule_step(context_.get_time() + duration, [this, repair] { completed_repairs_.emplace_back(repair)(); });
     disk_.restore_snapshot(nullptr, path);
+  }
+  for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
+    if (context_.scenario.transfers[index].direction == Direction::kPull)
+      context_.record_fault(FaultType::kFileLoss, kObjectStore, duration).row_index = index;
   }
 }
 
-// Like a lifecycle rule, it removes the records that existed at the snapshot's time.
-void StoreFaults::expire_records() {
-  SimulatedFileSystem old_store;
-  old_store.restore_snapshot(snapshot_);
-  old_store.visit_files(kPublicationLogsKey, [&](const Path& key, const SparseBytes&) {
-    spdlog::info("FAULT {} expires", key.string());
-    if (disk_.get_status(root_ / key)) disk_.restore_snapshot(nullptr, root_ / key);
-    context_.observation.has_store_loss = true;
+// Flips a bit of a log record. The operator copies the record from a backup after `duration`.
+void StoreFaults::damage_record(Duration duration) {
+  std::vector<Path> paths;
+  for (const char* directory : kLogDirectories)
+    disk_.visit_files(root_ / directory, [&](const Path& path, const SparseBytes& bytes) {
+      if (bytes.get_size() > 0 && !damaged_paths_.contains(path)) paths.push_back(path);
+    });
+  if (paths.empty()) return;
+  const Path path = *damaged_paths_.insert(context_.random.draw_element(paths)).first;
+  spdlog::info("FAULT {} is damaged", path.string());
+  const SimulatedFileSystem::Snapshot intact_record = disk_.take_snapshot(path);
+  const std::optional<Sha256Digest> intact_sha256 = hash_path(disk_, path);
+  disk_.flip_bit(path, context_.random.draw_integer(0, disk_.get_status(path)->size_bytes - 1));
+  const Duration start = context_.record_fault(FaultType::kStoreError, kObjectStore, duration).start;
+  context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = start;
+  const auto repair = [=, this, damaged_sha256 = hash_path(disk_, path)] {
+    if (hash_path(disk_, path) == damaged_sha256) disk_.restore_snapshot(intact_record, path);
+  };
+  schedule_step(start + duration, [=, this] {
+    completed_repairs_.emplace_back(repair)();
+    if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 &&
+        !context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss}, {start}))
+      context_.add_violation(Promise::kIntegrity, std::nullopt, "a gateway has rewritten the damaged record " + path.string());
   });
+}
+
+void StoreFaults::fill_store(Duration duration) {
+  context_.record_fault(FaultType::kStoreError, kObjectStore, duration);
+  if (context_.settings.is_store_on_gateway_disk)
+    context_.record_fault(FaultType::kDiskError, context_.cluster.list_nodes(Role::kArchive).front(), duration + kDiskErrorEffect);
+  disk_.set_capacity(disk_.get_used_bytes());
+  schedule_step(context_.get_time() + duration, [this] { disk_.set_capacity(std::nullopt); });
 }
 
 std::optional<std::string> StoreFaults::find_unreported_loss() const {
   std::optional<std::string> description;
   for (const auto& entry : nodes_) {
     const SimulatedNode& node = entry.second;
-    if (!context_.settings.store_fault || !node.is_running()) continue;
+    if (context_.settings.store_faults.empty() || !node.is_running()) continue;
     node.get_engine().get_catalog().visit_statuses(
         [&](const TransferStatus& status) {
-          if (is_supply_stream(status.stream) || disk_.get_status(status.path)) return;
+          // A file that a user has deleted in the store stays `visible`.
+          if (is_supply_stream(status.stream) || disk_.get_status(status.path) || publications_.was_deleted(status.path)) return;
           description = fmt::format("{} lists the absent {} as visible", node.get_config().name, status.path);
         },
         {.direction = Direction::kPush, .states = {TransferState::kVisible}});

@@ -1,0 +1,59 @@
+// The check that only complete, correct files are visible, once each.
+#include "lab/analysis/promise_checker.h"
+#include "lab/scenario_cluster.h"
+
+namespace obt {
+namespace {
+
+std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index, const ObservedFile& file,
+                                            Findings& findings) {
+  const auto is_exempt = std::bind_front(&Findings::add_exemption, &findings, Promise::kIntegrity);
+  const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
+  const ObservedTransfer& observed = run.observation.transfers[row_index];
+  if (file.sha256 != observed.source_sha256) {
+    return fmt::format("has sha256={}, but its source has {}", format_hex(file.sha256),
+                       format_hex(observed.source_sha256));
+  }
+  if (file.node != transfer.node || file.direction != transfer.direction || file.stream != transfer.stream) {
+    return "is not in the stream that it was submitted to";
+  }
+  if (!file.is_intact_at_end && !is_exempt(Limit::kDestroyedCopies, row_index, run.find_file_loss(file)))
+    return "changed or disappeared after it became visible";
+  const std::vector<const ObservedFile*>& files = run.rows[row_index].files;
+  if (&file == files.front()) return std::nullopt;
+  const ObservedFile& previous_file = **std::prev(std::ranges::find(files, &file));
+  // A submission that is lost before its reply takes its idempotency key along, and the client repeats it.
+  if (is_exempt(Limit::kForgottenFact, row_index, run.find_file_loss(previous_file, file.time)) ||
+      is_exempt(Limit::kForgottenFact, row_index, run.find_submission_loss(row_index, observed.reply_time)))
+    return std::nullopt;
+  return fmt::format("is a second publication of {}", previous_file.path);
+}
+
+}  // namespace
+
+void check_integrity(const RunIndex& run, Findings& findings) {
+  std::vector<Violation>& violations = findings.violations;
+  const Duration end_time = run.observation.end_time;
+  for (const std::string& path : run.observation.unexpected_paths) {
+    violations.push_back({Promise::kIntegrity, end_time, {}, path + " is not a published file"});
+  }
+  for (const ObservedFile& file : run.observation.files) {
+    if (parse_transfer_name(file.name).value_or(run.rows.size()) < run.rows.size()) continue;
+    violations.push_back({Promise::kIntegrity, file.time, {}, file.path + " was never submitted"});
+  }
+  for (std::size_t index = 0; index < run.rows.size(); ++index) {
+    const IndexedRow& row = run.rows[index];
+    for (const ObservedFile* file : row.files) {
+      if (const auto defect = find_file_defect(run, index, *file, findings)) {
+        violations.push_back({Promise::kIntegrity, file->time, index, file->path + " " + *defect});
+      }
+    }
+    for (const auto& [node, status] : row.final_statuses) {
+      if (status->state != TransferState::kVisible || !row.files.empty()) continue;
+      violations.push_back({Promise::kIntegrity, end_time, index,
+                            run.scenario.get_node(node).name + " reports it visible, but no file appeared"});
+    }
+  }
+}
+
+}  // namespace obt
