@@ -44,6 +44,28 @@ void GuardedStore::check_identity() {
   throw Error(ErrorCode::kUnavailable, "{}", cause);
 }
 
+// An unmounted or unreachable directory gives the same results as one that has lost the data.
+void GuardedStore::confirm_absence() {
+  if (is_remote()) return;
+  try {
+    check_identity();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kUnavailable, "{}", error.what());
+  }
+}
+
+template <typename Operation>
+auto GuardedStore::run_read(const Operation& operation) {
+  return run_operation([&] {
+    try {
+      return operation();
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kIo) confirm_absence();
+      throw;
+    }
+  });
+}
+
 // In a remote store the check is concurrent, so it costs no round trip.
 void GuardedStore::write_record(const BlockingJob& write) {
   run_operation(
@@ -64,7 +86,11 @@ void GuardedStore::replace_record(const std::string& key, ByteView bytes) {
 }
 
 std::optional<Bytes> GuardedStore::read_record(const std::string& key) {
-  return run_operation([&] { return store_->read_record(key); });
+  return run_read([&] {
+    std::optional<Bytes> record = store_->read_record(key);
+    if (!record) confirm_absence();
+    return record;
+  });
 }
 
 void GuardedStore::sync_records(const std::string& key) {
@@ -76,7 +102,11 @@ void GuardedStore::remove_record(const std::string& key) {
 }
 
 std::vector<std::string> GuardedStore::list_children(const std::string& key) {
-  return run_operation([&] { return store_->list_children(key); });
+  return run_read([&] {
+    std::vector<std::string> names = store_->list_children(key);
+    if (names.empty()) confirm_absence();
+    return names;
+  });
 }
 
 std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,
@@ -98,15 +128,15 @@ void GuardedStore::discard_staging(const std::string& staging_name) {
 }
 
 void GuardedStore::read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) {
-  run_operation([&] { store_->read_object(descriptor, sink); });
+  run_read([&] { store_->read_object(descriptor, sink); });
 }
 
 void GuardedStore::read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) {
-  run_operation([&] { store_->read_object_range(descriptor, range, sink); });
+  run_read([&] { store_->read_object_range(descriptor, range, sink); });
 }
 
 void GuardedStore::read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) {
-  run_operation([&] { store_->read_range(key, offset, bytes); });
+  run_read([&] { store_->read_range(key, offset, bytes); });
 }
 
 void GuardedStore::remove_object(const std::string& key) {
@@ -114,7 +144,11 @@ void GuardedStore::remove_object(const std::string& key) {
 }
 
 std::set<std::string> GuardedStore::find_absent_objects(const std::set<std::string>& keys) {
-  return run_operation([&] { return store_->find_absent_objects(keys); });
+  return run_read([&] {
+    std::set<std::string> absent_keys = store_->find_absent_objects(keys);
+    if (!absent_keys.empty()) confirm_absence();
+    return absent_keys;
+  });
 }
 
 }  // namespace obt

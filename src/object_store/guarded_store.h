@@ -47,6 +47,9 @@ class GuardedStore final : public ObjectStore {
   template <typename Operation>
   auto run_operation(const Operation& operation, StoreAccess access = StoreAccess::kAny);
   void check_identity();
+  template <typename Operation>
+  auto run_read(const Operation& operation);
+  void confirm_absence();  // Throws kUnavailable unless the store is still there.
   void write_record(const BlockingJob& write);
 
   const std::unique_ptr<ObjectStore> store_;
