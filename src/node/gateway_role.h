@@ -96,7 +96,7 @@ class GatewayRole final : public TransferEndpoint {
   CommandLog command_log_;
   DecommissionList decommissions_;
   FailureDetector failures_{agent_.context, agent_.peers, agent_.ledger, agent_.claims,
-                            agent_.auditor, sources_,     decommissions_};
+                            agent_.auditor, sources_, decommissions_, [this] { return is_catalog_current(); }};
   GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
                        agent_.ledger,  agent_.receiver, decommissions_};
   VanishedFileMonitor vanished_files_;

@@ -12,8 +12,9 @@ struct ChainReport {
   static constexpr MessageType kType = MessageType::kChainReport;
   Lineage lineage;
   ClosedChains closed_chains;
+  bool has_wait_reason = false;  // From a ChainNotice. The notice that withdraws it may be lost.
 
-  OBT_FIELDS(lineage, closed_chains)
+  OBT_FIELDS(lineage, closed_chains, has_wait_reason)
 };
 
 // The answer, if it tells the node anything.

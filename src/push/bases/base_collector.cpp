@@ -139,16 +139,16 @@ void BaseCollector::poll_owners() {
     released_bases_.clear();
     return relisting_timer_.arm_after(0s);
   }
-  detect_deletions();
+  detect_catalog_changes();
   for (auto& [name, owner] : owners_) {
     if (!owner.candidates.empty()) advance_candidates(name, owner);
   }
 }
 
-// Any gateway may have deleted a file. The catalog learns of that from the log of deletions.
-void BaseCollector::detect_deletions() {
-  const std::uint64_t deletion_count = catalog_.get_deletion_count();
-  if (std::exchange(deletion_count_, deletion_count) == deletion_count) return;
+// Any gateway may have deleted a file, or restored a missing one. Neither is an outcome.
+void BaseCollector::detect_catalog_changes() {
+  const std::pair counts{catalog_.get_deletion_count(), catalog_.get_missing_count()};
+  if (std::exchange(catalog_counts_, counts) == counts) return;
   for (const auto& [name, owner] : owners_) {
     for (const std::string& stream : owner.streams) schedule_scan(name, stream);
   }

@@ -43,7 +43,7 @@ class BaseCollector {
   JobAttempt prepare_scan();
   void apply_retention(const StreamKey& stream_key, const StreamRetention& retention);
   void poll_owners();
-  void detect_deletions();
+  void detect_catalog_changes();
   std::vector<NodeId> list_awaited_ground_nodes(const Candidate& candidate, UnknownDeltaScope scope) const;
   void advance_candidates(const std::string& owner_name, Owner& owner);
   void send_query(NodeId recipient, QuerySchedule& schedule, BaseQuery query);
@@ -62,7 +62,7 @@ class BaseCollector {
   std::set<std::string> listed_owner_names_;
   std::set<StreamKey> changed_streams_;
   std::set<std::pair<std::string, BaseKey>> released_bases_;  // With the owner's name.
-  std::uint64_t deletion_count_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> catalog_counts_;  // Of deletions and of missing files.
   RetriedJob listing_job_;
   RetriedJob scan_job_;
   RetriedJob removal_job_;

@@ -8,18 +8,19 @@ namespace obt {
 namespace {
 
 constexpr ProblemKind kCopyAwaitsNode{"copy_awaits_node", Severity::kCritical};
+constexpr Duration kCatalogPollInterval = 1s;
 
 }  // namespace
 
 FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
                                  ClaimAuditor& auditor, SourceTracker& sources,
-                                 DecommissionList& decommissions)
+                                 DecommissionList& decommissions, std::function<bool()> is_catalog_current)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
       auditor_(auditor),
       sources_(sources),
-      decommissions_(decommissions) {
+      decommissions_(decommissions), is_catalog_current_(std::move(is_catalog_current)) {
   ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated},
                     std::bind_front(&FailureDetector::evaluate_entry, this));
   sources.knowledge_observers.add_observer(std::bind_front(&FailureDetector::evaluate_entry, this));
@@ -73,8 +74,10 @@ void FailureDetector::evaluate_entry(CustodyEntry& entry) {
   for (const NodeId node : is_new ? peers_.list_other_ground_nodes() : std::vector<NodeId>())
     auditor_.request_audit(entry, node);
   const CopySearch current{is_source_lost, entry.manifest.has_value(), explain_missing_ranges(entry)};
-  if (std::exchange(search->second, current) == current) return;
   const bool has_failed = current.result && current.result->code == ReasonCode::kDataLost;
+  // The copies of a published push are gone too, and only the log tells the two cases apart.
+  if (has_failed && !is_catalog_current_()) return rescan_timer_.arm_after(kCatalogPollInterval);
+  if (std::exchange(search->second, current) == current) return;
   if (has_failed)
     spdlog::error("event=transfer_failed id={} reason=\"{}\"", to_string(entry.id), current.result->text);
   set_waiting(entry, has_failed ? std::nullopt : current.result);

@@ -10,7 +10,7 @@ namespace obt {
 class FailureDetector {
  public:
   FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions);
+                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions, std::function<bool()> is_catalog_current);
 
   // Whether the orbital node no longer knows the push, or is decommissioned.
   bool has_source_lost(const CustodyEntry& entry) const;
@@ -42,11 +42,13 @@ class FailureDetector {
   ClaimAuditor& auditor_;
   const SourceTracker& sources_;
   DecommissionList& decommissions_;
+  std::function<bool()> is_catalog_current_;
   std::map<TransferId, CopySearch> searches_;
   std::set<TransferId> waiting_ids_;
   EntryTable<std::optional<Reason>> permanent_failures_{ledger_};
   EntryTable<std::set<NodeId>> invalid_manifest_holders_{ledger_};
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&FailureDetector::evaluate_entry, this)};
+  Timer rescan_timer_{context_.loop, [this] { scan_.start(); }};
 };
 
 }  // namespace obt

@@ -100,7 +100,7 @@ void ChainWriter::send_report() {
   if (gateway == kNoNode) return;
   if (durability_ == Durability::kUnwritten) store_lineage();
   if (durability_ == Durability::kDurable)
-    router_.send_message(gateway, ChainReport{lineage_, record_.closed_chains});
+    router_.send_message(gateway, ChainReport{lineage_, record_.closed_chains, wait_reason_.has_value()});
   report_timer_.arm_after(kReportInterval);
 }
 
