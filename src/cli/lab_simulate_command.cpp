@@ -51,7 +51,8 @@ std::vector<FaultKinds> list_fault_sets(const SimulateOptions& options) {
   const std::vector<std::string_view> names = list_fault_kinds();
   std::vector<FaultKinds> pairs;
   for (auto first = names.begin(); first != names.end(); ++first) {
-    for (auto second = first; second != names.end(); ++second) pairs.push_back({std::string(*first), std::string(*second)});
+    for (auto second = first; second != names.end(); ++second)
+      pairs.push_back({std::string(*first), std::string(*second)});
   }
   return pairs;
 }
@@ -79,7 +80,9 @@ void check_memory(const Scenario& scenario) {
 
 CaseFactory create_case_factory(const Path& input_path) {
   if (input_path.empty())
-    return [](std::optional<std::uint64_t> seed, const FaultKinds& kinds) { return generate_random_case(seed.value(), kinds); };
+    return [](std::optional<std::uint64_t> seed, const FaultKinds& kinds) {
+      return generate_random_case(seed.value(), kinds);
+    };
   const SimulationCase input_case =
       std::filesystem::is_regular_file(input_path)
           ? read_history(input_path)
@@ -119,21 +122,29 @@ ExitStatus simulate_seed_range(const CaseFactory& create_case, const SimulateOpt
                                bool use_json) {
   const Range seeds = parse_option("--seeds", *options.seeds, parse_seed_range);
   const std::vector<FaultKinds> fault_sets = list_fault_sets(options);
-  const auto get_run = [&](std::uint64_t index) { return std::pair(seeds.begin + index / fault_sets.size(), fault_sets[index % fault_sets.size()]); };
-  const auto find_failure = [&](std::uint64_t index) { return find_first_violation(std::apply(create_case, get_run(index))); };
-  const SweepResult result = run_seed_sweep({{0, seeds.size() * fault_sets.size()}, options.job_count, find_failure, std::chrono::seconds(options.timeout_seconds)});
+  const auto get_run = [&](std::uint64_t index) {
+    return std::pair(seeds.begin + index / fault_sets.size(), fault_sets[index % fault_sets.size()]);
+  };
+  const auto find_failure = [&](std::uint64_t index) {
+    return find_first_violation(std::apply(create_case, get_run(index)));
+  };
+  const SweepResult result = run_seed_sweep({{0, seeds.size() * fault_sets.size()},
+                                             options.job_count,
+                                             find_failure,
+                                             std::chrono::seconds(options.timeout_seconds)});
   Json failures = Json::array();
   std::map<std::string, std::vector<std::string>> lines_by_kind;
   for (const auto& [index, message] : result.failures) {
     const auto [seed, kinds] = get_run(index);
     const std::string failure_kind = get_failure_kind(message);
     failures.push_back({{"seed", seed}, {"faults", kinds}, {"kind", failure_kind}, {"message", message}});
-    lines_by_kind[failure_kind].push_back(
-        fmt::format("  --seed {}{}{}: {}\n", seed, kinds.empty() ? "" : " --faults ", fmt::join(kinds, ","), message));
+    lines_by_kind[failure_kind].push_back(fmt::format(
+        "  --seed {}{}{}: {}\n", seed, kinds.empty() ? "" : " --faults ", fmt::join(kinds, ","), message));
   }
   std::string text;
   for (const auto& [kind, lines] : lines_by_kind) {
-    text += fmt::format("{} x {}\n{}", lines.size(), kind, fmt::join(std::span(lines).first(std::min(lines.size(), kExampleCount)), ""));
+    text += fmt::format("{} x {}\n{}", lines.size(), kind,
+                        fmt::join(std::span(lines).first(std::min(lines.size(), kExampleCount)), ""));
   }
   text += fmt::format("{} seeds ran, {} failed\n", result.run_count, result.failures.size());
   const Json json{{"run_count", result.run_count}, {"failures", failures}};
@@ -156,7 +167,8 @@ ExitStatus run_simulate(const SimulateOptions& options, const GlobalOptions& glo
     throw UsageError("--fault-pairs needs --seeds, and cannot be combined with --faults");
   const CaseFactory create_case = create_case_factory(options.input_path);
   if (options.seeds) return simulate_seed_range(create_case, options, global.use_json);
-  return simulate_one_case(create_case(options.seed, list_fault_sets(options).front()), options, global.use_json);
+  return simulate_one_case(create_case(options.seed, list_fault_sets(options).front()), options,
+                           global.use_json);
 }
 
 }  // namespace
@@ -174,11 +186,15 @@ void register_lab_simulate_command(Command lab) {
   command.add_option("--seed", &options->seed, "The seed of one run").set_value_name("N");
   command.add_option("--seeds", &options->seeds, "Run every seed of an inclusive range")
       .set_value_name("A..B");
-  command.add_option("--faults", &options->fault_kinds, "Generate only these kinds of fault, close together").set_value_name("KIND,KIND");
+  command.add_option("--faults", &options->fault_kinds, "Generate only these kinds of fault, close together")
+      .set_value_name("KIND,KIND");
   command.add_flag("--fault-pairs", &options->runs_fault_pairs, "Run --seeds for every pair of fault kinds");
   command.add_option("--jobs", &options->job_count, "Worker processes for --seeds and --minimize")
       .show_default();
-  command.add_option("--timeout", &options->timeout_seconds, "Seconds after which one run of --seeds counts as hung").show_default();
+  command
+      .add_option("--timeout", &options->timeout_seconds,
+                  "Seconds after which one run of --seeds counts as hung")
+      .show_default();
   command.add_flag("--verbose", &options->is_verbose,
                    "Print the history and every event, with virtual times");
   command.set_footer(

@@ -95,8 +95,9 @@ class GatewayRole final : public TransferEndpoint {
   SourceTracker sources_;
   CommandLog command_log_;
   DecommissionList decommissions_;
-  FailureDetector failures_{agent_.context, agent_.peers, agent_.ledger, agent_.claims,
-                            agent_.auditor, sources_, decommissions_, [this] { return is_catalog_current(); }};
+  FailureDetector failures_{
+      agent_.context, agent_.peers, agent_.ledger,  agent_.claims,
+      agent_.auditor, sources_,     decommissions_, [this] { return is_catalog_current(); }};
   GroundSurvey survey_{agent_.context, agent_.peers,    agent_.router,
                        agent_.ledger,  agent_.receiver, decommissions_};
   VanishedFileMonitor vanished_files_;

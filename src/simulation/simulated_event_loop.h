@@ -27,7 +27,9 @@ class SimulatedEventLoop final : public EventLoop {
   void run_callback(std::function<void()> callback);
   void set_maximum_work_delay(Duration delay) { maximum_work_delay_ = delay; }
   void set_sync_delay(Duration delay) { sync_delay_ = delay; }
-  void set_maximum_store_delay(Duration delay) { maximum_store_delay_ = delay; }  // For the object store's lanes.
+  void set_maximum_store_delay(Duration delay) {
+    maximum_store_delay_ = delay;
+  }  // For the object store's lanes.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void pause() { is_paused_ = true; }  // Like SIGSTOP: callbacks and jobs that become due wait for resume().
   void resume();

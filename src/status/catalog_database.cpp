@@ -84,7 +84,8 @@ class CatalogDatabase::Connection {
 
   explicit Connection(const Path& path)
       : database(path.empty() ? ":memory:" : path.c_str(),
-                 SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX | SQLite::OPEN_URI, kBusyTimeoutMs) {}
+                 SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX | SQLite::OPEN_URI,
+                 kBusyTimeoutMs) {}
 
   void create_schema() {
     // Cursors are assigned here. Rows that a power loss undid could return in another order.

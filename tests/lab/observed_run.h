@@ -31,7 +31,8 @@ struct ObservedRun {
     const std::size_t index = scenario.transfers.size();
     scenario.transfers.push_back({1s, kSatellite, Direction::kPush, "stream", kWholeFile.end});
     const Sha256Digest digest{static_cast<std::uint8_t>(index + 1)};
-    TransferStatus status{.id = {1, index}, .orbital_node = kSatellite,
+    TransferStatus status{.id = {1, index},
+                          .orbital_node = kSatellite,
                           .name = format_transfer_name(index),
                           .reason = {ReasonCode::kWaitingForContact, "waiting for a contact"}};
     observation.transfers.push_back({digest, status, 2s});

@@ -19,7 +19,8 @@ struct PromiseCheckerTest : testing::Test, ObservedRun {
   void expect_exemption(const std::string& text) const {
     expect_no_violation();
     std::vector<std::string> lines;
-    std::ranges::transform(create_report().exemptions, std::back_inserter(lines), std::bind_front(format_exemption, scenario));
+    std::ranges::transform(create_report().exemptions, std::back_inserter(lines),
+                           std::bind_front(format_exemption, scenario));
     EXPECT_THAT(lines, testing::Contains(text));
   }
 
@@ -271,8 +272,11 @@ TEST_F(PromiseCheckerTest, FailureNeedsFaultsOfEveryCopyOfThatTransfer) {
   set_final_state(1, TransferState::kFailed);
   add_event(13s, kSatellite, kEvicted, kNoNode, 1);
   const ObservedFault station_loss{FaultType::kDiskLoss, kStation, 14s, 15s};
-  ObservedFault corruption{.type = FaultType::kCorruption, .node = kArchive, .start = 16s, .transfer_id = {1, 0}};
-  for (const ObservedFault& unrelated_fault : {corruption, {FaultType::kDiskLoss, kArchive, 3s, 4s}, {FaultType::kDiskLoss, kOtherStation, 16s, 17s}}) {
+  ObservedFault corruption{
+      .type = FaultType::kCorruption, .node = kArchive, .start = 16s, .transfer_id = {1, 0}};
+  for (const ObservedFault& unrelated_fault : {corruption,
+                                               {FaultType::kDiskLoss, kArchive, 3s, 4s},
+                                               {FaultType::kDiskLoss, kOtherStation, 16s, 17s}}) {
     observation.faults = {station_loss, unrelated_fault};
     expect_violation("custody", "no fault destroyed its last copy");
   }

@@ -26,13 +26,15 @@ INSTANTIATE_TEST_SUITE_P(, DirectedSimulationTest, testing::ValuesIn(list_fault_
                          [](const auto& test_info) { return std::string(test_info.param); });
 
 TEST_P(DirectedSimulationTest, KeepsPromisesWithPowerLossAnd) {
-  EXPECT_EQ(find_first_violation(generate_random_case(1, {"power_loss", std::string(GetParam())})), std::nullopt);
+  EXPECT_EQ(find_first_violation(generate_random_case(1, {"power_loss", std::string(GetParam())})),
+            std::nullopt);
 }
 
 TEST(SeedSweepTest, FailureKindIgnoresValues) {
   EXPECT_EQ(get_failure_kind("custody at 8.765 s, row 1: gs-1 evicted {[0,16384)}"),
             get_failure_kind("custody at 19.000 s, row 12: gs-3 evicted {[5,6)[7,8)}"));
-  EXPECT_NE(get_failure_kind("custody at 1.000 s: gs-1 evicted"), get_failure_kind("custody at 1.000 s: sat-1 evicted"));
+  EXPECT_NE(get_failure_kind("custody at 1.000 s: gs-1 evicted"),
+            get_failure_kind("custody at 1.000 s: sat-1 evicted"));
 }
 
 std::string record_event_log(std::uint64_t seed) {

@@ -51,7 +51,7 @@ TEST_P(SimulatedStoreFaultTest, NodeLearnsOfMoreMissingFilesThanOneNoticeHolds) 
   add_pass(kStation, 1s, 10s);
   add_pass(kStation, 30s, 60s);
   for (int count = 0; count < 300; ++count) add_push(100);
-  simulation_case.store_fault = {StoreFaultType::kRestore, 15s, 500ms};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 15s, 500ms}};
   simulation_case.must_drain = true;
   run_fleet();
 }

@@ -50,7 +50,8 @@ TransferCopies* CopyTracker::ensure_copies(const TransferId& id) {
   const ScenarioTransfer& row = run_.scenario.transfers[*row_index];
   if (is_new && row.direction == Direction::kPush) {
     const IntervalSet payload = Range{0, run_.get_payload_bytes(id)};
-    entry->second.copies[row.node] = {payload, row.time, payload, payload, run_.observation.transfers[*row_index].reply_time};
+    entry->second.copies[row.node] = {payload, row.time, payload, payload,
+                                      run_.observation.transfers[*row_index].reply_time};
     entry->second.copies[row.node].manifest_time = row.time;
   }
   return &entry->second;
@@ -62,7 +63,8 @@ void CopyTracker::apply_faults_until(Duration time) {
     const ObservedFault& fault = faults[fault_index_];
     for (auto& [id, transfer] : transfers_) {
       const bool is_hit = fault.type == FaultType::kDiskLoss || fault.type == FaultType::kDecommission ||
-                          fault.destroys_machine() || (fault.type == FaultType::kCorruption && fault.transfer_id == id);
+                          fault.destroys_machine() ||
+                          (fault.type == FaultType::kCorruption && fault.transfer_id == id);
       if (!is_hit || !transfer.copies.contains(fault.node)) continue;
       apply_fault(fault, transfer.copies[fault.node]);
       update_fatal_fault(id, transfer, fault.start);
@@ -96,7 +98,8 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
       return;
     }
     case TraceEventType::kManifestStored:
-      if (!copy.manifest_time || run_.find_ledger_loss(node, *copy.manifest_time, time)) copy.manifest_time = time;
+      if (!copy.manifest_time || run_.find_ledger_loss(node, *copy.manifest_time, time))
+        copy.manifest_time = time;
       return;
     case TraceEventType::kStored:
       return add_ranges(copy, event.ranges, time);
@@ -130,7 +133,9 @@ void CopyTracker::update_fatal_fault(const TransferId& id, TransferCopies& trans
   for (const auto& [node, copy] : transfer.copies) last_fault = std::max(last_fault, copy.fault, std::less());
   if (transfer.fatal_fault != nullptr || last_fault == nullptr) return;
   const std::vector<const ObservedFile*>& files = run_.rows[transfer.row_index].files;
-  if (!files.empty() && files.front()->time <= time && run_.observation.transfers[transfer.row_index].reply.value_or(TransferStatus()).id == id) return;
+  if (!files.empty() && files.front()->time <= time &&
+      run_.observation.transfers[transfer.row_index].reply.value_or(TransferStatus()).id == id)
+    return;
   IntervalSet missing = Range{0, run_.get_payload_bytes(id)};
   bool has_manifest = false;
   for (const auto& [node, copy] : transfer.copies) {

@@ -15,8 +15,8 @@ struct PayloadCopy {
   IntervalSet offered;  // Sent or submitted to this node.
   Duration first_offer_time = kUnlimitedDuration;
   IntervalSet ever_stored;
-  IntervalSet held;          // It includes corrupt ranges until the node discards them.
-  Duration change_time{};    // Of `held`.
+  IntervalSet held;        // It includes corrupt ranges until the node discards them.
+  Duration change_time{};  // Of `held`.
   IntervalSet ever_evicted;
   IntervalSet acknowledged;  // To this node. A station passes the archive's acknowledgments on to the source.
   std::optional<Duration> manifest_time;
@@ -30,7 +30,8 @@ struct PayloadCopy {
 struct TransferCopies {
   std::size_t row_index = 0;
   std::map<NodeId, PayloadCopy> copies;
-  const ObservedFault* fatal_fault = nullptr;  // After it, part of a push had no copy that was known to be intact.
+  const ObservedFault* fatal_fault =
+      nullptr;  // After it, part of a push had no copy that was known to be intact.
 };
 
 class CopyTracker {

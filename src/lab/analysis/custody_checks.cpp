@@ -1,4 +1,5 @@
-// The checks of signals, acknowledgments, evictions, releases and failures, on the merged traces of all nodes.
+// The checks of signals, acknowledgments, evictions, releases and failures, on the merged traces of all
+// nodes.
 #include "lab/analysis/copy_tracker.h"
 #include "lab/analysis/promise_checker.h"
 
@@ -38,13 +39,15 @@ class EventChecker {
     if (event.type == kAcknowledged) return find_acknowledgment_defect(event, transfer.copies.at(event.peer));
     if (event.direction == Direction::kPull) return std::nullopt;  // The object store keeps every shard.
     if (event.type == kEvicted) return find_eviction_defect(observed, transfer);
-    if (event.type == kReleased) return "released its copy of a transfer that is neither visible nor abandoned";
+    if (event.type == kReleased)
+      return "released its copy of a transfer that is neither visible nor abandoned";
     if (event.type == kDiscarded && !run_.faults.find_corruption(observed.node, event.id, observed.time))
       return fmt::format("discarded {}, which no fault had damaged", event.ranges.to_string());
     return std::nullopt;
   }
 
-  std::optional<std::string> find_signal_defect(const ObservedTraceEvent& observed, const PayloadCopy& copy) const {
+  std::optional<std::string> find_signal_defect(const ObservedTraceEvent& observed,
+                                                const PayloadCopy& copy) const {
     IntervalSet missing = observed.event.ranges - copy.held;
     if (missing.empty() || is_pull_source(observed.node, observed.event)) return std::nullopt;
     missing -= tracker_.get_recoverable_ranges(observed.node, copy, observed.time);
@@ -52,14 +55,16 @@ class EventChecker {
     return fmt::format("signalled custody of {}, which it does not hold durably", missing.to_string());
   }
 
-  std::optional<std::string> find_acknowledgment_defect(const TraceEvent& event, const PayloadCopy& peer_copy) const {
+  std::optional<std::string> find_acknowledgment_defect(const TraceEvent& event,
+                                                        const PayloadCopy& peer_copy) const {
     const IntervalSet missing = event.ranges - peer_copy.ever_stored - peer_copy.acknowledged;
     if (missing.empty() || is_pull_source(event.peer, event)) return std::nullopt;
     return fmt::format("treats {} as acknowledged by {}, which never stored it", missing.to_string(),
                        run_.scenario.get_node(event.peer).name);
   }
 
-  std::optional<std::string> find_eviction_defect(const ObservedTraceEvent& observed, const TransferCopies& transfer) {
+  std::optional<std::string> find_eviction_defect(const ObservedTraceEvent& observed,
+                                                  const TransferCopies& transfer) {
     IntervalSet exposed = observed.event.ranges;
     CopyCounter counter;
     for (const auto& [node, copy] : transfer.copies) {
@@ -67,7 +72,8 @@ class EventChecker {
     }
     exposed -= counter.with_two_copies;
     const auto exempt_ranges = [&](const IntervalSet& ranges, Limit limit, const PayloadCopy& copy) {
-      if (!(exposed & ranges).empty() && findings_.add_exemption(Promise::kCustody, limit, transfer.row_index, copy.fault))
+      if (!(exposed & ranges).empty() &&
+          findings_.add_exemption(Promise::kCustody, limit, transfer.row_index, copy.fault))
         exposed -= ranges;
     };
     for (const auto& [node, copy] : transfer.copies) {
@@ -77,7 +83,8 @@ class EventChecker {
     }
     // Only the lost disk of a ground node knew which ranges it had promised to keep.
     const PayloadCopy& own_copy = transfer.copies.at(observed.node);
-    if (!run_.is_orbital(observed.node)) exempt_ranges(own_copy.lost_with_disk, Limit::kForgottenFact, own_copy);
+    if (!run_.is_orbital(observed.node))
+      exempt_ranges(own_copy.lost_with_disk, Limit::kForgottenFact, own_copy);
     if (exposed.empty()) return std::nullopt;
     return fmt::format("evicted {}, which leaves fewer than two copies", exposed.to_string());
   }
@@ -86,7 +93,8 @@ class EventChecker {
   IntervalSet get_unreported_losses(const PayloadCopy& copy, const ObservedTraceEvent& observed) const {
     IntervalSet lost = (copy.lost_with_disk | copy.discarded) - copy.held;
     const auto report = copy.loss_reports.find(observed.node);
-    if (report != copy.loss_reports.end() && !run_.find_ledger_loss(observed.node, report->second.time, observed.time))
+    if (report != copy.loss_reports.end() &&
+        !run_.find_ledger_loss(observed.node, report->second.time, observed.time))
       lost -= report->second.ranges;
     return lost;
   }
@@ -118,7 +126,9 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
     if (!run.faults.has_converged({{}, time}, kNoNode) || !can_replicate_on_ground(run, time)) continue;
     tracker.advance_to(time);
     for (const auto& [id, transfer] : tracker.get_transfers()) {
-      if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull || run.is_decided(id, time)) continue;
+      if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull ||
+          run.is_decided(id, time))
+        continue;
       CopyCounter counter;
       Duration change_time{};
       for (const auto& [node, copy] : transfer.copies) {
@@ -130,8 +140,9 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
       }
       const IntervalSet exposed = counter.with_one_copy - counter.with_two_copies;
       if (exposed.empty() || !run.faults.has_converged({change_time, time}, kNoNode)) continue;
-      findings.violations.push_back({Promise::kCustody, time, transfer.row_index,
-                                     fmt::format("the ground has not rebuilt a second copy of {}", exposed.to_string())});
+      findings.violations.push_back(
+          {Promise::kCustody, time, transfer.row_index,
+           fmt::format("the ground has not rebuilt a second copy of {}", exposed.to_string())});
     }
   }
 }
@@ -141,21 +152,29 @@ const ObservedFault* find_base_loss(const RunIndex& run, const TransferStatus& s
   if (!status.content || !status.content->base) return nullptr;
   const std::vector<ObservedTransfer>& transfers = run.observation.transfers;
   const std::size_t base_index =
-      std::ranges::find(transfers, status.content->base->sha256, &ObservedTransfer::source_sha256) - transfers.begin();
-  return run.faults.find_file_loss(kObjectStore, base_index, time) ? run.faults.find_file_loss(status.orbital_node, base_index, time) : nullptr;
+      std::ranges::find(transfers, status.content->base->sha256, &ObservedTransfer::source_sha256) -
+      transfers.begin();
+  return run.faults.find_file_loss(kObjectStore, base_index, time)
+             ? run.faults.find_file_loss(status.orbital_node, base_index, time)
+             : nullptr;
 }
 
-const ObservedFault* find_failure_cause(const RunIndex& run, const TransferStatus& status, const TransferCopies& transfer, Duration time) {
-  if (status.direction == Direction::kPull) return run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
+const ObservedFault* find_failure_cause(const RunIndex& run, const TransferStatus& status,
+                                        const TransferCopies& transfer, Duration time) {
+  if (status.direction == Direction::kPull)
+    return run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
   // The store has the only copy of a published push.
-  if (const auto* loss = run.faults.find_file_loss(kObjectStore, transfer.row_index, time); loss || status.is_missing)
+  if (const auto* loss = run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
+      loss || status.is_missing)
     return loss;
   for (const ObservedFile* file : run.rows[transfer.row_index].files) {
-    if (const auto* loss = run.faults.find_record_loss(kObjectStore, {file->time, file->time}, time)) return loss;
+    if (const auto* loss = run.faults.find_record_loss(kObjectStore, {file->time, file->time}, time))
+      return loss;
   }
   if (status.reason.code == ReasonCode::kBaseLost) return find_base_loss(run, status, time);
   // The copies of an abandoned push are released, and the store can then lose the abandonment.
-  if (const auto& request_time = run.observation.transfers[transfer.row_index].abandon_request_time; request_time && !transfer.fatal_fault)
+  if (const auto& request_time = run.observation.transfers[transfer.row_index].abandon_request_time;
+      request_time && !transfer.fatal_fault)
     return run.faults.find_record_loss(kObjectStore, {*request_time, time}, time);
   return transfer.fatal_fault;
 }
@@ -167,12 +186,14 @@ void check_failures(const RunIndex& run, Findings& findings) {
     if (get_reported_state(*status) != TransferState::kFailed) continue;
     tracker.advance_to(time);
     const TransferCopies* transfer = tracker.find_copies(status->id);
-    if (transfer == nullptr || findings.add_exemption(Promise::kCustody, Limit::kDestroyedCopies, transfer->row_index,
-                                                      find_failure_cause(run, *status, *transfer, time)))
+    if (transfer == nullptr ||
+        findings.add_exemption(Promise::kCustody, Limit::kDestroyedCopies, transfer->row_index,
+                               find_failure_cause(run, *status, *transfer, time)))
       continue;
-    findings.violations.push_back({Promise::kCustody, time, transfer->row_index,
-                                   fmt::format("{} reports it failed ({}) although no fault destroyed its last copy",
-                                               run.scenario.get_node(node).name, status->reason.text)});
+    findings.violations.push_back(
+        {Promise::kCustody, time, transfer->row_index,
+         fmt::format("{} reports it failed ({}) although no fault destroyed its last copy",
+                     run.scenario.get_node(node).name, status->reason.text)});
   }
 }
 

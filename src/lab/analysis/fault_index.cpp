@@ -9,8 +9,9 @@ constexpr int kConvergencePassCount = 3;
 }  // namespace
 
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault) {
-  constexpr std::array kNames{"crash",       "disk_loss",   "pause",     "partition",    "corruption", "disk_error",
-                              "store_error", "record_loss", "file_loss", "decommission", "clock_error", "drain", "key_change"};
+  constexpr std::array kNames{"crash",       "disk_loss",   "pause",       "partition", "corruption",
+                              "disk_error",  "store_error", "record_loss", "file_loss", "decommission",
+                              "clock_error", "drain",       "key_change"};
   return fmt::format("{} of {} at {:.3f} s", kNames.at(static_cast<std::size_t>(fault.type)),
                      fault.node == kObjectStore ? "the store" : scenario.get_node(fault.node).name,
                      to_seconds(fault.start));
@@ -29,7 +30,8 @@ FaultIndex::FaultIndex(const Scenario& scenario, std::vector<ObservedFault> faul
   std::ranges::stable_sort(faults_, {}, &ObservedFault::start);
 }
 
-const ObservedFault* FaultIndex::find_fault(NodeId node, const std::vector<FaultType>& types, Period period) const {
+const ObservedFault* FaultIndex::find_fault(NodeId node, const std::vector<FaultType>& types,
+                                            Period period) const {
   return find_fault([&](const ObservedFault& fault) {
     return (node == kAnyNode || fault.node == node) && std::ranges::count(types, fault.type) > 0 &&
            fault.start <= period.end && fault.end >= period.start;
@@ -58,8 +60,8 @@ const ObservedFault* FaultIndex::find_file_loss(NodeId node, std::size_t row_ind
 
 const ObservedFault* FaultIndex::find_disk_loss(NodeId node, Period write_period, Duration time) const {
   return find_fault([&](const ObservedFault& fault) {
-    return fault.type == FaultType::kDiskLoss && fault.node == node && fault.snapshot_time <= write_period.end &&
-           fault.end >= write_period.start && fault.start <= time;
+    return fault.type == FaultType::kDiskLoss && fault.node == node &&
+           fault.snapshot_time <= write_period.end && fault.end >= write_period.start && fault.start <= time;
   });
 }
 
@@ -81,10 +83,12 @@ bool FaultIndex::has_converged(Period period, NodeId orbital_node) const {
   int pass_count = 0;  // A long pass counts as several.
   for (const ScenarioContact& contact : scenario_.contacts) {
     const Period overlap{std::max(contact.start, period.start), std::min(contact.end, period.end)};
-    if (contact.node != orbital_node || overlap.end <= overlap.start || contact.uplink == BitRate() || find_outage(contact.station, {overlap.end, overlap.end}))
+    if (contact.node != orbital_node || overlap.end <= overlap.start || contact.uplink == BitRate() ||
+        find_outage(contact.station, {overlap.end, overlap.end}))
       continue;
     const bool is_whole = overlap.start == contact.start && overlap.end == contact.end;
-    pass_count += std::max<int>(is_whole, (overlap.end - overlap.start) * kConvergencePassCount / kGroundConvergenceTime);
+    pass_count += std::max<int>(
+        is_whole, (overlap.end - overlap.start) * kConvergencePassCount / kGroundConvergenceTime);
   }
   return orbital_node == kNoNode || pass_count >= kConvergencePassCount;
 }

@@ -17,7 +17,8 @@ std::string format_fault(const Scenario& scenario, const ObservedFault& fault);
 
 class FaultIndex {
  public:
-  FaultIndex(const Scenario& scenario, std::vector<ObservedFault> faults);  // Adds the scenario's clock errors.
+  FaultIndex(const Scenario& scenario,
+             std::vector<ObservedFault> faults);  // Adds the scenario's clock errors.
 
   const std::vector<ObservedFault>& get_faults() const { return faults_; }  // Sorted by start.
   template <std::predicate<const ObservedFault&> Predicate>

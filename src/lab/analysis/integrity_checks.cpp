@@ -5,8 +5,8 @@
 namespace obt {
 namespace {
 
-std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index, const ObservedFile& file,
-                                            Findings& findings) {
+std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index,
+                                            const ObservedFile& file, Findings& findings) {
   const auto is_exempt = std::bind_front(&Findings::add_exemption, &findings, Promise::kIntegrity);
   const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
   const ObservedTransfer& observed = run.observation.transfers[row_index];

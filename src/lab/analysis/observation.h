@@ -31,8 +31,8 @@ struct ObservedFile {
   std::string stream;
   std::uint64_t sequence = 0;
   std::string name;
-  Sha256Digest sha256{};            // Of its bytes when it appeared.
-  bool is_intact_at_end = true;     // False if it changed or disappeared afterwards.
+  Sha256Digest sha256{};         // Of its bytes when it appeared.
+  bool is_intact_at_end = true;  // False if it changed or disappeared afterwards.
 };
 
 struct ObservedTraceEvent {
@@ -90,7 +90,8 @@ struct ObservedProblem {
   NodeId node = kNoNode;
   std::string kind;
   std::string message;
-  NodeId orbital_node = kNoNode;  // The one that lists it or that it concerns, if any. It can last until a contact.
+  NodeId orbital_node =
+      kNoNode;  // The one that lists it or that it concerns, if any. It can last until a contact.
 };
 
 // An operator's command that `node` has acknowledged.
@@ -128,7 +129,7 @@ struct Observation {
   std::vector<ObservedFault> faults;
   bool has_all_faults = false;  // A real machine has others besides, such as a slow or a full disk.
   std::map<NodeId, std::vector<TransferStatus>>
-      final_statuses;  // Of the orbital and archive nodes that are up.
+      final_statuses;                            // Of the orbital and archive nodes that are up.
   std::vector<ObservedStatus> pending_statuses;  // This and the next two are from the simulator only.
   std::vector<ObservedProblem> problems;
   std::vector<ObservedCommand> commands;

@@ -21,27 +21,32 @@ class OrderChecker {
     for (const std::size_t index : row_indexes_) {
       auto& earlier_rows = run_.scenario.transfers[index].ordered_by == kNoNode ? all_rows : ground_rows;
       const ObservedFile* file = find_first_file(index);
-      const auto position = earlier_rows.emplace(get_unblocking_time(index), file ? file->sequence : 0, index).first;
+      const auto position =
+          earlier_rows.emplace(get_unblocking_time(index), file ? file->sequence : 0, index).first;
       all_rows.insert(*position);
       if (!file) continue;
       const auto blocker = std::find_if(std::next(position), earlier_rows.end(), [&](const auto& earlier) {
-        return !are_concurrent(std::get<2>(earlier), index) && !is_overtaking_exempt(std::get<2>(earlier), index);
+        return !are_concurrent(std::get<2>(earlier), index) &&
+               !is_overtaking_exempt(std::get<2>(earlier), index);
       });
       if (blocker == earlier_rows.end()) continue;
-      add_violation(*file, fmt::format("became visible before row {} was visible or abandoned", std::get<2>(*blocker) + 1));
+      add_violation(*file, fmt::format("became visible before row {} was visible or abandoned",
+                                       std::get<2>(*blocker) + 1));
     }
   }
 
   void check_sequence_order() {
     std::vector<const ObservedFile*> files;
-    for (const std::size_t index : row_indexes_) std::ranges::copy(run_.rows[index].files, std::back_inserter(files));
-    std::ranges::sort(files, {}, [](const ObservedFile* file) { return std::pair(file->time, file->sequence); });
+    for (const std::size_t index : row_indexes_)
+      std::ranges::copy(run_.rows[index].files, std::back_inserter(files));
+    std::ranges::sort(files, {},
+                      [](const ObservedFile* file) { return std::pair(file->time, file->sequence); });
     for (std::size_t index = 1; index < files.size(); ++index) {
       const ObservedFile& previous_file = *files[index - 1];
       const ObservedFile& file = *files[index];
       const Limit limit = direction_ == Direction::kPush ? Limit::kUnnoticedRestore : Limit::kForgottenFact;
-      if (file.sequence > previous_file.sequence ||
-          is_exempt(limit, parse_transfer_name(file.name).value(), run_.find_file_loss(previous_file, file.time)))
+      if (file.sequence > previous_file.sequence || is_exempt(limit, parse_transfer_name(file.name).value(),
+                                                              run_.find_file_loss(previous_file, file.time)))
         continue;
       add_violation(file, fmt::format("has no higher sequence than the earlier {}", previous_file.path));
     }
@@ -52,19 +57,22 @@ class OrderChecker {
     const ObservedFile* last_file = nullptr;
     std::uint64_t decided_count = 0;
     for (const std::size_t index : row_indexes_) {
-      decided_count += run_.rows[index].files.size() + run_.observation.transfers[index].abandon_request_time.has_value();
+      decided_count +=
+          run_.rows[index].files.size() + run_.observation.transfers[index].abandon_request_time.has_value();
       for (const ObservedFile* file : run_.rows[index].files) {
         if (!last_file || file->sequence > last_file->sequence) last_file = file;
       }
     }
     if (!last_file || last_file->sequence <= decided_count) return;
-    add_violation(*last_file, fmt::format("has sequence={}, but only {} files of its stream are visible or abandoned",
-                                          last_file->sequence, decided_count));
+    add_violation(*last_file,
+                  fmt::format("has sequence={}, but only {} files of its stream are visible or abandoned",
+                              last_file->sequence, decided_count));
   }
 
  private:
   void add_violation(const ObservedFile& file, const std::string& defect) {
-    findings_.violations.push_back({Promise::kStreamOrder, file.time, parse_transfer_name(file.name), file.path + " " + defect});
+    findings_.violations.push_back(
+        {Promise::kStreamOrder, file.time, parse_transfer_name(file.name), file.path + " " + defect});
   }
 
   bool is_exempt(Limit limit, std::size_t row_index, const ObservedFault* fault) {
@@ -90,7 +98,8 @@ class OrderChecker {
     const ScenarioTransfer& earlier = run_.scenario.transfers[earlier_index];
     const ScenarioTransfer& later = run_.scenario.transfers[later_index];
     return run_.observation.transfers[later_index].overlap_time.value_or(kUnlimitedDuration) <= reply_time ||
-           (earlier.ordered_by != kNoNode && earlier.ordered_by != later.ordered_by && later.time <= reply_time);
+           (earlier.ordered_by != kNoNode && earlier.ordered_by != later.ordered_by &&
+            later.time <= reply_time);
   }
 
   // The later row became visible while the earlier one was neither visible nor abandoned.
@@ -101,13 +110,17 @@ class OrderChecker {
         is_exempt(Limit::kForgottenFact, earlier_index, run_.find_file_loss(later_file, earlier_file->time)))
       return true;
     if (run_.scenario.transfers[earlier_index].ordered_by != kNoNode)
-      return is_exempt(Limit::kForgottenFact, earlier_index, run_.find_submission_loss(earlier_index, later_file.time));
-    if (!earlier_file && is_exempt(Limit::kSilence, earlier_index, run_.find_ambiguous_disk_loss(earlier_index)))
+      return is_exempt(Limit::kForgottenFact, earlier_index,
+                       run_.find_submission_loss(earlier_index, later_file.time));
+    if (!earlier_file &&
+        is_exempt(Limit::kSilence, earlier_index, run_.find_ambiguous_disk_loss(earlier_index)))
       return true;
     // A submission names its predecessor, unless the disk has lost that.
-    const ObservedFault* loss = run_.find_submission_loss(earlier_index, run_.observation.transfers[later_index].reply_time);
+    const ObservedFault* loss =
+        run_.find_submission_loss(earlier_index, run_.observation.transfers[later_index].reply_time);
     if (loss == nullptr) return false;
-    if (earlier_file) return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, *loss));
+    if (earlier_file)
+      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, *loss));
     const std::set<NodeId> holders = list_manifest_holders(earlier_index, {loss->start, later_file.time});
     if (holders.empty()) return is_exempt(Limit::kForgottenFact, earlier_index, loss);
     return std::ranges::all_of(holders, [&](NodeId holder) {
@@ -118,20 +131,23 @@ class OrderChecker {
   // Whether the row was abandoned by `time`, or is a pull that its node may have refused for its deadline.
   bool may_have_ended(std::size_t row_index, Duration time) const {
     return run_.observation.transfers[row_index].abandon_request_time.value_or(kUnlimitedDuration) <= time ||
-           (direction_ == Direction::kPull && run_.scenario.transfers[row_index].if_infeasible == InfeasiblePolicy::kRefuse);
+           (direction_ == Direction::kPull &&
+            run_.scenario.transfers[row_index].if_infeasible == InfeasiblePolicy::kRefuse);
   }
 
   // The rollback that brought back the disk of `loss`, whose inbox lacks the later files. For a push it also
   // takes a wrong clock, and the file must be marked.
   const ObservedFault* find_disk_return(std::size_t row_index, const ObservedFault& loss) const {
     const Duration file_time = find_first_file(row_index)->time;
-    const bool is_marked = std::ranges::any_of(run_.rows[row_index].final_statuses,
-                                               [](const NodeStatus& entry) { return entry.status->is_order_unproven; });
-    if (direction_ == Direction::kPush && !(is_marked && run_.faults.find_fault(node_, {FaultType::kClockError}, {{}, file_time})))
+    const bool is_marked =
+        std::ranges::any_of(run_.rows[row_index].final_statuses,
+                            [](const NodeStatus& entry) { return entry.status->is_order_unproven; });
+    if (direction_ == Direction::kPush &&
+        !(is_marked && run_.faults.find_fault(node_, {FaultType::kClockError}, {{}, file_time})))
       return nullptr;
     return run_.faults.find_fault([&](const ObservedFault& fault) {
-      return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault > &loss && fault.start <= file_time &&
-             fault.snapshot_time >= run_.scenario.transfers[row_index].time;
+      return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault > &loss &&
+             fault.start <= file_time && fault.snapshot_time >= run_.scenario.transfers[row_index].time;
     });
   }
 
@@ -169,11 +185,13 @@ class OrderChecker {
     const auto is_forgotten_push = [&](const ObservedFile& file) {
       const ScenarioTransfer& transfer = run_.scenario.transfers.at(parse_transfer_name(file.name).value());
       return file.node == node_ && file.direction == Direction::kPush && file.time <= loss.start &&
-             transfer.time >= loss.snapshot_time && !run_.faults.find_record_loss(kObjectStore, {transfer.time, time}, time);
+             transfer.time >= loss.snapshot_time &&
+             !run_.faults.find_record_loss(kObjectStore, {transfer.time, time}, time);
     };
     const auto is_unrecorded_pass = [&](const ScenarioContact& pass) {
-      return pass.node == node_ && pass.station == holder && pass.start > loss.snapshot_time && pass.end < loss.start &&
-             run_.scenario.replacement_plans.empty() && !run_.faults.find_fault(kAnyNode, {kClockError}, {{}, time});
+      return pass.node == node_ && pass.station == holder && pass.start > loss.snapshot_time &&
+             pass.end < loss.start && run_.scenario.replacement_plans.empty() &&
+             !run_.faults.find_fault(kAnyNode, {kClockError}, {{}, time});
     };
     return std::ranges::any_of(run_.observation.files, is_forgotten_push) ||
            std::ranges::any_of(run_.scenario.plan, is_unrecorded_pass);

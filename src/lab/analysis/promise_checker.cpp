@@ -26,7 +26,8 @@ std::string format_exemption(const Scenario& scenario, const Exemption& exemptio
                      to_string(exemption.limit), format_fault(scenario, exemption.fault));
 }
 
-bool Findings::add_exemption(Promise promise, Limit limit, std::size_t row_index, const ObservedFault* fault) {
+bool Findings::add_exemption(Promise promise, Limit limit, std::size_t row_index,
+                             const ObservedFault* fault) {
   const auto is_same = [&](const Exemption& other) {
     return other.promise == promise && other.limit == limit && other.row_index == row_index;
   };

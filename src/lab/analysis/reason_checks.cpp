@@ -1,4 +1,5 @@
-// The check that each reason and each problem names an obstacle that the run really had, and does not outlive it.
+// The check that each reason and each problem names an obstacle that the run really had, and does not outlive
+// it.
 #include "lab/analysis/promise_checker.h"
 
 namespace obt {
@@ -30,8 +31,9 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"message_rejected", {.causes = {kKeyChange}, .is_persistent = true}},
     {"newest_file_vanished", {.causes = {kFileLoss}, .is_persistent = true}},
     {"peer_incompatible", {.causes = {kKeyChange}, .is_persistent = true}},
-{"plan_missing", {.causes = {kDiskLoss, kCrash, kPartition, kPause, kStoreError}, .is_persistent = true}},
-    {"publication_blocked", {.causes = {kStoreError, kDiskError, kDiskLoss, kRecordLoss, kCorruption, kFileLoss, kPause}}},
+    {"plan_missing", {.causes = {kDiskLoss, kCrash, kPartition, kPause, kStoreError}, .is_persistent = true}},
+    {"publication_blocked",
+     {.causes = {kStoreError, kDiskError, kDiskLoss, kRecordLoss, kCorruption, kFileLoss, kPause}}},
     {"quarantined_files", {}},
     {"store_empty", {.causes = {kStoreError}}},
     {"store_foreign", {}},
@@ -57,9 +59,11 @@ class ReasonChecker {
       case kContentInvalid:
         return false;
       case kDeadlineInfeasible:
-        return transfer.deadline && (period.status->state != TransferState::kRefused || transfer.if_infeasible == InfeasiblePolicy::kRefuse);
+        return transfer.deadline && (period.status->state != TransferState::kRefused ||
+                                     transfer.if_infeasible == InfeasiblePolicy::kRefuse);
       case kAbandonmentRequested:
-        return run_.observation.transfers[row_index].abandon_request_time.value_or(kUnlimitedDuration) <= period.start;
+        return run_.observation.transfers[row_index].abandon_request_time.value_or(kUnlimitedDuration) <=
+               period.start;
       case kWaitingForNodeStorage:
       case kStorageExhausted:
         return may_lack_storage(transfer.node, period.start);
@@ -93,28 +97,35 @@ class ReasonChecker {
   bool is_problem_true(const ObservedProblem& problem) const {
     const Period period{problem.start, problem.end};
     if (problem.kind == "empty_disk") return true;  // Every node starts on one.
-    if (problem.kind == "store_rolled_back") return run_.faults.find_fault(kObjectStore, {kDiskLoss, kRecordLoss}, {{}, problem.start});
+    if (problem.kind == "store_rolled_back")
+      return run_.faults.find_fault(kObjectStore, {kDiskLoss, kRecordLoss}, {{}, problem.start});
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
     const auto rule = kProblemRules.find(problem.kind);
-    if (rule == kProblemRules.end()) return has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node);
+    if (rule == kProblemRules.end())
+      return has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node);
     const NodeId node = rule->second.is_local ? problem.node : kAnyNode;
     if (!run_.faults.find_fault(node, rule->second.causes, {{}, problem.start})) return false;
-    return rule->second.is_persistent || has_current_fault(node, rule->second.causes, period, problem.orbital_node);
+    return rule->second.is_persistent ||
+           has_current_fault(node, rule->second.causes, period, problem.orbital_node);
   }
 
  private:
   // The fleet's start counts as a fault, because its nodes have yet to connect.
-  bool has_current_fault(NodeId node, const std::vector<FaultType>& types, Period period, NodeId orbital_node) const {
-    return run_.faults.find_fault(node, types, {period.end, period.end}) || !run_.faults.has_converged({{}, period.end}, orbital_node);
+  bool has_current_fault(NodeId node, const std::vector<FaultType>& types, Period period,
+                         NodeId orbital_node) const {
+    return run_.faults.find_fault(node, types, {period.end, period.end}) ||
+           !run_.faults.has_converged({{}, period.end}, orbital_node);
   }
 
   bool may_lack_storage(NodeId node, Duration time) const {
-    return run_.scenario.get_node(node).storage_bytes || run_.faults.find_fault(node, {kDiskError, kDrain}, {{}, time});
+    return run_.scenario.get_node(node).storage_bytes ||
+           run_.faults.find_fault(node, {kDiskError, kDrain}, {{}, time});
   }
 
   bool may_lack_station_storage(Duration time) const {
-    return std::ranges::any_of(list_nodes(run_.scenario, Role::kStation), [&](NodeId station) { return may_lack_storage(station, time); });
+    return std::ranges::any_of(list_nodes(run_.scenario, Role::kStation),
+                               [&](NodeId station) { return may_lack_storage(station, time); });
   }
 
   bool has_pending_predecessor(const StatusPeriod& period, const ScenarioTransfer& transfer) const {
@@ -126,7 +137,8 @@ class ReasonChecker {
       return !run_.find_file_loss(*file) && !run_.find_submission_loss(*index) &&
              run_.faults.has_converged({file->time, period.end}, transfer.node);
     };
-    return std::tie(predecessor.node, predecessor.direction, predecessor.stream) == std::tie(transfer.node, transfer.direction, transfer.stream) &&
+    return std::tie(predecessor.node, predecessor.direction, predecessor.stream) ==
+               std::tie(transfer.node, transfer.direction, transfer.stream) &&
            std::ranges::none_of(run_.rows[*index].files, is_known_to_be_visible);
   }
 
@@ -146,15 +158,17 @@ void check_reasons(const RunIndex& run, Findings& findings) {
     const TransferStatus& status = *period.status;
     const std::optional<std::size_t> row_index = run.find_row_index(status.id);
     if (!row_index || checker.is_reason_true(period, *row_index)) continue;
-    findings.violations.push_back({Promise::kNoSilentDrop, period.end, row_index,
-                                   fmt::format("{} gives the false reason {} ({})", run.scenario.get_node(period.node).name,
-                                               to_string(status.reason.code), status.reason.text)});
+    findings.violations.push_back(
+        {Promise::kNoSilentDrop, period.end, row_index,
+         fmt::format("{} gives the false reason {} ({})", run.scenario.get_node(period.node).name,
+                     to_string(status.reason.code), status.reason.text)});
   }
   for (const ObservedProblem& problem : run.observation.problems) {
     if (checker.is_problem_true(problem)) continue;
-    findings.violations.push_back({Promise::kNoSilentDrop, problem.end, std::nullopt,
-                                   fmt::format("{} lists the false problem {} ({})", run.scenario.get_node(problem.node).name,
-                                               problem.kind, problem.message)});
+    findings.violations.push_back(
+        {Promise::kNoSilentDrop, problem.end, std::nullopt,
+         fmt::format("{} lists the false problem {} ({})", run.scenario.get_node(problem.node).name,
+                     problem.kind, problem.message)});
   }
 }
 

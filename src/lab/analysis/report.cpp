@@ -165,7 +165,9 @@ std::string format_metric_lines(const Metrics& metrics) {
 Report evaluate_run(const Scenario& scenario, const Observation& observation) {
   const RunIndex run(scenario, observation);
   Findings findings = check_promises(run);
-  Report report{.metrics = compute_metrics(run), .violations = std::move(findings.violations), .exemptions = std::move(findings.exemptions)};
+  Report report{.metrics = compute_metrics(run),
+                .violations = std::move(findings.violations),
+                .exemptions = std::move(findings.exemptions)};
   for (const IndexedRow& row : run.rows) report.rows.push_back(row.outcome);
   return report;
 }
@@ -201,7 +203,7 @@ ReportJson format_report_json(const Scenario& scenario, const Report& report) {
           {"missed_admitted_deadline_count", metrics.missed_admitted_deadline_count},
           {"transfers", format_counts(report)},
           {"violations", format_violations(report)},
-{"exemptions", format_exemptions(scenario, report)},
+          {"exemptions", format_exemptions(scenario, report)},
           {"cpu_seconds",
            format_by_role(metrics.role_usage, [](const RoleUsage& usage) { return usage.cpu_seconds; })},
           {"cpu_seconds_per_gb",

@@ -111,7 +111,9 @@ class ResendChecker {
     if (!pass_index) return std::nullopt;
     Duration oldest_demand_time = run_.passes[*pass_index].start;
     for (const ObservedFault& fault : run_.faults.get_faults()) {
-      if (fault.node != send.node || fault.start > send.time || fault.type != FaultType::kPause || fault.end < send.time - kMaximumStaleDemandTime) continue;
+      if (fault.node != send.node || fault.start > send.time || fault.type != FaultType::kPause ||
+          fault.end < send.time - kMaximumStaleDemandTime)
+        continue;
       const std::optional<std::size_t> paused_index = run_.find_pass_index(send.node, custodian, fault.start);
       oldest_demand_time =
           std::min(oldest_demand_time, paused_index ? run_.passes[*paused_index].start : fault.start);
@@ -150,7 +152,8 @@ class ResendChecker {
       const bool is_decommissioned = run_.faults.find_fault(custodian, {FaultType::kDecommission}, {{}, now});
       // A gateway cannot confirm the custody that it keeps in a store that it cannot read.
       if (fault.type == FaultType::kStoreError && run_.scenario.get_node(custodian).role == Role::kArchive)
-        return run_.faults.find_outage(custodian, {fault.start, now}) && fault.start <= now && fault.end > now - kMaximumReconnectionTime;
+        return run_.faults.find_outage(custodian, {fault.start, now}) && fault.start <= now &&
+               fault.end > now - kMaximumReconnectionTime;
       return fault.node == custodian && fault.is_outage() && fault.end > now - kMaximumReconnectionTime &&
              std::min(fault.end, now) - fault.start >= (is_decommissioned ? 0s : kMinimumRepairOutage);
     });
@@ -170,8 +173,9 @@ void check_resends(const RunIndex& run, Findings& findings) {
   ResendChecker checker(run, findings);
   for (const ObservedTraceEvent* observed : run.trace) {
     if (const auto defect = checker.apply_event(*observed)) {
-      findings.violations.push_back({Promise::kBoundedResend, observed->time, run.find_row_index(observed->event.id),
-                            run.scenario.get_node(observed->node).name + " " + *defect});
+      findings.violations.push_back({Promise::kBoundedResend, observed->time,
+                                     run.find_row_index(observed->event.id),
+                                     run.scenario.get_node(observed->node).name + " " + *defect});
     }
   }
 }

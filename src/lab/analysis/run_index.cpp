@@ -26,7 +26,8 @@ RunIndex::RunIndex(const Scenario& run_scenario, const Observation& run_observat
   }
   for (const ObservedStatus& observed : observation.pending_statuses) {
     statuses.push_back({observed.start, observed.end, observed.node, &observed.status});
-    if (const auto index = parse_transfer_name(observed.status.name); index && !is_supply_stream(observed.status.stream))
+    if (const auto index = parse_transfer_name(observed.status.name);
+        index && !is_supply_stream(observed.status.stream))
       index_status(observed.status, *index);
   }
   for (const auto& [node, final_statuses] : observation.final_statuses) {
@@ -87,7 +88,8 @@ const ObservedFault* RunIndex::find_file_loss(const ObservedFile& file, Duration
 
 const ObservedFault* RunIndex::find_ledger_loss(NodeId node, Duration write_time, Duration time) const {
   using enum FaultType;
-  Period write_period{write_time, std::min(time, write_time + kCheckpointInterval + observation.maximum_sync_delay)};
+  Period write_period{write_time,
+                      std::min(time, write_time + kCheckpointInterval + observation.maximum_sync_delay)};
   if (faults.find_fault(node, {kPause, kDiskError}, write_period)) write_period.end = time;
   if (const ObservedFault* disk_loss = faults.find_disk_loss(node, write_period, time)) return disk_loss;
   return faults.find_fault([&](const ObservedFault& fault) {
@@ -103,7 +105,8 @@ const ObservedFault* RunIndex::find_ambiguous_disk_loss(std::size_t row_index) c
   return faults.find_fault([&](const ObservedFault& fault) {
     if (fault.type != FaultType::kDiskLoss || fault.node != node) return false;
     return (submission_loss != nullptr && &fault != submission_loss) ||
-           (fault.start <= observation.transfers[row_index].reply_time && faults.find_fault(node, {FaultType::kClockError}));
+           (fault.start <= observation.transfers[row_index].reply_time &&
+            faults.find_fault(node, {FaultType::kClockError}));
   });
 }
 
@@ -118,15 +121,18 @@ bool RunIndex::is_decided(const TransferId& id, Duration time) const {
   const RowOutcome& outcome = rows[*row_index].outcome;
   const ObservedTransfer& transfer = observation.transfers[*row_index];
   const bool is_accepted = transfer.reply && transfer.reply->id == id && outcome.state != RowState::kRefused;
-  const bool is_visible = outcome.visible_time && *outcome.visible_time <= time + observation.maximum_detection_delay;
+  const bool is_visible =
+      outcome.visible_time && *outcome.visible_time <= time + observation.maximum_detection_delay;
   const bool is_abandoned = transfer.abandon_request_time.value_or(kUnlimitedDuration) <= time;
-  const bool is_recovered = transfer.recovery_time ? *transfer.recovery_time <= time : outcome.state == RowState::kRecovered;
+  const bool is_recovered =
+      transfer.recovery_time ? *transfer.recovery_time <= time : outcome.state == RowState::kRecovered;
   return !is_accepted || is_visible || is_abandoned || is_recovered;
 }
 
 void RunIndex::index_status(const TransferStatus& status, std::size_t row_index) {
   row_indexes_[status.id] = row_index;
-  if (status.content) payload_sizes_[status.id] = rows[row_index].payload_bytes = status.content->payload_bytes;
+  if (status.content)
+    payload_sizes_[status.id] = rows[row_index].payload_bytes = status.content->payload_bytes;
 }
 
 void RunIndex::index_passes() {

@@ -60,15 +60,17 @@ class RunIndex {
   const ObservedFault* find_submission_loss(std::size_t row_index, Duration time = kUnlimitedDuration) const;
   // The fault by `time` that removed `file` from its inbox or from the store.
   const ObservedFault* find_file_loss(const ObservedFile& file, Duration time = kUnlimitedDuration) const;
-  // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine, or a
-  // crash before the next checkpoint.
+  // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine,
+  // or a crash before the next checkpoint.
   const ObservedFault* find_ledger_loss(NodeId node, Duration write_time, Duration time) const;
-  // The disk loss after which the archive cannot tell the disk that accepted the row from an older one that has
-  // returned (docs/disk-loss.md).
+  // The disk loss after which the archive cannot tell the disk that accepted the row from an older one that
+  // has returned (docs/disk-loss.md).
   const ObservedFault* find_ambiguous_disk_loss(std::size_t row_index) const;
   std::uint64_t get_payload_bytes(const TransferId& id) const;  // `id` must belong to a row.
   // Whether the transfer was visible, refused or being abandoned at the time of the event.
-  bool is_decided(const ObservedTraceEvent& observed) const { return is_decided(observed.event.id, observed.time); }
+  bool is_decided(const ObservedTraceEvent& observed) const {
+    return is_decided(observed.event.id, observed.time);
+  }
   bool is_decided(const TransferId& id, Duration time) const;
 
   const Scenario& scenario;
@@ -77,7 +79,8 @@ class RunIndex {
   std::vector<IndexedRow> rows;
   std::vector<ActualPass> passes;                // Sorted by node, station and start.
   std::vector<const ObservedTraceEvent*> trace;  // Sorted by time.
-  std::vector<StatusPeriod> statuses;  // The pending ones sorted by start, and then those at the end of the run.
+  std::vector<StatusPeriod>
+      statuses;  // The pending ones sorted by start, and then those at the end of the run.
 
  private:
   void index_status(const TransferStatus& status, std::size_t row_index);
@@ -85,7 +88,8 @@ class RunIndex {
   RowOutcome determine_outcome(std::size_t row_index) const;
 
   std::unordered_map<TransferId, std::size_t> row_indexes_;
-  std::unordered_map<TransferId, std::uint64_t> payload_sizes_;  // A row that is submitted twice can have two.
+  std::unordered_map<TransferId, std::uint64_t>
+      payload_sizes_;  // A row that is submitted twice can have two.
 };
 
 }  // namespace obt

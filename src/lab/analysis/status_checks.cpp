@@ -1,4 +1,5 @@
-// The check that no transfer is dropped silently, that every final state is justified, and that nodes agree on it.
+// The check that no transfer is dropped silently, that every final state is justified, and that nodes agree
+// on it.
 #include "lab/analysis/promise_checker.h"
 
 namespace obt {
@@ -16,16 +17,19 @@ class StatusChecker {
   std::optional<std::string> find_defect() {
     const NodeId submitter = transfer_.ordered_by == kNoNode ? transfer_.node : transfer_.ordered_by;
     std::vector<NodeStatus> statuses = row_.final_statuses;
-    if (observed_.reply && observed_.reply->state == TransferState::kRefused) statuses = {{submitter, &*observed_.reply}};
+    if (observed_.reply && observed_.reply->state == TransferState::kRefused)
+      statuses = {{submitter, &*observed_.reply}};
     for (const auto& [node, status] : statuses) {
       std::optional<std::string> defect = find_status_defect(node, *status);
       if (!defect) defect = find_disagreement(*status);
       if (defect)
-        return fmt::format("{} reports it {} {}", run_.scenario.get_node(node).name, to_string(status->state), *defect);
+        return fmt::format("{} reports it {} {}", run_.scenario.get_node(node).name, to_string(status->state),
+                           *defect);
     }
-    const bool must_be_listed = observed_.reply && row_.outcome.state != RowState::kRefused && row_.files.empty() &&
-                                run_.observation.final_statuses.contains(submitter) &&
-                                std::ranges::none_of(statuses, [](const NodeStatus& entry) { return is_final(entry.status->state); });
+    const bool must_be_listed =
+        observed_.reply && row_.outcome.state != RowState::kRefused && row_.files.empty() &&
+        run_.observation.final_statuses.contains(submitter) &&
+        std::ranges::none_of(statuses, [](const NodeStatus& entry) { return is_final(entry.status->state); });
     if (must_be_listed && std::ranges::find(statuses, submitter, &NodeStatus::node) == statuses.end() &&
         !is_exempt(Limit::kForgottenFact, run_.find_submission_loss(row_index_)))
       return run_.scenario.get_node(submitter).name + " accepted it, and no longer lists it";
@@ -43,12 +47,13 @@ class StatusChecker {
     if (needs_reason && status.reason.text.empty()) return "without a reason";
     if (status.state == kAbandoned && !observed_.abandon_request_time) return "although nobody abandoned it";
     if (status.state == kRecovered && !observed_.abandon_request_time &&
-        !is_exempt(Limit::kDestroyedCopies, row_.files.empty() ? nullptr : run_.find_file_loss(*row_.files.front())) &&
+        !is_exempt(Limit::kDestroyedCopies,
+                   row_.files.empty() ? nullptr : run_.find_file_loss(*row_.files.front())) &&
         !is_exempt(Limit::kSilence, run_.find_submission_loss(row_index_)) &&
         !is_exempt(Limit::kSilence, run_.find_ambiguous_disk_loss(row_index_)))
       return "although its node has not lost it";
-    if (status.state == kRefused && observed_.reply && observed_.reply->id == status.id && !row_.files.empty() &&
-        !is_exempt(Limit::kForgottenFact, find_outcome_loss()))
+    if (status.state == kRefused && observed_.reply && observed_.reply->id == status.id &&
+        !row_.files.empty() && !is_exempt(Limit::kForgottenFact, find_outcome_loss()))
       return "although it became visible";
     if (run_.is_orbital(node) && is_silently_late(status)) return "and not late, after its deadline";
     return std::nullopt;
@@ -57,7 +62,8 @@ class StatusChecker {
   std::optional<std::string> find_disagreement(const TransferStatus& status) {
     for (const auto& [node, other] : row_.final_statuses) {
       if (other->id != status.id || !is_final(status.state) || !is_final(other->state)) continue;
-      const bool is_equal = other->state == status.state && (status.state != TransferState::kVisible || other->sequence == status.sequence);
+      const bool is_equal = other->state == status.state &&
+                            (status.state != TransferState::kVisible || other->sequence == status.sequence);
       if (is_equal || is_exempt(Limit::kForgottenFact, find_outcome_loss())) continue;
       return fmt::format("with sequence={}, but {} reports it {} with sequence={}", status.sequence,
                          run_.scenario.get_node(node).name, to_string(other->state), other->sequence);
@@ -65,17 +71,20 @@ class StatusChecker {
     return std::nullopt;
   }
 
-  // The fault that made the decider of the row's outcome forget it. An orbital node decides its pulls, and the
-  // abandonment of a push that has not left it.
+  // The fault that made the decider of the row's outcome forget it. An orbital node decides its pulls, and
+  // the abandonment of a push that has not left it.
   const ObservedFault* find_outcome_loss() const {
     const Duration end_time = run_.observation.end_time;
     for (const ObservedFile* file : row_.files) {
       if (const ObservedFault* loss = run_.find_file_loss(*file)) return loss;
     }
-    const bool may_be_refused = transfer_.direction == Direction::kPull && transfer_.if_infeasible == InfeasiblePolicy::kRefuse;
-    const std::optional<Duration> earliest_time = may_be_refused ? transfer_.time : observed_.abandon_request_time;
+    const bool may_be_refused =
+        transfer_.direction == Direction::kPull && transfer_.if_infeasible == InfeasiblePolicy::kRefuse;
+    const std::optional<Duration> earliest_time =
+        may_be_refused ? transfer_.time : observed_.abandon_request_time;
     if (!earliest_time) return nullptr;
-    const ObservedFault* loss = run_.faults.find_disk_loss(transfer_.node, {*earliest_time, end_time}, end_time);
+    const ObservedFault* loss =
+        run_.faults.find_disk_loss(transfer_.node, {*earliest_time, end_time}, end_time);
     return loss ? loss : run_.faults.find_record_loss(kObjectStore, {*earliest_time, end_time}, end_time);
   }
 
@@ -84,10 +93,12 @@ class StatusChecker {
     if (!transfer_.deadline || row_.outcome.state != RowState::kPending) return false;
     Duration clock_offset{};
     for (const ScenarioEvent& event : run_.scenario.events) {
-      if (event.action == EventAction::kClockSkew && event.target == transfer_.node) clock_offset = event.clock_offset;
+      if (event.action == EventAction::kClockSkew && event.target == transfer_.node)
+        clock_offset = event.clock_offset;
     }
     return run_.observation.end_time + clock_offset > *transfer_.deadline + kDeadlineStatusDelay &&
-           status.deadline_status != DeadlineStatus::kLate && status.deadline_status != DeadlineStatus::kInfeasible;
+           status.deadline_status != DeadlineStatus::kLate &&
+           status.deadline_status != DeadlineStatus::kInfeasible;
   }
 
   const RunIndex& run_;
@@ -103,7 +114,8 @@ class StatusChecker {
 void check_statuses(const RunIndex& run, Findings& findings) {
   for (std::size_t index = 0; index < run.rows.size(); ++index) {
     if (auto defect = StatusChecker(run, index, findings).find_defect())
-      findings.violations.push_back({Promise::kNoSilentDrop, run.observation.end_time, index, std::move(*defect)});
+      findings.violations.push_back(
+          {Promise::kNoSilentDrop, run.observation.end_time, index, std::move(*defect)});
   }
 }
 

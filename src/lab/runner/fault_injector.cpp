@@ -76,7 +76,10 @@ void FaultInjector::schedule_fault(const ScenarioEvent& event, FaultType type,
   const auto fault_index = std::make_shared<std::size_t>();
   steps_.emplace(event.time, [=, this] {
     *fault_index = faults_.size();
-    faults_.push_back({.type = type, .node = node_.id, .start = environment_.clock.get_time(), .snapshot_time = event.snapshot_time});
+    faults_.push_back({.type = type,
+                       .node = node_.id,
+                       .start = environment_.clock.get_time(),
+                       .snapshot_time = event.snapshot_time});
     begin_fault();
   });
   if (!event.duration) return;
@@ -157,7 +160,10 @@ void FaultInjector::corrupt_payload() {
   } else {
     const StoredExtent& extent = extents[random_.draw_integer() % extents.size()];
     flip_byte(file_system, extent.path, extent.file_offset + random_.draw_integer() % extent.range.size());
-    faults_.push_back({.type = FaultType::kCorruption, .node = node_.id, .start = start, .transfer_id = extent.descriptor.id});
+    faults_.push_back({.type = FaultType::kCorruption,
+                       .node = node_.id,
+                       .start = start,
+                       .transfer_id = extent.descriptor.id});
   }
   end_pause();
   faults_.push_back({FaultType::kPause, node_.id, start, environment_.clock.get_time()});

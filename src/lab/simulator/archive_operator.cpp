@@ -28,7 +28,8 @@ void ArchiveOperator::check_gateways() {
   const SimulatedNode* gateway = find_stopped_gateway();
   if (gateway == nullptr) return report_time_.reset();
   if (!report_time_) report_time_ = context_.get_time();
-  if (!context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss}) && context_.violations.empty()) {
+  if (!context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss}) &&
+      context_.violations.empty()) {
     context_.add_violation(
         Promise::kLiveness, std::nullopt,
         gateway->get_config().name + " reports a rollback of a store that has lost nothing");

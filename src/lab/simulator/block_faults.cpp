@@ -38,7 +38,9 @@ std::set<TransferId> BlockFaults::take_damaged_transfers(const SimulatedNode& no
   std::set<TransferId> ids;
   if (paths.empty()) return ids;
   for (const StoredExtent& extent : list_stored_extents(node.get_disk(), node.get_config().data_directory)) {
-    if (std::erase_if(paths, [&](const Path& path) { return Path(path).replace_extension(extent.path.extension()) == extent.path; }) > 0)
+    if (std::erase_if(paths, [&](const Path& path) {
+          return Path(path).replace_extension(extent.path.extension()) == extent.path;
+        }) > 0)
       ids.insert(extent.descriptor.id);
   }
   return ids;

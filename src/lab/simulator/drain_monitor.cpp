@@ -40,13 +40,17 @@ void DrainMonitor::free_full_inboxes() {
     if (!storage_bytes || !node.is_running()) continue;
     std::uint64_t pull_bytes = 0;
     node.get_engine().get_catalog().visit_pending_statuses([&](const TransferStatus& status) {
-      if (status.direction == Direction::kPull && status.content) pull_bytes = std::max(pull_bytes, status.content->size_bytes);
+      if (status.direction == Direction::kPull && status.content)
+        pull_bytes = std::max(pull_bytes, status.content->size_bytes);
     });
     // A deleted inbox file takes space as long as a pending delta needs it.
-    node.get_disk().visit_files(node.get_config().data_directory / "bases/inbox", [&](const Path& path, const SparseBytes& bytes) {
-      if (node.get_disk().get_status(path)->link_count == 1) pull_bytes += bytes.get_size();
-    });
-    if (node.count_inbox_bytes() + pull_bytes > *storage_bytes / 2) publications_.delete_files(id, Direction::kPull);
+    node.get_disk().visit_files(node.get_config().data_directory / "bases/inbox",
+                                [&](const Path& path, const SparseBytes& bytes) {
+                                  if (node.get_disk().get_status(path)->link_count == 1)
+                                    pull_bytes += bytes.get_size();
+                                });
+    if (node.count_inbox_bytes() + pull_bytes > *storage_bytes / 2)
+      publications_.delete_files(id, Direction::kPull);
   }
 }
 
@@ -55,7 +59,8 @@ void DrainMonitor::decommission_destroyed_nodes() {
     return entry.second.is_running() && entry.second.get_config().role == Role::kArchive;
   });
   for (const ObservedFault& fault : std::vector(context_.observation.faults)) {  // A decommission adds one.
-    if (fault.destroys_machine() && gateway != nodes_.end() && context_.get_time() >= fault.start + kDecommissionDelay &&
+    if (fault.destroys_machine() && gateway != nodes_.end() &&
+        context_.get_time() >= fault.start + kDecommissionDelay &&
         decommissioned_nodes_.insert(fault.node).second) {
       client_.decommission_node(gateway->first, fault.node);
     }
@@ -101,17 +106,21 @@ std::optional<std::string> DrainMonitor::find_pending_transfer() const {
   return description;
 }
 
-// check_custody() checks that faults have hit every copy. This checks on the disks that none has survived them.
+// check_custody() checks that faults have hit every copy. This checks on the disks that none has survived
+// them.
 void DrainMonitor::audit_failure(const TransferStatus& status) {
-  const bool is_lost_push = status.direction == Direction::kPush && (!status.content || status.reason.code == ReasonCode::kBaseLost);
+  const bool is_lost_push = status.direction == Direction::kPush &&
+                            (!status.content || status.reason.code == ReasonCode::kBaseLost);
   if (is_lost_push) return;
-  IntervalSet missing = status.direction == Direction::kPush ? Range{0, status.content->payload_bytes} : Range();
+  IntervalSet missing =
+      status.direction == Direction::kPush ? Range{0, status.content->payload_bytes} : Range();
   for (const auto& [id, node] : nodes_) {
     if (node.is_running()) missing -= find_recoverable_ranges(node, status.id, missing);
   }
   if (!missing.empty()) return;
-  context_.add_violation(Promise::kLiveness, context_.find_row_index(status.id),
-                         fmt::format("stays failed ({}) although the fleet has every byte", status.reason.text));
+  context_.add_violation(
+      Promise::kLiveness, context_.find_row_index(status.id),
+      fmt::format("stays failed ({}) although the fleet has every byte", status.reason.text));
 }
 
 // Only a lost disk can leave a push without the manifest of a predecessor.
@@ -119,7 +128,9 @@ void DrainMonitor::audit_gap(const TransferStatus& successor) {
   const std::optional<std::size_t> row_index = context_.find_row_index(successor.id);
   const FaultIndex faults = context_.index_faults();
   if (faults.find_fault(successor.orbital_node, {FaultType::kDiskLoss})) return;
-  context_.add_violation(Promise::kLiveness, row_index, fmt::format("stays queued ({}) although its node has lost no disk", successor.reason.text));
+  context_.add_violation(
+      Promise::kLiveness, row_index,
+      fmt::format("stays queued ({}) although its node has lost no disk", successor.reason.text));
 }
 
 }  // namespace obt

@@ -9,7 +9,8 @@ namespace obt {
 
 class DrainMonitor {
  public:
-  DrainMonitor(SimulationContext& context, SimulatedNodes& nodes, SimulatedClient& client, PublicationMonitor& publications)
+  DrainMonitor(SimulationContext& context, SimulatedNodes& nodes, SimulatedClient& client,
+               PublicationMonitor& publications)
       : context_(context), nodes_(nodes), client_(client), publications_(publications) {}
 
   void run_due_actions();

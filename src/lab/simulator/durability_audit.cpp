@@ -18,7 +18,8 @@ bool is_segment_intact(PayloadReader& reader, Range segment) {
   }
 }
 
-// A store on a copy of the node's synced bytes: its data directory, and what a gateway keeps in the object store.
+// A store on a copy of the node's synced bytes: its data directory, and what a gateway keeps in the object
+// store.
 struct DurableCopy {
   explicit DurableCopy(const SimulatedNode& node) {
     const NodeConfig& config = node.get_config();
@@ -27,7 +28,8 @@ struct DurableCopy {
     store = open_custody_store({.directory = "/data", .use_ingest_threads = false}, disk, loop);
     if (config.role != Role::kArchive) return;
     disk.restore_snapshot(node.get_store_disk().take_durable_snapshot("/archive/spill"), "/spill");
-    store = open_gateway_store(std::move(store), create_directory_store({"/", config.name}, disk, random), config, loop, problems);
+    store = open_gateway_store(std::move(store), create_directory_store({"/", config.name}, disk, random),
+                               config, loop, problems);
   }
 
   SimulatedFileSystem disk;
@@ -68,8 +70,7 @@ IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId&
 
 void audit_durable_ranges(SimulationContext& context, const SimulatedNode& node, const TransferId& id,
                           const IntervalSet& ranges) {
-  if (ranges.empty() || context.audited_bytes > kMaximumAuditedBytes)
-    return;
+  if (ranges.empty() || context.audited_bytes > kMaximumAuditedBytes) return;
   context.audited_bytes += node.get_disk().get_used_bytes();
   const IntervalSet lost = ranges - find_recoverable_ranges(node, id, ranges);
   const NodeConfig& config = node.get_config();

@@ -8,7 +8,8 @@ namespace obt {
 
 class FileDeleter {
  public:
-  FileDeleter(SimulationContext& context, const SimulatedNodes& nodes, SimulatedClient& client, PublicationMonitor& publications);
+  FileDeleter(SimulationContext& context, const SimulatedNodes& nodes, SimulatedClient& client,
+              PublicationMonitor& publications);
 
   // A file that exists although its deletion was acknowledged.
   std::optional<std::string> find_undeleted_file() const;

@@ -14,25 +14,28 @@ struct RowFile {
   auto operator<=>(const RowFile&) const = default;
 };
 
-void add_file_copies(const SimulationContext& context, SimulatedFileSystem& disk, const Path& root, NodeId node,
-                     std::set<RowFile>& copies) {
+void add_file_copies(const SimulationContext& context, SimulatedFileSystem& disk, const Path& root,
+                     NodeId node, std::set<RowFile>& copies) {
   for (const char* directory : {"objects", "recovered", "inbox"}) {
     disk.visit_files(root / directory, [&](const Path& path, const SparseBytes&) {
       for (const Path& name : path) {
-        if (const auto row_index = parse_transfer_name(name.native())) copies.insert({node, *row_index, path});
+        if (const auto row_index = parse_transfer_name(name.native()))
+          copies.insert({node, *row_index, path});
       }
     });
   }
   disk.visit_files(root / "bases", [&](const Path& path, const SparseBytes&) {
     const std::vector<ObservedTransfer>& transfers = context.observation.transfers;
     const auto row = std::ranges::find(transfers, hash_path(disk, path), &ObservedTransfer::source_sha256);
-    if (row != transfers.end()) copies.insert({node, static_cast<std::size_t>(row - transfers.begin()), path});
+    if (row != transfers.end())
+      copies.insert({node, static_cast<std::size_t>(row - transfers.begin()), path});
   });
 }
 
 std::set<RowFile> list_file_copies(const SimulationContext& context, const SimulatedNodes& nodes) {
   std::set<RowFile> copies;
-  add_file_copies(context, nodes.begin()->second.get_store_disk(), context.cluster.archive.store, kObjectStore, copies);
+  add_file_copies(context, nodes.begin()->second.get_store_disk(), context.cluster.archive.store,
+                  kObjectStore, copies);
   for (const NodeId id : context.cluster.list_nodes(Role::kOrbital))
     add_file_copies(context, nodes.at(id).get_disk(), nodes.at(id).get_config().data_directory, id, copies);
   return copies;
@@ -40,15 +43,19 @@ std::set<RowFile> list_file_copies(const SimulationContext& context, const Simul
 
 }  // namespace
 
-void record_file_losses(SimulationContext& context, const SimulatedNodes& nodes, const std::function<void()>& apply_fault) {
+void record_file_losses(SimulationContext& context, const SimulatedNodes& nodes,
+                        const std::function<void()>& apply_fault) {
   const std::set<RowFile> previous_copies = list_file_copies(context, nodes);
   apply_fault();
   const std::set<RowFile> copies = list_file_copies(context, nodes);
   const Duration now = context.get_time();
   for (const RowFile& copy : previous_copies) {
     if (copies.contains(copy)) continue;
-    context.observation.faults.push_back(
-        {.type = FaultType::kFileLoss, .node = copy.node, .start = now, .end = now, .row_index = copy.row_index});
+    context.observation.faults.push_back({.type = FaultType::kFileLoss,
+                                          .node = copy.node,
+                                          .start = now,
+                                          .end = now,
+                                          .row_index = copy.row_index});
   }
 }
 

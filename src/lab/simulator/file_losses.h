@@ -5,8 +5,9 @@
 
 namespace obt {
 
-// Calls apply_fault, and records a kFileLoss for each visible file, base and inbox file that it has deleted or
-// damaged.
-void record_file_losses(SimulationContext& context, const SimulatedNodes& nodes, const std::function<void()>& apply_fault);
+// Calls apply_fault, and records a kFileLoss for each visible file, base and inbox file that it has deleted
+// or damaged.
+void record_file_losses(SimulationContext& context, const SimulatedNodes& nodes,
+                        const std::function<void()>& apply_fault);
 
 }  // namespace obt

@@ -28,7 +28,8 @@ constexpr auto kRemovableFieldNames = std::to_array<std::string_view>({"mtu",
                                                                        "priority",
                                                                        "content",
                                                                        "ordered_by",
-                                                                       "waits_for_activity", "first_pass_delay"});
+                                                                       "waits_for_activity",
+                                                                       "first_pass_delay"});
 
 bool is_removable(const HistoryRecord& record) {
   return record.type != "settings" && record.type != "drain_passes";

@@ -13,7 +13,9 @@ std::vector<std::string> list_names(SimulatedFileSystem& disk, const Path& direc
 
 std::optional<std::string> find_remaining_file(const SimulatedFileSystem& disk, const Path& directory) {
   std::optional<std::string> description;
-  disk.visit_files(directory, [&](const Path& path, const SparseBytes&) { description = fmt::format("{} of {} was never deleted", path.string(), directory.filename().string()); });
+  disk.visit_files(directory, [&](const Path& path, const SparseBytes&) {
+    description = fmt::format("{} of {} was never deleted", path.string(), directory.filename().string());
+  });
   return description;
 }
 
@@ -24,7 +26,8 @@ std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes) {
     if (!node.is_running()) continue;
     const NodeConfig& config = node.get_config();
     const std::uint64_t used_bytes = node.get_engine().get_snapshot().nodes.front().used_bytes;
-    if (used_bytes > node.count_inbox_bytes() || !list_stored_extents(node.get_disk(), config.data_directory).empty())
+    if (used_bytes > node.count_inbox_bytes() ||
+        !list_stored_extents(node.get_disk(), config.data_directory).empty())
       return fmt::format("{} still reports used_bytes={}", config.name, used_bytes);
     if (auto file = find_remaining_file(node.get_disk(), config.data_directory / "payload")) return file;
   }
@@ -43,7 +46,8 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
     const NodeConfig& config = node.get_config();
     if (auto file = find_remaining_file(node.get_disk(), config.data_directory / kStagingKey)) return file;
     for (const std::string& name : list_names(store_disk, root / kStagingKey)) {
-      if (name.starts_with(config.name + "+")) return fmt::format("the staged object {} was never discarded", name);
+      if (name.starts_with(config.name + "+"))
+        return fmt::format("the staged object {} was never discarded", name);
     }
   }
   // A base or a spilled range may be all that remains of a file that a restore has removed.
@@ -54,11 +58,14 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
   if (std::ranges::any_of(context.observation.files, is_missing)) return std::nullopt;
   for (const NodeId node : context.cluster.list_nodes(Role::kOrbital)) {
     // A machine that stays silent may return with a delta that its orbital node has forgotten.
-    if (faults.find_fault(node, {FaultType::kDiskLoss}) && faults.find_fault(&ObservedFault::destroys_machine)) continue;
+    if (faults.find_fault(node, {FaultType::kDiskLoss}) &&
+        faults.find_fault(&ObservedFault::destroys_machine))
+      continue;
     const Path directory = root / "bases" / context.cluster.get_node(node).name;
     for (const std::string& stream : list_names(store_disk, directory)) {
       const std::size_t count = list_names(store_disk, directory / stream).size();
-      if (count > kMaximumBasesPerStream) return fmt::format("the store keeps {} bases in {}", count, (directory / stream).string());
+      if (count > kMaximumBasesPerStream)
+        return fmt::format("the store keeps {} bases in {}", count, (directory / stream).string());
     }
   }
   return find_remaining_file(store_disk, root / "spill");

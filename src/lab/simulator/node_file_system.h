@@ -23,7 +23,9 @@ class NodeFileSystem final : public FileSystem {
 
   SimulatedFileSystem& select_disk(const Path& path) const;
   void set_store_reachable(bool is_reachable) { is_store_reachable_ = is_reachable; }
-  void set_change_interceptor(std::function<void(const StoreChange&)> interceptor) { run_store_change_ = std::move(interceptor); }
+  void set_change_interceptor(std::function<void(const StoreChange&)> interceptor) {
+    run_store_change_ = std::move(interceptor);
+  }
   // The rest of a job whose process has been killed must have no effect.
   void fail_until_restart() { is_process_killed_ = true; }
   bool is_process_killed() const { return is_process_killed_; }

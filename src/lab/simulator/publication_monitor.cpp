@@ -38,7 +38,8 @@ void PublicationMonitor::handle_created_path(const SimulatedNode& node, const Pa
     for (const Path& object : list_objects(node.get_store_disk(), path)) record_recovered_file(node, object);
   }
   if (!is_below(path, root)) return;
-  for (const Path& object : list_objects(node.get_file_system().select_disk(path), path)) record_file(node, root, object);
+  for (const Path& object : list_objects(node.get_file_system().select_disk(path), path))
+    record_file(node, root, object);
 }
 
 void PublicationMonitor::audit_release(const SimulatedNode& node, const TransferId& id) {
@@ -83,7 +84,9 @@ void PublicationMonitor::delete_files_if(const std::function<bool(const Observed
 
 void PublicationMonitor::expect_deletion(const std::string& path) {
   deleted_paths_.insert(path);
-  std::erase_if(present_files_, [&](const PresentFile& present) { return context_.observation.files[present.file_index].path == path; });
+  std::erase_if(present_files_, [&](const PresentFile& present) {
+    return context_.observation.files[present.file_index].path == path;
+  });
 }
 
 void PublicationMonitor::verify_files() {

@@ -21,7 +21,8 @@ class CaseGenerator {
  public:
   // Each set of fault kinds gets other fleets and workloads from the same seeds.
   CaseGenerator(std::uint64_t seed, const std::vector<std::string>& fault_kinds)
-      : random_(compute_split_mix(seed, compute_crc32c(as_bytes(fmt::format("{}", fmt::join(fault_kinds, ",")))))) {
+      : random_(compute_split_mix(seed,
+                                  compute_crc32c(as_bytes(fmt::format("{}", fmt::join(fault_kinds, ",")))))) {
     scenario_.name = fmt::format("seed-{}", seed);
     scenario_.seed = seed;
   }
@@ -34,13 +35,15 @@ class CaseGenerator {
     result_.is_store_on_gateway_disk = gateways_.size() == 1 && random_.draw_bool(0.7);
     for (const NodeId node : orbital_nodes_) add_drifting_passes(node);
     for (std::uint64_t count = random_.draw_integer(1, 14); count > 0; --count) add_transfer();
-    const bool needs_checkpoints = scenario_.seed >= kFirstCheckpointSeed || std::ranges::count(fault_kinds, "base_loss") > 0;
+    const bool needs_checkpoints =
+        scenario_.seed >= kFirstCheckpointSeed || std::ranges::count(fault_kinds, "base_loss") > 0;
     if (needs_checkpoints || random_.draw_bool(kCheckpointProbability)) add_checkpoint_series();
     if (random_.draw_bool(kLongQueueProbability)) add_long_queue();
     if (random_.draw_bool(kOverlapProbability)) overlap_submissions();
     std::ranges::stable_sort(scenario_.transfers, {}, &ScenarioTransfer::time);
     for (std::size_t index = 0; index < scenario_.transfers.size(); ++index) {
-      if (scenario_.transfers[index].content != ContentKind::kCheckpoint && random_.draw_bool(kDirectoryProbability))
+      if (scenario_.transfers[index].content != ContentKind::kCheckpoint &&
+          random_.draw_bool(kDirectoryProbability))
         result_.directory_rows.push_back({index});
     }
     if (random_.draw_bool(kLargeCaseProbability)) {
@@ -49,7 +52,8 @@ class CaseGenerator {
     } else if (random_.draw_bool(kFastLinkProbability)) {
       scale_rates(draw_choice<std::uint64_t>({100, 400}));
     }
-    fault_kinds.empty() ? add_random_faults(result_, random_) : add_directed_faults(result_, fault_kinds, random_);
+    fault_kinds.empty() ? add_random_faults(result_, random_)
+                        : add_directed_faults(result_, fault_kinds, random_);
     if (random_.draw_bool(kDatagramGroundProbability)) scenario_.ground_protocol = *scenario_.protocol;
     return std::move(result_);
   }

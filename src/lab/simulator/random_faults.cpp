@@ -13,34 +13,41 @@ using enum EventAction;
 
 class FaultGenerator {
  public:
-  FaultGenerator(SimulationCase& simulation_case, SeededRandom& random) : result_(simulation_case), random_(random) {}
+  FaultGenerator(SimulationCase& simulation_case, SeededRandom& random)
+      : result_(simulation_case), random_(random) {}
 
   void set_time(Duration time) { time_ = std::clamp(time, 0ns, scenario_.duration); }
 
-  void add_outage(EventAction action) { add_event(action, action == kPartition ? draw_ground_node() : draw_any_node()); }
+  void add_outage(EventAction action) {
+    add_event(action, action == kPartition ? draw_ground_node() : draw_any_node());
+  }
 
   // At most one station and one gateway, and not the last of its role or one to which a user submits.
   void destroy_machine() {
     const NodeId node = draw_ground_node();
     const Role role = scenario_.get_node(node).role;
-    if (list_nodes(scenario_, role).size() > 1 && std::ranges::count(scenario_.transfers, node, &ScenarioTransfer::ordered_by) == 0 &&
+    if (list_nodes(scenario_, role).size() > 1 &&
+        std::ranges::count(scenario_.transfers, node, &ScenarioTransfer::ordered_by) == 0 &&
         destroyed_roles_.insert(role).second)
       add_event(kKill, node).duration.reset();
   }
 
   void add_archive_outage() {
     const auto action = random_.draw_element<EventAction>({kKill, kPartition});
-    for (const NodeId gateway : list_nodes(scenario_, Role::kArchive)) add_event(action, gateway).duration = random_.draw_duration(5s, 40s);
+    for (const NodeId gateway : list_nodes(scenario_, Role::kArchive))
+      add_event(action, gateway).duration = random_.draw_duration(5s, 40s);
   }
 
   void add_clock_step() {
     const auto maximum_offset = random_.draw_element<Duration>({3s, 300s});
-    add_event(kClockSkew, draw_any_node()).clock_offset = random_.draw_duration(-maximum_offset, maximum_offset);
+    add_event(kClockSkew, draw_any_node()).clock_offset =
+        random_.draw_duration(-maximum_offset, maximum_offset);
   }
 
   void add_disk_loss(Role role) {
- const NodeId node = draw_node(role);
- add_event(random_.draw_element<EventAction>({kWipe, kRollback}), node); }
+    const NodeId node = draw_node(role);
+    add_event(random_.draw_element<EventAction>({kWipe, kRollback}), node);
+  }
 
   // Perhaps with a restart and a wrong clock, and while a ground node is partitioned.
   void add_orbital_disk_loss() {
@@ -51,11 +58,13 @@ class FaultGenerator {
     const bool restarts = random_.draw_bool(0.4);
     if (restarts) scenario_.events.push_back({restart_time, kKill, node, 100ms});
     if (random_.draw_bool(0.3))
-      scenario_.events.push_back({time_ / 2, kPartition, draw_ground_node(), random_.draw_element<Duration>({1s, 20s, 100s})});
+      scenario_.events.push_back(
+          {time_ / 2, kPartition, draw_ground_node(), random_.draw_element<Duration>({1s, 20s, 100s})});
     if (random_.draw_bool(0.7)) return;
     if (restarts) scenario_.events.push_back({.time = restart_time, .action = kClockSkew, .target = node});
-    const Duration offset = restarts ? random_.draw_element<Duration>({-kSimulationEpoch.time_since_epoch(), -1h, 365 * 24h})
-                                     : random_.draw_duration(-30s, 0s);
+    const Duration offset =
+        restarts ? random_.draw_element<Duration>({-kSimulationEpoch.time_since_epoch(), -1h, 365 * 24h})
+                 : random_.draw_duration(-30s, 0s);
     add_event(kClockSkew, node).clock_offset = offset;
   }
 
@@ -78,18 +87,20 @@ class FaultGenerator {
     const auto restart_probability = random_.draw_element<double>({0, 0.7});
     for (const NodeId gateway : list_nodes(scenario_, Role::kArchive)) {
       if (!random_.draw_bool(restart_probability)) continue;
-      scenario_.events.push_back({time_, random_.draw_element<EventAction>({kKill, kWipe, kRollback}), gateway,
-                                  random_.draw_duration(10ms, 3s), fault.snapshot_time});
+      scenario_.events.push_back({time_, random_.draw_element<EventAction>({kKill, kWipe, kRollback}),
+                                  gateway, random_.draw_duration(10ms, 3s), fault.snapshot_time});
     }
   }
 
   void add_base_fault() {
     using enum BaseFaultType;
-    const auto checkpoint = std::ranges::find(scenario_.transfers, ContentKind::kCheckpoint, &ScenarioTransfer::content);
+    const auto checkpoint =
+        std::ranges::find(scenario_.transfers, ContentKind::kCheckpoint, &ScenarioTransfer::content);
     if (checkpoint == scenario_.transfers.end()) return;
     if (random_.draw_bool(0.7)) result_.base_faults.push_back({kPrunedFiles, checkpoint->node, time_});
     result_.base_faults.push_back(
-        {random_.draw_element<BaseFaultType>({kLostPins, kCorruptPin, kCorruptCopy, kDeletedInboxFiles}), checkpoint->node, time_});
+        {random_.draw_element<BaseFaultType>({kLostPins, kCorruptPin, kCorruptCopy, kDeletedInboxFiles}),
+         checkpoint->node, time_});
   }
 
   void add_abandonment() {
@@ -104,13 +115,15 @@ class FaultGenerator {
 
   void add_priority_change() {
     const std::size_t row_index = draw_recent_row();
-    result_.priority_changes.push_back({draw_command_node(row_index), time_, row_index, random_.draw_element<std::int32_t>({-3, 9})});
+    result_.priority_changes.push_back(
+        {draw_command_node(row_index), time_, row_index, random_.draw_element<std::int32_t>({-3, 9})});
   }
 
   void add_file_deletion(bool prunes) {
     const std::size_t row_index = random_.draw_integer(0, draw_recent_row());
     const ScenarioTransfer& row = scenario_.transfers[row_index];
-    result_.file_deletions.push_back({row.direction == Direction::kPush ? draw_node(Role::kArchive) : row.node, time_, row_index});
+    result_.file_deletions.push_back(
+        {row.direction == Direction::kPush ? draw_node(Role::kArchive) : row.node, time_, row_index});
     if (prunes) result_.file_deletions.back().kept_count = random_.draw_integer(0, 1);
   }
 
@@ -120,12 +133,17 @@ class FaultGenerator {
     add_event(kLoadPlan, draw_node(Role::kArchive)).plan_file = name;
   }
 
-  void add_station_drain() { result_.station_drain = {draw_node(Role::kStation), time_, time_ + draw_outage() + 1s}; }
+  void add_station_drain() {
+    result_.station_drain = {draw_node(Role::kStation), time_, time_ + draw_outage() + 1s};
+  }
 
-  void add_decommission() { result_.decommissions.push_back({draw_node(Role::kArchive), time_, draw_node(Role::kStation)}); }
+  void add_decommission() {
+    result_.decommissions.push_back({draw_node(Role::kArchive), time_, draw_node(Role::kStation)});
+  }
 
   void add_key_rotation() {
-    result_.key_rotation_times = {time_, draw_busy_time(scenario_, random_), draw_busy_time(scenario_, random_)};
+    result_.key_rotation_times = {time_, draw_busy_time(scenario_, random_),
+                                  draw_busy_time(scenario_, random_)};
     std::ranges::sort(result_.key_rotation_times);
   }
 
@@ -139,18 +157,22 @@ class FaultGenerator {
 
  private:
   ScenarioEvent& add_event(EventAction action, NodeId node) {
-    return scenario_.events.emplace_back(
-        ScenarioEvent{time_, action, node, draw_outage(), action == kRollback ? random_.draw_duration(0s, time_) : 0s});
+    return scenario_.events.emplace_back(ScenarioEvent{
+        time_, action, node, draw_outage(), action == kRollback ? random_.draw_duration(0s, time_) : 0s});
   }
 
-  Duration draw_outage() { return random_.draw_duration(1ms, random_.draw_element<Duration>({100ms, 100ms, 1s, 2s, 15s, 90s})); }
+  Duration draw_outage() {
+    return random_.draw_duration(1ms, random_.draw_element<Duration>({100ms, 100ms, 1s, 2s, 15s, 90s}));
+  }
 
   // Each case favours one node of each role, so that faults meet.
   NodeId draw_node(Role role) {
     const std::vector<NodeId> nodes = list_nodes(scenario_, role);
     return random_.draw_bool(0.4) ? nodes[favoured_index_ % nodes.size()] : random_.draw_element(nodes);
   }
-  NodeId draw_ground_node() { return draw_node(random_.draw_element<Role>({Role::kStation, Role::kArchive})); }
+  NodeId draw_ground_node() {
+    return draw_node(random_.draw_element<Role>({Role::kStation, Role::kArchive}));
+  }
   NodeId draw_any_node() { return random_.draw_bool(0.3) ? draw_node(Role::kOrbital) : draw_ground_node(); }
   NodeId draw_command_node(std::size_t row_index) {
     return random_.draw_bool(0.5) ? scenario_.transfers[row_index].node : draw_node(Role::kArchive);
@@ -244,7 +266,8 @@ void add_random_faults(SimulationCase& simulation_case, SeededRandom& random) {
   std::vector<const FaultKind*> kinds;
   for (const FaultKind& kind : kFaultKinds) kinds.insert(kinds.end(), kind.weight, &kind);
   // Each case favours a few kinds, so that rare repetitions of one kind occur.
-  const std::vector favoured_kinds{random.draw_element(kinds), random.draw_element(kinds), random.draw_element(kinds), random.draw_element(kinds)};
+  const std::vector favoured_kinds{random.draw_element(kinds), random.draw_element(kinds),
+                                   random.draw_element(kinds), random.draw_element(kinds)};
   FaultGenerator generator(simulation_case, random);
   for (int count = random.draw_element<int>({0, 2, 6, 10, 15, 20, 30, 40}); count > 0; --count) {
     generator.set_time(draw_busy_time(simulation_case.scenario, random));
@@ -253,7 +276,8 @@ void add_random_faults(SimulationCase& simulation_case, SeededRandom& random) {
   sort_events(simulation_case.scenario);
 }
 
-void add_directed_faults(SimulationCase& simulation_case, const std::vector<std::string>& kinds, SeededRandom& random) {
+void add_directed_faults(SimulationCase& simulation_case, const std::vector<std::string>& kinds,
+                         SeededRandom& random) {
   const Duration center_time = draw_busy_time(simulation_case.scenario, random);
   const auto spread = random.draw_element<Duration>({50ms, 1s, 5s});
   FaultGenerator generator(simulation_case, random);

@@ -10,6 +10,7 @@ Duration draw_busy_time(const Scenario& scenario, SeededRandom& random);  // Mos
 
 void add_random_faults(SimulationCase& simulation_case, SeededRandom& random);  // Of any kinds.
 // A few faults of each kind, close together in time and mostly on the same nodes.
-void add_directed_faults(SimulationCase& simulation_case, const std::vector<std::string>& kinds, SeededRandom& random);
+void add_directed_faults(SimulationCase& simulation_case, const std::vector<std::string>& kinds,
+                         SeededRandom& random);
 
 }  // namespace obt

@@ -20,7 +20,7 @@ struct SweepOptions {
   Range seeds;
   std::uint32_t job_count = 1;
   std::function<std::optional<std::string>(std::uint64_t seed)> find_failure;  // Runs in a worker process.
-  std::chrono::seconds timeout = 300s;  // For one seed.
+  std::chrono::seconds timeout = 300s;                                         // For one seed.
 };
 
 struct SweepResult {

@@ -12,7 +12,8 @@ std::uint64_t created_file_count = 0;
 
 SimulatedCatalogFile::SimulatedCatalogFile()
     : path_(fmt::format("file:/catalog-{}?vfs=memdb", ++created_file_count)),
-      connection_(std::make_shared<SQLite::Database>(path_.c_str(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_URI)) {}
+      connection_(std::make_shared<SQLite::Database>(
+          path_.c_str(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_URI)) {}
 
 SimulatedCatalogFile SimulatedCatalogFile::take_snapshot() const {
   SimulatedCatalogFile snapshot;

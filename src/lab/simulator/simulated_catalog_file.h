@@ -1,4 +1,5 @@
-// A node's catalog database. SQLite cannot use a simulated disk, so it is kept in memory, beyond each process.
+// A node's catalog database. SQLite cannot use a simulated disk, so it is kept in memory, beyond each
+// process.
 #pragma once
 
 #include <memory>

@@ -17,7 +17,9 @@ void SimulatedClient::prepare_sources(Archive& archive) {
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
     const RowContent content = open_row_content(context_.settings, index);
     if (context_.scenario.transfers[index].direction == Direction::kPull)
-      archive.put_shard({.object = format_transfer_name(index), .is_directory = content.is_directory, .source = content.source});
+      archive.put_shard({.object = format_transfer_name(index),
+                         .is_directory = content.is_directory,
+                         .source = content.source});
     context_.observation.transfers[index].source_sha256 = hash_source(content.source);
   }
 }
@@ -76,9 +78,12 @@ void SimulatedClient::change_priority(const PriorityChange& change) {
   const std::optional<TransferStatus>& reply = context_.observation.transfers[change.row_index].reply;
   if (!reply) return;
   send_command(change.node, fmt::format("sets the priority of {} to {}", reply->name, change.priority),
-               [this, &change, id = reply->id](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+               [this, &change, id = reply->id](Engine& engine, const Completion& completion,
+                                               const ErrorCallback& retry) {
                  if (!engine.get_catalog().find_status(id)) return completion();
-                 engine.set_priority(id, change.priority, create_acknowledgment_recorder(change.node, change.priority, completion), retry);
+                 engine.set_priority(id, change.priority,
+                                     create_acknowledgment_recorder(change.node, change.priority, completion),
+                                     retry);
                });
 }
 
@@ -91,29 +96,36 @@ void SimulatedClient::abandon_transfer(NodeId node, std::size_t row_index) {
 }
 
 void SimulatedClient::abandon_transfer(NodeId node, const TransferStatus& status) {
-  send_command(node, "abandons " + status.name, [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
-    engine.abandon_transfer(status.id, create_acknowledgment_recorder(node, std::nullopt, completion), retry);
-    // A gateway may know a transfer by its id alone.
-    if (const auto row_index = status.name.empty() ? context_.find_row_index(status.id) : parse_transfer_name(status.name))
-      record_abandon_request(*row_index);
-  });
+  send_command(node, "abandons " + status.name,
+               [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+                 engine.abandon_transfer(
+                     status.id, create_acknowledgment_recorder(node, std::nullopt, completion), retry);
+                 // A gateway may know a transfer by its id alone.
+                 if (const auto row_index = status.name.empty() ? context_.find_row_index(status.id)
+                                                                : parse_transfer_name(status.name))
+                   record_abandon_request(*row_index);
+               });
 }
 
 void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& status) {
-  send_command(node, "abandons the predecessors of " + status.name, [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
-    engine.abandon_predecessors(status.id, [completion](const TransferStatus&) { completion(); }, retry);
-    const std::size_t row_index = parse_transfer_name(status.name).value();
-    const Duration reply_time = context_.observation.transfers[row_index].reply_time;
-    for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
-      const ScenarioTransfer& row = context_.scenario.transfers[index];
-      // The row itself may have an earlier attempt, whose reply was lost. A later ground request may reach the
-      // archive first.
-      const bool may_precede = index <= row_index || row.ordered_by != kNoNode ||
-                               context_.observation.transfers[index].overlap_time.value_or(kUnlimitedDuration) <= reply_time;
-      if (may_precede && row.node == status.orbital_node && row.direction == status.direction && row.stream == status.stream)
-        record_abandon_request(index);
-    }
-  });
+  send_command(node, "abandons the predecessors of " + status.name,
+               [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
+                 engine.abandon_predecessors(
+                     status.id, [completion](const TransferStatus&) { completion(); }, retry);
+                 const std::size_t row_index = parse_transfer_name(status.name).value();
+                 const Duration reply_time = context_.observation.transfers[row_index].reply_time;
+                 for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
+                   const ScenarioTransfer& row = context_.scenario.transfers[index];
+                   // The row itself may have an earlier attempt, whose reply was lost. A later ground request
+                   // may reach the archive first.
+                   const bool may_precede = index <= row_index || row.ordered_by != kNoNode ||
+                                            context_.observation.transfers[index].overlap_time.value_or(
+                                                kUnlimitedDuration) <= reply_time;
+                   if (may_precede && row.node == status.orbital_node && row.direction == status.direction &&
+                       row.stream == status.stream)
+                     record_abandon_request(index);
+                 }
+               });
 }
 
 void SimulatedClient::record_abandon_request(std::size_t row_index) {
@@ -121,7 +133,9 @@ void SimulatedClient::record_abandon_request(std::size_t row_index) {
   request_time = request_time.value_or(context_.get_time());
 }
 
-Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority, const Completion& completion) {
+Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId node,
+                                                                       std::optional<std::int32_t> priority,
+                                                                       const Completion& completion) {
   return [=, this, request_time = context_.get_time()](const TransferStatus& reply) {
     spdlog::info("the command for {} is acknowledged: state={}", reply.name, to_string(reply.state));
     context_.observation.commands.push_back({request_time, context_.get_time(), node, priority, reply});
@@ -129,7 +143,8 @@ Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId no
   };
 }
 
-void SimulatedClient::send_command(NodeId node, const std::string& description, const TransferCommandCall& call) {
+void SimulatedClient::send_command(NodeId node, const std::string& description,
+                                   const TransferCommandCall& call) {
   send_request(node, [=, this](SimulatedNode& target, const Completion& completion) {
     spdlog::info("client {}", description);
     const ErrorCallback retry = [=, this](const Error& error) {
@@ -210,13 +225,10 @@ void SimulatedClient::submit_push(SimulatedNode& node, std::size_t row_index,
   const RowContent content = open_row_content(context_.settings, row_index);
   submission.is_directory = content.is_directory;
   submission.size_bytes = content.size_bytes;
-  node.get_engine().begin_push(submission,
-                               [=, this, &node](const Engine::PushStart& start) {
-                                 if (const auto* status = std::get_if<TransferStatus>(&start))
-                                   return callback(*status);
-                                 write_push(node, row_index, std::get<std::shared_ptr<PushWriter>>(start),
-                                            callback);
-                               });
+  node.get_engine().begin_push(submission, [=, this, &node](const Engine::PushStart& start) {
+    if (const auto* status = std::get_if<TransferStatus>(&start)) return callback(*status);
+    write_push(node, row_index, std::get<std::shared_ptr<PushWriter>>(start), callback);
+  });
 }
 
 void SimulatedClient::write_push(SimulatedNode& node, std::size_t row_index,

@@ -33,7 +33,8 @@ class SimulatedClient {
   void change_priority(const PriorityChange& change);
   void schedule_submission(std::size_t row_index);
   void record_abandon_request(std::size_t row_index);
-  Engine::StatusCallback create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority, const Completion& completion);
+  Engine::StatusCallback create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority,
+                                                        const Completion& completion);
   // Repeats `call` while its outcome is unknown. An Error that it throws is a rejection.
   void send_command(NodeId node, const std::string& description, const TransferCommandCall& call);
   void submit_pull(SimulatedNode& node, std::size_t row_index, const Engine::StatusCallback& callback);

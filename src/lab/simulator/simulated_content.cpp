@@ -18,7 +18,9 @@ Bytes pack_directory(const RowContent& content) {
     disk.open_file(path, OpenMode::kCreateExclusive, CacheMode::kBuffered)->write_at(0, bytes);
   }
   Bytes archive;
-  TarPacker(disk, "/root").write_archive([&](ByteView bytes) { archive.insert(archive.end(), bytes.begin(), bytes.end()); });
+  TarPacker(disk, "/root").write_archive([&](ByteView bytes) {
+    archive.insert(archive.end(), bytes.begin(), bytes.end());
+  });
   return archive;
 }
 
@@ -27,7 +29,8 @@ Bytes pack_directory(const RowContent& content) {
 RowContent open_row_content(const SimulationCase& simulation_case, std::size_t row_index) {
   RowContent content{false, simulation_case.scenario.transfers[row_index].size_bytes,
                      ContentGenerator(simulation_case.scenario, row_index).create_source()};
-  if (std::ranges::count(simulation_case.directory_rows, row_index, &DirectoryRow::row_index) == 0) return content;
+  if (std::ranges::count(simulation_case.directory_rows, row_index, &DirectoryRow::row_index) == 0)
+    return content;
   const Bytes archive = pack_directory(content);
   return {true, archive.size(), [archive, offset = std::size_t{0}](MutableByteView buffer) mutable {
             const std::size_t size = std::min(buffer.size(), archive.size() - offset);

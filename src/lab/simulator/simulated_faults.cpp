@@ -47,7 +47,8 @@ void SimulatedFaults::handle_activity(NodeId node) {
   const auto entry = waiting_faults_.find(node);
   if (entry == waiting_faults_.end() || context_.random.draw_bool(0.7)) return;
   const Duration delay = context_.random.draw_duration(0s, 10 * context_.settings.maximum_work_delay);
-  schedule_step(node, context_.get_time() + delay, [this, fault = entry->second] { apply_device_fault(*fault); });
+  schedule_step(node, context_.get_time() + delay,
+                [this, fault = entry->second] { apply_device_fault(*fault); });
   waiting_faults_.erase(entry);
 }
 
@@ -55,7 +56,8 @@ void SimulatedFaults::schedule_step(NodeId node, Duration time, std::function<vo
   ++scheduled_count_;
   context_.scheduler.schedule_at(time, [this, node, step = std::move(step)] {
     --scheduled_count_;
-    nodes_.at(node).is_blocked() ? schedule_step(node, context_.get_time() + kBlockedPollInterval, step) : step();
+    nodes_.at(node).is_blocked() ? schedule_step(node, context_.get_time() + kBlockedPollInterval, step)
+                                 : step();
   });
 }
 
@@ -96,7 +98,8 @@ void SimulatedFaults::apply_event(const ScenarioEvent& event) {
     case EventAction::kWipe:
     case EventAction::kRollback:
       crash_node(node, FaultType::kDiskLoss, event.duration);
-      if (event.action == EventAction::kRollback) context_.observation.faults.back().snapshot_time = event.snapshot_time;
+      if (event.action == EventAction::kRollback)
+        context_.observation.faults.back().snapshot_time = event.snapshot_time;
       return record_file_losses(context_, nodes_, [&] { node.restore_snapshot(snapshots_[&event]); });
     case EventAction::kCorrupt:
       return corrupt_payload(node);
@@ -159,8 +162,10 @@ void SimulatedFaults::apply_disk_fault(SimulatedNode& node, const DeviceFault& f
       disk.fail_operation(disk.get_operation_count() + context_.random.draw_integer(0, 30));
     }
   }
-  const bool is_store_fault = fault.type == DeviceFaultType::kStoreOutage || fault.type == DeviceFaultType::kSlowStore;
-  context_.record_fault(is_store_fault ? FaultType::kStoreError : FaultType::kDiskError, fault.node, effect_duration);
+  const bool is_store_fault =
+      fault.type == DeviceFaultType::kStoreOutage || fault.type == DeviceFaultType::kSlowStore;
+  context_.record_fault(is_store_fault ? FaultType::kStoreError : FaultType::kDiskError, fault.node,
+                        effect_duration);
 }
 
 void SimulatedFaults::crash_node(SimulatedNode& node, FaultType type, std::optional<Duration> duration) {

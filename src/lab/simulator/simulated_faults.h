@@ -41,9 +41,11 @@ class SimulatedFaults {
   SimulatedNetwork& network_;
   SimulatedClient& client_;
   BlockFaults block_faults_{context_.random};
-  StoreRequestFaults store_request_faults_{context_, [this](SimulatedNode& gateway, Duration outage) {
-    schedule_step(gateway.get_config().id, context_.get_time(), [this, &gateway, outage] { crash_node(gateway, FaultType::kCrash, outage); });
-  }};
+  StoreRequestFaults store_request_faults_{
+      context_, [this](SimulatedNode& gateway, Duration outage) {
+        schedule_step(gateway.get_config().id, context_.get_time(),
+                      [this, &gateway, outage] { crash_node(gateway, FaultType::kCrash, outage); });
+      }};
   std::map<const ScenarioEvent*, DiskSnapshot> snapshots_;
   std::multimap<NodeId, const DeviceFault*> waiting_faults_;
   std::map<FaultKey, int> active_counts_;

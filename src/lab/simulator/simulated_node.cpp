@@ -36,7 +36,8 @@ void SimulatedNode::start_process() {
   loop_->set_maximum_store_delay(maximum_store_delay_);
   file_system_.handle_restart();
   cluster_ = context_.cluster;
-  if (const std::optional<StationAddition>& addition = context_.settings.station_addition; addition && !knows_added_station_)
+  if (const std::optional<StationAddition>& addition = context_.settings.station_addition;
+      addition && !knows_added_station_)
     std::erase_if(cluster_.nodes, [&](const NodeConfig& node) { return node.id == addition->station; });
   link_threads_.emplace(LinkDevices{cluster_, *loop_, *this, this}, config_.id, *loop_);
   try {
@@ -52,7 +53,8 @@ void SimulatedNode::start_process() {
                              .file_system = file_system_,
                              .archive = archive_.get(),
                              .trace = this,
-                             .use_ingest_threads = false, .catalog = {.database_path = catalog_file_.get_path()}});
+                             .use_ingest_threads = false,
+                             .catalog = {.database_path = catalog_file_.get_path()}});
   } catch (const Error&) {
     stop_process();
     throw;
@@ -104,7 +106,8 @@ std::uint64_t SimulatedNode::count_inbox_bytes() const {
   std::set<Path> pulls;  // STREAM/SEQUENCE/NAME
   disk_->visit_files(inbox, [&](const Path& path, const SparseBytes&) {
     const Path key = path.lexically_relative(inbox);
-    pulls.insert(std::accumulate(key.begin(), std::ranges::next(key.begin(), 3, key.end()), inbox, std::divides()));
+    pulls.insert(
+        std::accumulate(key.begin(), std::ranges::next(key.begin(), 3, key.end()), inbox, std::divides()));
   });
   std::uint64_t size_bytes = 0;
   for (const Path& path : pulls) {

@@ -35,7 +35,8 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   void start_process();  // Throws Error if the engine cannot open its disk.
   void stop_process();   // Like SIGKILL.
   void receive_datagram(NodeId sender, Bytes datagram);
-  // Call it inside a worker job of this node. It pauses the process, and runs the rest of the fleet meanwhile.
+  // Call it inside a worker job of this node. It pauses the process, and runs the rest of the fleet
+  // meanwhile.
   void block_in_job(Duration duration);
   bool is_blocked() const { return is_blocked_; }  // Nothing may stop or resume the process then.
   DiskSnapshot take_snapshot() const;
@@ -58,7 +59,9 @@ class SimulatedNode final : private DatagramSocket, private StreamNetwork, priva
   NodeFileSystem& get_file_system() { return file_system_; }
   std::uint64_t count_inbox_bytes() const;
   bool is_running() const { return engine_ != nullptr; }
-  bool is_responsive() const { return is_running() && !loop_->is_paused() && !file_system_.is_process_killed(); }
+  bool is_responsive() const {
+    return is_running() && !loop_->is_paused() && !file_system_.is_process_killed();
+  }
   std::uint64_t get_start_count() const { return start_count_; }
   // These require is_running().
   Engine& get_engine() const { return *engine_; }

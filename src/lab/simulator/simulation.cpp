@@ -9,21 +9,22 @@
 #include "lab/simulator/drain_monitor.h"
 #include "lab/simulator/durability_audit.h"
 #include "lab/simulator/event_log.h"
-#include "lab/simulator/publication_monitor.h"
-#include "lab/simulator/simulated_faults.h"
-#include "lab/simulator/store_faults.h"
 #include "lab/simulator/file_deleter.h"
 #include "lab/simulator/file_losses.h"
 #include "lab/simulator/leak_audit.h"
+#include "lab/simulator/publication_monitor.h"
+#include "lab/simulator/simulated_faults.h"
 #include "lab/simulator/status_monitor.h"
+#include "lab/simulator/store_faults.h"
 
 namespace obt {
 namespace {
 
 // With a pass every 20 s. The longest wait of the design is 120 s, before a repair.
 constexpr Duration kMaximumStallTime = 180s;
-constexpr std::array kTraceEventNames{"sent",         "sent_blind", "sent_repair", "stored",    "signalled",
-                                      "acknowledged", "revoked",    "evicted",     "discarded", "released", "manifest_stored"};
+constexpr std::array kTraceEventNames{"sent",      "sent_blind",   "sent_repair",    "stored",
+                                      "signalled", "acknowledged", "revoked",        "evicted",
+                                      "discarded", "released",     "manifest_stored"};
 static_assert(kTraceEventNames.size() == static_cast<std::size_t>(TraceEventType::kMaximum) + 1);
 
 class Simulation final : private NodeObserver {
@@ -41,7 +42,9 @@ class Simulation final : private NodeObserver {
     faults_.schedule_faults();
     for (const BaseFault& fault : context_.settings.base_faults) {
       context_.scheduler.schedule_at(fault.time, [this, &fault] {
-        record_file_losses(context_, nodes_, [&] { apply_base_fault(context_, nodes_.at(fault.orbital_node), publications_, fault.type); });
+        record_file_losses(context_, nodes_, [&] {
+          apply_base_fault(context_, nodes_.at(fault.orbital_node), publications_, fault.type);
+        });
       });
     }
     client_.schedule_submissions();
@@ -74,8 +77,11 @@ class Simulation final : private NodeObserver {
   void drain_fleet() {
     const SimulationCase& settings = context_.settings;
     const Duration end_time = context_.scenario.duration + context_.scenario.drain;
-    const Duration first_pass_time = settings.drain_passes ? context_.get_time() + settings.drain_passes->delay : end_time;
-    const auto get_stall_time = [&] { return context_.get_time() - std::max(first_pass_time, context_.progress_time); };
+    const Duration first_pass_time =
+        settings.drain_passes ? context_.get_time() + settings.drain_passes->delay : end_time;
+    const auto get_stall_time = [&] {
+      return context_.get_time() - std::max(first_pass_time, context_.progress_time);
+    };
     while (context_.violations.empty()) {
       const std::optional<std::string> work = find_remaining_work();
       if (!work && !statuses_.has_unsettled_problem()) return;
@@ -106,7 +112,8 @@ class Simulation final : private NodeObserver {
     }
     if (auto loss = store_faults_.find_unreported_loss()) return loss;
     if (!context_.settings.must_drain) return std::nullopt;
-    if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults) return payload;
+    if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults)
+      return payload;
     if (auto object = find_leaked_object(context_, nodes_)) return object;
     if (auto file = file_deleter_.find_undeleted_file()) return file;
     return statuses_.find_missing_event();
@@ -117,7 +124,8 @@ class Simulation final : private NodeObserver {
     if (options_.event_log) log_trace_event(event);
     context_.observation.trace.push_back({context_.get_time(), id, event});
     if (event.type != TraceEventType::kManifestStored) faults_.handle_activity(id);
-    if (event.type == TraceEventType::kStored || event.type == TraceEventType::kReleased) context_.record_progress();
+    if (event.type == TraceEventType::kStored || event.type == TraceEventType::kReleased)
+      context_.record_progress();
     if (event.type == TraceEventType::kSignalled) {
       IntervalSet& audited = audited_ranges_[{id, node.get_start_count(), event.id}];
       audit_durable_ranges(context_, node, event.id, event.ranges - audited);

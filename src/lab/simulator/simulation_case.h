@@ -24,7 +24,8 @@ enum class DeviceFaultType {
 };
 inline constexpr auto kDeviceFaultNames = std::to_array<std::string_view>(
     {"power_loss", "failed_sync", "failed_operation", "full_disk", "slow_disk", "bit_flip",
-     "one_way_partition", "lost_block", "store_outage", "slow_store", "lost_store_replies", "store_stall", "store_crash"});
+     "one_way_partition", "lost_block", "store_outage", "slow_store", "lost_store_replies", "store_stall",
+     "store_crash"});
 
 struct DeviceFault {
   DeviceFaultType type = DeviceFaultType::kPowerLoss;
@@ -53,8 +54,8 @@ struct BaseFault {
 };
 
 enum class StoreFaultType { kRestore, kExpiry, kUnmount, kLostShards, kDamagedRecord, kFull };
-inline constexpr auto kStoreFaultNames =
-    std::to_array<std::string_view>({"restore", "expiry", "unmount", "lost_shards", "damaged_record", "full"});
+inline constexpr auto kStoreFaultNames = std::to_array<std::string_view>(
+    {"restore", "expiry", "unmount", "lost_shards", "damaged_record", "full"});
 
 struct StoreFault {
   StoreFaultType type = StoreFaultType::kRestore;
@@ -150,8 +151,8 @@ struct SimulationCase {
 // From this seed on, a case also has series of checkpoints, and faults of their bases.
 inline constexpr std::uint64_t kFirstCheckpointSeed = 1'000'000'000;
 
-// A small fleet with a random workload and random faults, followed by fault-free contacts. With fault_kinds, which
-// are from list_fault_kinds(), it has faults of these kinds only, close together in time.
+// A small fleet with a random workload and random faults, followed by fault-free contacts. With fault_kinds,
+// which are from list_fault_kinds(), it has faults of these kinds only, close together in time.
 SimulationCase generate_random_case(std::uint64_t seed, const std::vector<std::string>& fault_kinds = {});
 std::vector<std::string_view> list_fault_kinds();
 

@@ -8,8 +8,11 @@ namespace obt {
 namespace {
 
 // A plan can name only the stations of the cluster file.
-SharedPlan create_initial_plan(std::vector<ScenarioContact> contacts, const std::optional<StationAddition>& addition) {
-  std::erase_if(contacts, [&](const ScenarioContact& contact) { return addition && contact.station == addition->station; });
+SharedPlan create_initial_plan(std::vector<ScenarioContact> contacts,
+                               const std::optional<StationAddition>& addition) {
+  std::erase_if(contacts, [&](const ScenarioContact& contact) {
+    return addition && contact.station == addition->station;
+  });
   return std::make_shared<ContactPlan>(0, create_plan_contacts(contacts, kSimulationEpoch));
 }
 
@@ -33,9 +36,11 @@ std::optional<std::size_t> SimulationContext::find_row_index(const TransferId& i
   return entry == row_indexes.end() ? std::nullopt : std::optional(entry->second);
 }
 
-ObservedFault& SimulationContext::record_fault(FaultType type, NodeId node, std::optional<Duration> duration) {
+ObservedFault& SimulationContext::record_fault(FaultType type, NodeId node,
+                                               std::optional<Duration> duration) {
   progress_time = std::max(progress_time, get_time() + duration.value_or(0s));
-  return observation.faults.emplace_back(ObservedFault{type, node, get_time(), duration ? get_time() + *duration : kUnlimitedDuration});
+  return observation.faults.emplace_back(
+      ObservedFault{type, node, get_time(), duration ? get_time() + *duration : kUnlimitedDuration});
 }
 
 void SimulationContext::add_violation(Promise promise, std::optional<std::size_t> row_index,

@@ -8,7 +8,8 @@
 
 namespace obt {
 
-inline constexpr Duration kDiskErrorEffect = 2s;  // How long after a disk fault retries may delay a checkpoint.
+inline constexpr Duration kDiskErrorEffect =
+    2s;  // How long after a disk fault retries may delay a checkpoint.
 
 struct SimulationContext {
   explicit SimulationContext(const SimulationCase& simulation_case);
@@ -16,7 +17,8 @@ struct SimulationContext {
   Duration get_time() const { return scheduler.get_elapsed_time(); }
   std::optional<std::size_t> find_row_index(const TransferId& id) const;
   void add_violation(Promise promise, std::optional<std::size_t> row_index, std::string message);
-  ObservedFault& record_fault(FaultType type, NodeId node, std::optional<Duration> duration);  // It starts now.
+  ObservedFault& record_fault(FaultType type, NodeId node,
+                              std::optional<Duration> duration);  // It starts now.
   void record_progress() { progress_time = std::max(progress_time, get_time()); }
   FaultIndex index_faults() const { return {scenario, observation.faults}; }
 

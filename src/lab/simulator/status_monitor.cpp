@@ -33,7 +33,8 @@ std::optional<std::string> StatusMonitor::find_missing_event() const {
     if (!node.is_running()) continue;
     node.get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
       if (is_final(status.state) && !is_supply_stream(status.stream) && !entry.second.ids.contains(status.id))
-        description = fmt::format("{} has no event for the {} {}", node.get_config().name, to_string(status.state), status.name);
+        description = fmt::format("{} has no event for the {} {}", node.get_config().name,
+                                  to_string(status.state), status.name);
     });
   }
   return description;
@@ -47,7 +48,8 @@ void StatusMonitor::sample_statuses(const SimulatedNode& node) {
   };
   node.get_engine().get_catalog().visit_pending_statuses([&](const TransferStatus& status) {
     const auto [entry, is_new] = status_indexes_.try_emplace({node.get_config().id, status.id});
-    if (is_new || periods[entry->second].end != poll_time_ || get_key(periods[entry->second].status) != get_key(status)) {
+    if (is_new || periods[entry->second].end != poll_time_ ||
+        get_key(periods[entry->second].status) != get_key(status)) {
       entry->second = periods.size();
       periods.push_back({now, now, node.get_config().id, status});
     }
@@ -68,7 +70,8 @@ void StatusMonitor::sample_problems(const SimulatedNode& node) {
     periods[entry->second].end = now;
     periods[entry->second].message = group.examples.at(0).message;
     for (const NodeId id : context_.cluster.list_nodes(Role::kOrbital)) {
-      if (id == node.get_config().id || id == group.examples[0].node) periods[entry->second].orbital_node = id;
+      if (id == node.get_config().id || id == group.examples[0].node)
+        periods[entry->second].orbital_node = id;
     }
   }
 }
@@ -77,16 +80,19 @@ void StatusMonitor::read_events(const SimulatedNode& node) {
   const NodeConfig& config = node.get_config();
   EventConsumer& consumer = consumers_[config.id];
   try {
-    for (const CatalogEvent& event : node.get_engine().get_catalog().wait_for_events(consumer.cursor, kEventPageSize, 0s)) {
+    for (const CatalogEvent& event :
+         node.get_engine().get_catalog().wait_for_events(consumer.cursor, kEventPageSize, 0s)) {
       consumer.cursor = event.cursor;
       consumer.cursor_time = context_.get_time();
       if (!consumer.ids.insert(event.status.id).second)
-        context_.add_violation(Promise::kNoSilentDrop, context_.find_row_index(event.status.id), config.name + " repeats its event");
+        context_.add_violation(Promise::kNoSilentDrop, context_.find_row_index(event.status.id),
+                               config.name + " repeats its event");
     }
   } catch (const Error& error) {
     const FaultIndex faults = context_.index_faults();
     if (!faults.find_disk_loss(config.id, {consumer.cursor_time, consumer.cursor_time}, context_.get_time()))
-      context_.add_violation(Promise::kNoSilentDrop, std::nullopt, fmt::format("{} rejects its own event cursor: {}", config.name, error.what()));
+      context_.add_violation(Promise::kNoSilentDrop, std::nullopt,
+                             fmt::format("{} rejects its own event cursor: {}", config.name, error.what()));
     consumer = {};
   }
 }

@@ -9,7 +9,8 @@ class StatusMonitor {
  public:
   StatusMonitor(SimulationContext& context, const SimulatedNodes& nodes) : context_(context), nodes_(nodes) {}
 
-  // Extends Observation::pending_statuses and ::problems. Adds a violation for a repeated event or a rejected cursor.
+  // Extends Observation::pending_statuses and ::problems. Adds a violation for a repeated event or a rejected
+  // cursor.
   void poll_nodes();
   // Whether a node lists a problem that must end with its cause, and has had too little time to clear it.
   bool has_unsettled_problem() const;
@@ -28,8 +29,9 @@ class StatusMonitor {
 
   SimulationContext& context_;
   const SimulatedNodes& nodes_;
-  Duration poll_time_ = -1s;                                             // Of the previous poll.
-  std::map<std::pair<NodeId, TransferId>, std::size_t> status_indexes_;  // Into Observation::pending_statuses.
+  Duration poll_time_ = -1s;  // Of the previous poll.
+  std::map<std::pair<NodeId, TransferId>, std::size_t>
+      status_indexes_;  // Into Observation::pending_statuses.
   std::map<std::pair<NodeId, std::string>, std::size_t> problem_indexes_;
   std::map<NodeId, EventConsumer> consumers_;
 };

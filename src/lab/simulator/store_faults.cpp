@@ -17,7 +17,9 @@ StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes
                          PublicationMonitor& publications)
     : context_(context), nodes_(nodes), disk_(disk), publications_(publications) {
   for (const StoreFault& fault : context_.settings.store_faults) {
-    schedule_step(fault.snapshot_time, [this, &fault] { backups_[&fault] = {context_.get_time(), disk_.take_snapshot(root_)}; });
+    schedule_step(fault.snapshot_time, [this, &fault] {
+      backups_[&fault] = {context_.get_time(), disk_.take_snapshot(root_)};
+    });
     schedule_step(fault.time, [this, &fault] { apply_fault(fault); });
   }
 }
@@ -31,8 +33,9 @@ void StoreFaults::schedule_step(Duration time, const std::function<void()>& step
 }
 
 void StoreFaults::apply_fault(const StoreFault& fault) {
-  spdlog::info("FAULT {} of the store: snapshot_time={:.3f} duration={:.3f}", kStoreFaultNames.at(static_cast<std::size_t>(fault.type)),
-               to_seconds(backups_[&fault].time), to_seconds(fault.duration));
+  spdlog::info("FAULT {} of the store: snapshot_time={:.3f} duration={:.3f}",
+               kStoreFaultNames.at(static_cast<std::size_t>(fault.type)), to_seconds(backups_[&fault].time),
+               to_seconds(fault.duration));
   switch (fault.type) {
     case StoreFaultType::kRestore:
       return restore_backup(fault);
@@ -59,7 +62,8 @@ void StoreFaults::restore_backup(const StoreFault& fault) {
   for (const auto& [gateway, payloads] : previous_ranges) {
     DurableRanges remaining = list_durable_ranges(nodes_.at(gateway));
     for (const auto& [id, ranges] : payloads) {
-      if (!(ranges - remaining[id]).empty()) context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id = id;
+      if (!(ranges - remaining[id]).empty())
+        context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id = id;
     }
   }
   for (const auto& repair : completed_repairs_) repair();
@@ -77,7 +81,8 @@ void StoreFaults::expire_records(const StoreFault& fault) {
     disk_.restore_snapshot(nullptr, root_ / key);
     ++expired_count;
   });
-  if (expired_count > 0) context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = backups_[&fault].time;
+  if (expired_count > 0)
+    context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = backups_[&fault].time;
 }
 
 void StoreFaults::unmount_store(Duration duration) {
@@ -98,8 +103,11 @@ void StoreFaults::remove_shards(Duration duration) {
   if (!disk_.get_status(directory)) return;
   for (const std::string& name : disk_.list_directory(directory)) {
     const Path path = directory / name;
-    const auto repair = [this, path, snapshot = disk_.take_snapshot(path)] { disk_.restore_snapshot(snapshot, path); };
-    schedule_step(context_.get_time() + duration, [this, repair] { completed_repairs_.emplace_back(repair)(); });
+    const auto repair = [this, path, snapshot = disk_.take_snapshot(path)] {
+      disk_.restore_snapshot(snapshot, path);
+    };
+    schedule_step(context_.get_time() + duration,
+                  [this, repair] { completed_repairs_.emplace_back(repair)(); });
     disk_.restore_snapshot(nullptr, path);
   }
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
@@ -130,14 +138,16 @@ void StoreFaults::damage_record(Duration duration) {
     completed_repairs_.emplace_back(repair)();
     if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 &&
         !context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss}, {start}))
-      context_.add_violation(Promise::kIntegrity, std::nullopt, "a gateway has rewritten the damaged record " + path.string());
+      context_.add_violation(Promise::kIntegrity, std::nullopt,
+                             "a gateway has rewritten the damaged record " + path.string());
   });
 }
 
 void StoreFaults::fill_store(Duration duration) {
   context_.record_fault(FaultType::kStoreError, kObjectStore, duration);
   if (context_.settings.is_store_on_gateway_disk)
-    context_.record_fault(FaultType::kDiskError, context_.cluster.list_nodes(Role::kArchive).front(), duration + kDiskErrorEffect);
+    context_.record_fault(FaultType::kDiskError, context_.cluster.list_nodes(Role::kArchive).front(),
+                          duration + kDiskErrorEffect);
   disk_.set_capacity(disk_.get_used_bytes());
   schedule_step(context_.get_time() + duration, [this] { disk_.set_capacity(std::nullopt); });
 }
@@ -150,7 +160,9 @@ std::optional<std::string> StoreFaults::find_unreported_loss() const {
     node.get_engine().get_catalog().visit_statuses(
         [&](const TransferStatus& status) {
           // A file that a user has deleted in the store stays `visible`.
-          if (is_supply_stream(status.stream) || disk_.get_status(status.path) || publications_.was_deleted(status.path)) return;
+          if (is_supply_stream(status.stream) || disk_.get_status(status.path) ||
+              publications_.was_deleted(status.path))
+            return;
           description = fmt::format("{} lists the absent {} as visible", node.get_config().name, status.path);
         },
         {.direction = Direction::kPush, .states = {TransferState::kVisible}});

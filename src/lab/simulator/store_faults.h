@@ -1,4 +1,5 @@
-// Applies a case's accidents to the simulated object store, and checks that the fleet reports what it has lost.
+// Applies a case's accidents to the simulated object store, and checks that the fleet reports what it has
+// lost.
 #pragma once
 
 #include "lab/simulator/publication_monitor.h"

@@ -12,17 +12,21 @@ void StoreRequestFaults::add_fault(SimulatedNode& gateway, const DeviceFault& fa
   } else {
     faults.interruptions[faults.change_count + context_.random.draw_integer(0, 5)] = &fault;
   }
-  gateway.get_file_system().set_change_interceptor([this, &gateway](const StoreChange& change) { run_change(gateway, change); });
+  gateway.get_file_system().set_change_interceptor(
+      [this, &gateway](const StoreChange& change) { run_change(gateway, change); });
 }
 
 void StoreRequestFaults::run_change(SimulatedNode& gateway, const StoreChange& change) {
   GatewayFaults& faults = faults_[gateway.get_config().id];
   if (!gateway.is_running()) return change.apply();  // The process is starting or being killed.
-  // The encoder of shards holds a lock of the whole process, which the other simulated gateways would wait for.
+  // The encoder of shards holds a lock of the whole process, which the other simulated gateways would wait
+  // for.
   const Path root = context_.cluster.archive.store;
-  const bool may_hold_lock = is_below(change.path, root / "shards") || is_below(change.path, root / kStagingKey);
+  const bool may_hold_lock =
+      is_below(change.path, root / "shards") || is_below(change.path, root / kStagingKey);
   const auto interruption = faults.interruptions.extract(may_hold_lock ? UINT64_MAX : faults.change_count++);
-  if (!interruption) return context_.get_time() < faults.reply_loss_end ? run_unreliable_change(change) : change.apply();
+  if (!interruption)
+    return context_.get_time() < faults.reply_loss_end ? run_unreliable_change(change) : change.apply();
   const DeviceFault& fault = *interruption.mapped();
   spdlog::info("FAULT {} at the creation of {}", to_string(fault.type), change.path.string());
   const bool is_applied_first = context_.random.draw_bool(0.5);
@@ -35,7 +39,8 @@ void StoreRequestFaults::run_change(SimulatedNode& gateway, const StoreChange& c
   const std::size_t fault_index = context_.observation.faults.size();
   context_.record_fault(FaultType::kPause, fault.node, fault.duration);
   gateway.block_in_job(fault.duration);
-  context_.observation.faults[fault_index].end = context_.get_time();  // Another gateway's stall can extend it.
+  context_.observation.faults[fault_index].end =
+      context_.get_time();  // Another gateway's stall can extend it.
   if (!is_applied_first) change.apply();
 }
 

@@ -12,13 +12,15 @@ class StoreRequestFaults {
   StoreRequestFaults(SimulationContext& context, CrashHandler crash_gateway)
       : context_(context), crash_gateway_(std::move(crash_gateway)) {}
 
-  void add_fault(SimulatedNode& gateway, const DeviceFault& fault);  // kLostStoreReplies, kStoreStall or kStoreCrash.
+  void add_fault(SimulatedNode& gateway,
+                 const DeviceFault& fault);  // kLostStoreReplies, kStoreStall or kStoreCrash.
 
  private:
   struct GatewayFaults {
     Duration reply_loss_end{};
     std::uint64_t change_count = 0;
-    std::map<std::uint64_t, const DeviceFault*> interruptions;  // By the value of change_count that triggers each.
+    std::map<std::uint64_t, const DeviceFault*>
+        interruptions;  // By the value of change_count that triggers each.
   };
 
   void run_change(SimulatedNode& gateway, const StoreChange& change);

@@ -62,7 +62,7 @@ class BaseCollector {
   std::set<std::string> listed_owner_names_;
   std::set<StreamKey> changed_streams_;
   std::set<std::pair<std::string, BaseKey>> released_bases_;  // With the owner's name.
-  std::pair<std::uint64_t, std::uint64_t> catalog_counts_;  // Of deletions and of missing files.
+  std::pair<std::uint64_t, std::uint64_t> catalog_counts_;    // Of deletions and of missing files.
   RetriedJob listing_job_;
   RetriedJob scan_job_;
   RetriedJob removal_job_;

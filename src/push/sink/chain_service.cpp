@@ -56,7 +56,8 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   node.lineage = report.lineage;
   publisher_.get_node(origin.node).set_disk_history(report.closed_chains, report.lineage);
   const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
-  node.has_sent_wait_reason |= is_new_boot || report.has_wait_reason;  // Perhaps by another gateway or an earlier process.
+  node.has_sent_wait_reason |=
+      is_new_boot || report.has_wait_reason;  // Perhaps by another gateway or an earlier process.
   send_notice(origin.node);
   if (!is_new_boot) return;
   publisher_.get_node(origin.node).refresh_outcomes([this, orbital_node = origin.node] {

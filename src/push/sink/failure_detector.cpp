@@ -20,7 +20,8 @@ FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger&
       ledger_(ledger),
       auditor_(auditor),
       sources_(sources),
-      decommissions_(decommissions), is_catalog_current_(std::move(is_catalog_current)) {
+      decommissions_(decommissions),
+      is_catalog_current_(std::move(is_catalog_current)) {
   ledger_.subscribe(kHoldingEvents | EntryEvents{EntryEvent::kCreated},
                     std::bind_front(&FailureDetector::evaluate_entry, this));
   sources.knowledge_observers.add_observer(std::bind_front(&FailureDetector::evaluate_entry, this));

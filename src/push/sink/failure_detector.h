@@ -10,7 +10,8 @@ namespace obt {
 class FailureDetector {
  public:
   FailureDetector(NodeContext& context, PeerTable& peers, Ledger& ledger, ClaimTracker& claims,
-                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions, std::function<bool()> is_catalog_current);
+                  ClaimAuditor& auditor, SourceTracker& sources, DecommissionList& decommissions,
+                  std::function<bool()> is_catalog_current);
 
   // Whether the orbital node no longer knows the push, or is decommissioned.
   bool has_source_lost(const CustodyEntry& entry) const;
