@@ -90,7 +90,9 @@ def apply_mutation(mutation: Mutation, text: str) -> str:
     return text.replace(mutation.original, mutation.replacement)
 
 
-def find_failures(source_directory: Path, seeds: str, job_count: int, history: str | None = None) -> dict[int, str]:
+def find_failures(
+    source_directory: Path, seeds: str, job_count: int, history: str | None = None
+) -> dict[int, str]:
     """Builds the source and returns the first violation of each failing seed."""
     build_directory = source_directory / "build"
     build_command = ["cmake", "--build", str(build_directory), "--target", "obt", "-j", str(job_count)]
