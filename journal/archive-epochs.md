@@ -18,6 +18,7 @@ catalog that a second reader had filled ahead of the publisher. A damaged commit
 | Which receipts a node keeps | The highest of each log. `restore.pml` refutes it: a new gateway process appends past the lost index, and its receipt erases the evidence. | The highest from each gateway process, until a gateway has verified them together. |
 | A gateway's catalog in a new epoch | Rebuilding it from the store: that forgets files that only this gateway knows, and invalidates event cursors. | The log wins where both have an outcome; the gateway logs the others again. |
 | Tickets of an earlier epoch | The node drops them: a satellite on 23e9e9e cannot, and a new field in `Ticket` breaks signatures at an old station. | The epoch is the upper bits of the number, so old and new tickets never collide. Pending tickets are issued again, a stream at a time. A ticket's receipt is a message beside it. |
+| A keyed ground request that a restore has undone | An id that is only the key's hash: ids order the listings by time. | The id's nonce holds 48 bits of the hash, and the node refuses a second request with them. |
 | A node's report | One new message with everything: 100,000 outcomes do not fit, and an old satellite cannot send it. | The paged event feed that 23e9e9e has. Its last page reopens the log. |
 | A damaged commit | Exposing the intent's objects again: a deleted file looks like one that never appeared. | Rebuild it only if each stream's last object is intact, which proves the earlier ones. Otherwise stop. |
 | The end of a stop | Only `accept`: a record that is copied back would then cost a contact with every node. | The stop lasts while a receipt fails. Failed receipts are stored, and sent to the other gateways. |

@@ -12,7 +12,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       shards_(agent_.context, agent_.ledger, replies_, archive, catalog_, services.encoder_thread_count),
       sources_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.claims, agent_.auditor,
                catalog_, services.passes),
-      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems,
+      command_log_(agent_.context.loop, agent_.context.random, agent_.context.problems, agent_.context.store,
                    *archive.get_object_store()),
       decommissions_(agent_.context, agent_.peers, agent_.router, command_log_, *archive.get_object_store()),
       vanished_files_(agent_.context.loop, agent_.context.problems, {catalog_, archive.get_object_store()},

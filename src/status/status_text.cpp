@@ -53,8 +53,8 @@ Reason explain_final_state(const TransferStatus& status) {
       return {ReasonCode::kAbandonedOnRequest, "abandoned on request"};
     case TransferState::kRefused:
       return {ReasonCode::kRefusedByNode,
-              "the node lacks the storage or the capacity before the deadline, or had finished it on a "
-              "lost disk; its status on the node names the cause"};
+              "the node lacks the storage or the capacity before the deadline, or already has the same "
+              "request or had it on a lost disk; its status on the node names the cause"};
     default:
       return {};
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/retried_job.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {
@@ -10,12 +11,37 @@ namespace {
 constexpr const char* kLogKey = "logs/commands";
 constexpr Duration kPollInterval = 2s;  // A partitioned gateway gets no notice of a new record.
 constexpr std::size_t kMaximumCommandsPerRecord = 256;
+constexpr std::string_view kStateRecord = "command_log";
+constexpr Duration kStoreDelay = 1s;
+
+// The effect of the records before `position`, so that a restart need not read them.
+struct StoredCommands {
+  LogPosition position;
+  std::vector<LoggedCommand> commands;
+
+  OBT_FIELDS(position, commands)
+};
 
 }  // namespace
 
-CommandLog::CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems, ObjectStore& store)
-    : loop_(loop), random_(random), problems_(problems), follower_(loop, store, kLogKey, *this) {
+CommandLog::CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems,
+                       CustodyStore& local_store, ObjectStore& store)
+    : loop_(loop),
+      random_(random),
+      problems_(problems),
+      local_store_(local_store),
+      follower_(loop, store, kLogKey, *this) {
+  const auto stored = read_node_record<StoredCommands>(local_store_, kStateRecord);
+  follower_.set_position(stored.position);
+  for (const LoggedCommand& command : stored.commands) apply_command(command);
   poll_timer_.arm_after(kPollInterval);
+}
+
+void CommandLog::store_state() {
+  StoredCommands stored{follower_.get_position()};
+  for (const auto& [key, command] : transfer_commands_) stored.commands.push_back(command);
+  for (const auto& [name, command] : service_commands_) stored.commands.push_back(command);
+  put_node_record(local_store_, kStateRecord, stored);
 }
 
 void CommandLog::poll_log() {
@@ -72,6 +98,7 @@ void CommandLog::apply_records(const LogSegment<CommandRecord>& segment) {
   for (const CommandRecord& record : segment.records) {
     for (const LoggedCommand& command : record.commands) apply_command(command);
   }
+  if (!segment.records.empty()) store_timer_.arm_after(kStoreDelay);
   if (!segment.is_at_end) return;
   if (!changed_ids_.empty()) transfer_observers.notify_observers(std::exchange(changed_ids_, {}));
   for (const std::string& name : std::exchange(changed_names_, {})) service_observers.notify_observers(name);

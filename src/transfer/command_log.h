@@ -7,6 +7,7 @@
 #include "core/problem.h"
 #include "messaging/messages.h"
 #include "object_store/log_follower.h"
+#include "store/custody_store.h"
 
 namespace obt {
 
@@ -44,7 +45,8 @@ struct CommandRecord {
 
 class CommandLog final : private LogClient<CommandRecord> {
  public:
-  CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems, ObjectStore& store);
+  CommandLog(EventLoop& loop, RandomSource& random, ProblemRegistry& problems, CustodyStore& local_store,
+             ObjectStore& store);
 
   // `completion` runs after the observers, or with an error after kStoreTimeout, when the command may or may
   // not be in the log. A command without `completion` is retried without limit.
@@ -78,10 +80,12 @@ class CommandLog final : private LogClient<CommandRecord> {
   void apply_command(const LoggedCommand& command);
   void expire_commands();
   void poll_log();
+  void store_state();
 
   EventLoop& loop_;
   RandomSource& random_;
   ProblemRegistry& problems_;
+  CustodyStore& local_store_;
   std::map<std::pair<TransferId, CommandType>, LoggedCommand> transfer_commands_;
   std::map<std::string, LoggedCommand> service_commands_;  // The highest version of each node.
   std::deque<QueuedCommand> queue_;
@@ -93,6 +97,7 @@ class CommandLog final : private LogClient<CommandRecord> {
   std::optional<Error> last_error_;
   LogFollower<CommandRecord> follower_;
   Timer expiry_timer_{loop_, [this] { expire_commands(); }};
+  Timer store_timer_{loop_, [this] { store_state(); }};
   Timer poll_timer_{loop_, [this] { poll_log(); }};
 };
 

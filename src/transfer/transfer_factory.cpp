@@ -1,5 +1,6 @@
 #include "transfer/transfer_factory.h"
 
+#include "manifest/hash_chain.h"
 #include "security/api_tokens.h"
 #include "store/node_records.h"
 
@@ -7,6 +8,9 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kCountersRecord = "counters";
+// The nonce of a ground request with an idempotency key: a set bit, a counter of 15 bits, and the key's hash.
+constexpr std::uint64_t kKeyedNonceBit = std::uint64_t{1} << 63;
+constexpr int kKeyHashBytes = 6;
 
 }  // namespace
 
@@ -19,7 +23,13 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
                                           const Submission& submission) {
   validate_stream_name(submission.stream);
   (direction == Direction::kPush ? validate_file_name : validate_object_name)(submission.name);
-  return {.id = {to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_},
+  std::uint64_t nonce = ++last_nonce_;
+  if (orbital_node != context_.self && !submission.idempotency_key.empty()) {
+    const Sha256Digest digest = compute_sha256(as_bytes(submission.idempotency_key));
+    for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
+      nonce = nonce << 8 | byte | kKeyedNonceBit;
+  }
+  return {.id = {to_dtn_time_ms(context_.get_wall_time()), nonce},
           .orbital_node = orbital_node,
           .direction = direction,
           .stream = submission.stream,
@@ -35,6 +45,12 @@ std::uint64_t TransferFactory::allocate_submission_index() {
   ++counters_.last_submission_index;
   put_node_record(context_.store, kCountersRecord, counters_);
   return counters_.last_submission_index;
+}
+
+std::string derive_ground_request_key(const Manifest& request) {
+  if ((request.id.nonce & kKeyedNonceBit) == 0) return "";
+  return fmt::format("ground/{}/{:x}", request.stream,
+                     request.id.nonce % (std::uint64_t{1} << 8 * kKeyHashBytes));
 }
 
 std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction) {

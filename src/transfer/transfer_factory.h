@@ -28,4 +28,7 @@ class TransferFactory {
 // Smaller segments waste less of a slow link at a cutoff, and larger ones spend less on headers.
 std::uint32_t select_segment_bytes(const NodeContext& context, NodeId orbital_node, Direction direction);
 
+// Equal for the ground requests of one stream with one idempotency key. Empty for a request without a key.
+std::string derive_ground_request_key(const Manifest& request);
+
 }  // namespace obt

@@ -47,10 +47,11 @@ class FixtureCluster(PlainCluster):
 
 def write_sources(directory):
     (directory / "tree/empty").mkdir(parents=True)
-    line_counts = {"small": 10, "large": 15_000, "staged": 15_000, "partial": 25_000, "text-shard": 5_000}
+    line_counts = {"small": 10, "large": 15_000, "staged": 15_000, "text-shard": 5_000}
     for name, line_count in (line_counts | {"tree/weights": 100}).items():
         (directory / name).write_text("".join(f"{name} {index:012}\n" for index in range(line_count)))
     (directory / "random-shard").write_bytes(random.Random(1).randbytes(200_000))
+    (directory / "partial").write_bytes(random.Random(2).randbytes(400_000) + bytes(100_000))
 
 
 def insert_slow_link(cluster):
@@ -85,12 +86,12 @@ def add_final_transfers(cluster, sources):
 
 
 def add_interrupted_transfers(cluster, sources):
-    """Kills all nodes. A foreign file stops one publication between its intent and its commit."""
+    """Kills all nodes. A foreign file stops one publication after its intent."""
     foreign_file = cluster.directory / "archive/objects/sat-01/blocked"
     foreign_file.touch()
     push_path(cluster, sources / "staged", stream="blocked")
     records = cluster.directory / "archive/records/sat-01"
-    wait_until(lambda: len(list(records.glob("*.intent"))) > len(list(records.glob("*.commit"))))
+    wait_until(lambda: any(b"blocked" in path.read_bytes() for path in records.glob("*.intent")))
     partial_push = push_path(cluster, sources / "partial", "--idempotency-key", "partial")
     wait_for_progress(cluster, partial_push)
     wait_for_progress(cluster, pull_shard(cluster, "random-shard"))

@@ -317,6 +317,7 @@ def test_new_gateway_lists_and_deletes_files_despite_a_damaged_deletion_record(c
     record_path = cluster.store / "deletions/000000000000"
     record_path.write_bytes(bytes(record_path.stat().st_size))
     cluster.start_nodes("archive-1")
+    cluster.accept_rollback()
 
     cluster.run_command("archive-1", "rm", "sat-01/s/2")
 

@@ -219,3 +219,19 @@ def test_decommission_ends_the_wait_for_a_nodes_report(cluster):
     cluster.run_command("archive-1", "decommission", "sat-01")
     assert cluster.run_json("archive-1", "wait", transfer["id"], "--timeout", 60)["sequence"] == 2
     wait_until(lambda: not cluster.list_problem_kinds() & RESTORE_PROBLEMS)
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_ground_request_that_is_retried_after_a_restore_arrives_once(cluster, tmp_path):
+    def request_shard(key):
+        options = "--to", "sat-01", "--stream", "s", "--idempotency-key", key, "--wait"
+        return cluster.run_json("archive-1", "pull", "shard", *options, expected_status=None)["transfers"][0]
+
+    cluster.publish_file("a")
+    cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
+    create_backup(cluster)
+    original = request_shard("first")
+    restore_backup(cluster, "restored")
+    cluster.accept_rollback()
+    assert original["id"] in cluster.get_status(request_shard("first"), "sat-01")["reason"]
+    assert request_shard("second")["sequence"] == 2

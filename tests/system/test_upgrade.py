@@ -24,7 +24,7 @@ EXPECTED_PUSHES = {2: "small", 3: "large", 4: "tree", 5: "partial", 6: "tree", 8
 EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e"])
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "releases" / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")

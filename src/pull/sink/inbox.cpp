@@ -83,8 +83,19 @@ void Inbox::accept_offer(const PullOffer& offer) {
     request.content.reset();
     request.ticket = {.boot_id = boot_id_};
     ++request.revision;
-    entry = &registry_.register_transfer(request, /*idempotency_key=*/"");
+    // A restored archive can forget a ground request, and accept its retry as a new one.
+    const std::string key = derive_ground_request_key(request);
+    const std::optional<TransferStatus> original =
+        key.empty() ? std::nullopt : catalog_.find_by_idempotency_key(key);
+    entry = &registry_.register_transfer(request, original ? "" : key);
     update_pull(*entry);
+    if (!key.empty())
+      statuses_.reply_when_durable(request.id, [](const TransferStatus&) {});  // Indexes the key.
+    if (original) {
+      return refuse_pull(*entry, {ReasonCode::kRefusedByNode,
+                                  fmt::format("it repeats pull {}, which has the same idempotency key",
+                                              to_string(original->id))});
+    }
   }
   if (!is_open_pull(*entry)) return;
   const auto failure = failures_.find(entry->id);
