@@ -14,7 +14,54 @@ std::size_t compute_buffer_size(std::uint64_t size_bytes) {
   return round_up_to_multiple(size, kDirectIoAlignment);
 }
 
+// The whole blocks in `range`. If it has none, the result is empty and at its end.
+Range find_whole_blocks(Range range) {
+  const Range blocks{round_up_to_multiple(range.begin, kDirectIoAlignment),
+                     range.end - range.end % kDirectIoAlignment};
+  return blocks.empty() ? Range{range.end, range.end} : blocks;
+}
+
+bool is_block_aligned(const std::uint8_t* address) {
+  return reinterpret_cast<std::uintptr_t>(address) % kDirectIoAlignment == 0;
+}
+
 }  // namespace
+
+Buffer allocate_file_buffer(std::uint64_t offset, std::size_t size_bytes) {
+  const std::size_t misalignment = offset % kDirectIoAlignment;
+  return Buffer::allocate_aligned(misalignment + size_bytes).get_slice(misalignment, size_bytes);
+}
+
+std::uint64_t read_direct_range(File& direct_file, Range range, const ByteSink& sink) {
+  if (range.empty()) return 0;
+  const Buffer buffer = Buffer::allocate_aligned(compute_buffer_size(range.size() + kDirectIoAlignment));
+  std::uint64_t offset = range.begin;
+  while (offset < range.end) {
+    const std::size_t misalignment = offset % kDirectIoAlignment;
+    const std::size_t end = std::min(misalignment + range.end - offset, buffer.size());
+    const MutableByteView blocks = buffer.get_view().first(round_up_to_multiple(end, kDirectIoAlignment));
+    const std::size_t count =
+        std::clamp(direct_file.read_at(offset - misalignment, blocks), misalignment, end);
+    sink(blocks.first(count).subspan(misalignment));
+    offset += count - misalignment;
+    if (count < end) break;
+  }
+  return offset - range.begin;
+}
+
+std::size_t read_uncached(FileSystem& file_system, const Path& path, std::uint64_t offset,
+                          MutableByteView bytes) {
+  const auto file = file_system.open_file(path, OpenMode::kRead, CacheMode::kDirect);
+  const Range range{offset, std::clamp(file->get_size(), offset, offset + bytes.size())};
+  Range blocks = find_whole_blocks(range);
+  if (!is_block_aligned(bytes.data() + (blocks.begin - offset))) blocks = {range.end, range.end};
+  std::uint8_t* end = bytes.data();
+  const ByteSink append_chunk = [&](ByteView chunk) { end = std::copy_n(chunk.data(), chunk.size(), end); };
+  read_direct_range(*file, {range.begin, blocks.begin}, append_chunk);
+  if (!blocks.empty() && is_block_aligned(end)) end += file->read_at(blocks.begin, {end, blocks.size()});
+  read_direct_range(*file, {blocks.end, range.end}, append_chunk);
+  return end - bytes.data();
+}
 
 BulkReader::BulkReader(FileSystem& file_system, const Path& path, CacheMode cache_mode)
     : file_(file_system.open_file(path, OpenMode::kRead, cache_mode)),
@@ -37,15 +84,16 @@ BulkWriter::BulkWriter(FileSystem& file_system, const Path& path)
       direct_file_(file_system.open_file(path, OpenMode::kReadWrite, CacheMode::kDirect)) {}
 
 void BulkWriter::write_at(std::uint64_t offset, ByteView bytes) {
-  const std::size_t aligned_size = bytes.size() / kDirectIoAlignment * kDirectIoAlignment;
-  if (aligned_size > 0) write_whole_blocks(offset, bytes.first(aligned_size));
-  if (aligned_size < bytes.size())
-    buffered_file_->write_at(offset + aligned_size, bytes.subspan(aligned_size));
+  const Range blocks = find_whole_blocks({offset, offset + bytes.size()});
+  const ByteView head = bytes.first(blocks.begin - offset);
+  const ByteView tail = bytes.subspan(blocks.end - offset);
+  if (!blocks.empty()) write_whole_blocks(blocks.begin, bytes.subspan(head.size(), blocks.size()));
+  if (!head.empty()) buffered_file_->write_at(offset, head);
+  if (!tail.empty()) buffered_file_->write_at(blocks.end, tail);
 }
 
 void BulkWriter::write_whole_blocks(std::uint64_t offset, ByteView bytes) {
-  if (reinterpret_cast<std::uintptr_t>(bytes.data()) % kDirectIoAlignment == 0)
-    return direct_file_->write_at(offset, bytes);
+  if (is_block_aligned(bytes.data())) return direct_file_->write_at(offset, bytes);
   const Buffer buffer = Buffer::allocate_aligned(compute_buffer_size(bytes.size()));
   for (std::size_t position = 0; position < bytes.size(); position += buffer.size()) {
     const ByteView chunk = bytes.subspan(position, std::min(bytes.size() - position, buffer.size()));

@@ -27,19 +27,25 @@ class BulkReader {
   bool is_at_end_ = false;
 };
 
+// A buffer for the bytes at `offset` of a file. Direct I/O on its whole blocks needs no copy.
+Buffer allocate_file_buffer(std::uint64_t offset, std::size_t size_bytes);
+// Both return the number of bytes, which is short only at the end of the file.
+std::uint64_t read_direct_range(File& direct_file, Range range, const ByteSink& sink);
+std::size_t read_uncached(FileSystem& file_system, const Path& path, std::uint64_t offset,
+                          MutableByteView bytes);
+
 // Creates the file if it is missing.
 class BulkWriter {
  public:
   BulkWriter(FileSystem& file_system, const Path& path);
 
-  // Thread-safe. `offset` is a multiple of kDirectIoAlignment, as is the size unless `bytes` end the file.
-  void write_at(std::uint64_t offset, ByteView bytes);
+  void write_at(std::uint64_t offset, ByteView bytes);  // Thread-safe.
   void sync_data() { buffered_file_->sync_data(); }
 
  private:
   void write_whole_blocks(std::uint64_t offset, ByteView bytes);
 
-  std::unique_ptr<File> buffered_file_;  // For the last, partial block.
+  std::unique_ptr<File> buffered_file_;  // For partial blocks.
   std::unique_ptr<File> direct_file_;
 };
 

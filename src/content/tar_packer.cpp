@@ -8,6 +8,7 @@
 
 #include "content/containers/tar_header.h"
 #include "core/error.h"
+#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -171,6 +172,40 @@ void TarPacker::visit_layout(const ByteSink& framing_sink,
       framing_sink(ByteView(kTarTrailer).first(kTarBlockBytes - remainder));
     }
   }
+}
+
+TarRangeReader::TarRangeReader(FileSystem& file_system, Path root)
+    : file_system_(file_system), root_(std::move(root)) {
+  const TarPacker packer(file_system, root_);
+  for (const TarEntry& entry : packer.get_entries()) {
+    entries_[size_bytes_] = entry;
+    size_bytes_ += format_header(entry).size() + round_up_to_multiple(entry.size_bytes, kTarBlockBytes);
+  }
+  size_bytes_ += kTarTrailer.size();
+}
+
+std::size_t TarRangeReader::read_at(std::uint64_t offset, MutableByteView bytes) const {
+  const Range range{offset, std::clamp(size_bytes_, offset, offset + bytes.size())};
+  // Returns the part of `bytes` from `offset` to `end`, and advances `offset`.
+  const auto take_view = [&](std::uint64_t end) {
+    const std::uint64_t begin = std::exchange(offset, std::uint64_t{std::clamp(end, offset, range.end)});
+    return bytes.subspan(begin - range.begin, offset - begin);
+  };
+  for (auto next = entries_.empty() ? entries_.end() : std::prev(entries_.upper_bound(offset));
+       next != entries_.end() && offset < range.end; ++next) {
+    const auto& [header_offset, entry] = *next;
+    const Bytes header = format_header(entry);
+    const std::uint64_t content_offset = header_offset + header.size();
+    std::ranges::fill(take_view(header_offset), 0);
+    if (const MutableByteView view = take_view(content_offset); !view.empty())
+      std::copy_n(&header[offset - view.size() - header_offset], view.size(), view.data());
+    const MutableByteView view = take_view(content_offset + entry.size_bytes);
+    if (!view.empty() && read_uncached(file_system_, root_ / entry.path,
+                                       offset - view.size() - content_offset, view) < view.size())
+      return offset - view.size() - range.begin;
+  }
+  std::ranges::fill(take_view(range.end), 0);
+  return range.size();
 }
 
 }  // namespace obt

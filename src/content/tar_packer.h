@@ -5,6 +5,8 @@
 // otherwise 644. Owners and times are not recorded.
 #pragma once
 
+#include <map>
+
 #include "content/bulk_file.h"
 #include "core/interval_set.h"
 
@@ -56,6 +58,21 @@ class TarPacker {
   CacheMode cache_mode_;
   std::vector<std::string> member_names_;
   std::vector<TarEntry> entries_;
+};
+
+// Reads ranges of a directory's archive, in a time that does not depend on the number of its files.
+class TarRangeReader {
+ public:
+  TarRangeReader(FileSystem& file_system, Path root);  // Lists `root`, as TarPacker does.
+
+  // Thread-safe. The result is short at the end of the archive, or of a file that was truncated.
+  std::size_t read_at(std::uint64_t offset, MutableByteView bytes) const;
+
+ private:
+  FileSystem& file_system_;
+  Path root_;
+  std::map<std::uint64_t, TarEntry> entries_;  // By the offset of the header.
+  std::uint64_t size_bytes_ = 0;
 };
 
 }  // namespace obt

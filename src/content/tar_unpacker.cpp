@@ -7,10 +7,8 @@
 #include <set>
 #include <utility>
 
-#include "content/containers/tar_header.h"
 #include "content/tar_packer.h"
 #include "core/error.h"
-#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -44,22 +42,15 @@ struct Extent {
   std::uint64_t tar_offset = 0;  // Of the file's first byte.
 };
 
-void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents,
-                  WriteChecksums* checksums) {
-  const auto tar_file = file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kDirect);
-  const Buffer buffer = Buffer::allocate_aligned(kBulkChunkBytes + kDirectIoAlignment);
+void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vector<Extent>& extents) {
   for (const auto& [path, range, tar_offset] : extents) {
     BulkWriter writer(file_system, path);
-    for (std::uint64_t offset = range.begin; offset < range.end; offset += kBulkChunkBytes) {
-      const std::size_t size = std::min(kBulkChunkBytes, range.end - offset);
-      const std::size_t misalignment = (tar_offset + offset) % kDirectIoAlignment;
-      const MutableByteView blocks =
-          buffer.get_view().first(round_up_to_multiple(misalignment + size, kDirectIoAlignment));
-      if (tar_file->read_at(tar_offset + offset - misalignment, blocks) < misalignment + size) {
+    const Buffer buffer = allocate_file_buffer(range.begin, std::min(kBulkChunkBytes, range.size()));
+    for (std::uint64_t offset = range.begin; offset < range.end; offset += buffer.size()) {
+      const MutableByteView chunk = buffer.get_view().first(std::min(buffer.size(), range.end - offset));
+      if (read_uncached(file_system, tar_path, tar_offset + offset, chunk) < chunk.size())
         throw Error(ErrorCode::kIo, "{} was truncated while it was unpacked", tar_path.string());
-      }
-      if (checksums != nullptr) checksums->add_write(offset, blocks.subspan(misalignment, size));
-      writer.write_at(offset, blocks.subspan(misalignment, size));
+      writer.write_at(offset, chunk);
     }
     writer.sync_data();
   }
@@ -68,21 +59,22 @@ void copy_extents(FileSystem& file_system, const Path& tar_path, const std::vect
 // Reads an archive's headers, and writes its small files.
 class TreeBuilder {
  public:
-  TreeBuilder(FileSystem& file_system, const Path& tar_path, Path destination)
+  TreeBuilder(FileSystem& file_system, const Path& tar_path, Path destination,
+              std::map<std::uint64_t, ExtractedMember>& extracted_members)
       : file_system_(file_system),
         destination_(std::move(destination)),
-        extraction_directory_(get_extraction_directory(tar_path)),
+        extracted_members_(extracted_members),
         input_(file_system.open_file(tar_path, OpenMode::kRead, CacheMode::kBuffered)),
         input_size_(input_->get_size()) {}
 
-  // Returns one extent for each file that is incomplete.
+  // Returns the extents that remain to be copied.
   std::vector<Extent> create_tree() {
     archive_read_support_format_tar(reader_.get());
     check_result(archive_read_open2(reader_.get(), this, nullptr, read_input, skip_input, nullptr));
     file_system_.create_directory(destination_);
     archive_entry* entry = nullptr;
     while (check_result(archive_read_next_header(reader_.get(), &entry)) != ARCHIVE_EOF) create_entry(entry);
-    file_system_.remove_path(extraction_directory_);
+    adopt_extracted_members();
     std::vector<Path> directories = {destination_};
     for (const Path& directory : directories_) directories.push_back(destination_ / directory);
     file_system_.sync_paths(small_files_, directories);
@@ -131,10 +123,14 @@ class TreeBuilder {
     create_directories(path.parent_path());
     if (file_system_.get_status(destination_ / path)) throw make_entry_error(name, "is a duplicate");
     const bool is_executable = (archive_entry_perm(entry) & S_IXUSR) != 0;
-    if (!is_executable && adopt_extracted_member({destination_ / path, {0, size_bytes}, tar_offset})) return;
     const auto file = file_system_.open_file(
         destination_ / path, is_executable ? OpenMode::kCreateExecutable : OpenMode::kCreateExclusive,
         CacheMode::kBuffered);
+    if (const auto member = extracted_members_.find(tar_offset);
+        member != extracted_members_.end() && member->second.size_bytes == size_bytes && !is_executable) {
+      member_paths_[tar_offset] = destination_ / path;
+      return;
+    }
     if (size_bytes >= kMinimumDirectFileBytes)
       return large_files_.push_back({destination_ / path, {0, size_bytes}, tar_offset});
     Bytes content(size_bytes);
@@ -144,15 +140,15 @@ class TreeBuilder {
     small_files_.push_back(destination_ / path);
   }
 
-  bool adopt_extracted_member(Extent member) {
-    if (member.file_range.size() < kJobBytes) return false;
-    const Path path = extraction_directory_ / std::to_string(member.tar_offset);
-    const std::optional<FileStatus> status = file_system_.get_status(path);
-    if (!status || status->size_bytes > member.file_range.end) return false;
-    file_system_.rename_path(path, member.path, RenameMode::kNoReplace);
-    member.file_range.begin = status->size_bytes;
-    large_files_.push_back(std::move(member));
-    return true;
+  void adopt_extracted_members() {
+    if (member_paths_.size() != extracted_members_.size())
+      throw Error(ErrorCode::kInvalidArgument, "an extracted member is no plain file of the tar archive");
+    for (const auto& [tar_offset, path] : member_paths_) {
+      ExtractedMember& member = extracted_members_.at(tar_offset);
+      file_system_.rename_path(member.path, path, RenameMode::kReplace);
+      member.path = path;
+      for (const Range range : member.missing_ranges) large_files_.push_back({path, range, tar_offset});
+    }
   }
 
   void create_directories(const Path& path) {
@@ -166,7 +162,8 @@ class TreeBuilder {
 
   FileSystem& file_system_;
   Path destination_;
-  Path extraction_directory_;
+  std::map<std::uint64_t, ExtractedMember>& extracted_members_;
+  std::map<std::uint64_t, Path> member_paths_;  // Where those belong.
   std::unique_ptr<File> input_;
   std::uint64_t input_size_;
   std::uint64_t input_offset_ = 0;
@@ -180,57 +177,21 @@ class TreeBuilder {
 
 }  // namespace
 
-// It bypasses the page cache, whose readahead could keep stale pages of parts that are being written.
-void MemberExtractor::extract_prefix(std::uint64_t size_bytes) {
-  const auto file = file_system_.open_file(tar_path_, OpenMode::kRead, CacheMode::kDirect);
-  const Buffer block = Buffer::allocate_aligned(kDirectIoAlignment);
-  while (extract_member(size_bytes)) {
-    const std::uint64_t begin = round_up_to_multiple(member_.end, kTarBlockBytes) + kTarBlockBytes;
-    if (begin > size_bytes) return;
-    const std::size_t misalignment = (begin - kTarBlockBytes) % block.size();
-    if (file->read_at(begin - kTarBlockBytes - misalignment, block.get_view()) < block.size()) return;
-    const ByteView header = block.get_view().subspan(misalignment, kTarBlockBytes);
-    const std::optional<std::uint64_t> member_bytes = parse_tar_member_size(header);
-    if (!member_bytes) return;
-    member_ = {begin, begin + *member_bytes};
-    extracted_bytes_ = 0;
-  }
-}
-
-// Copies whole chunks, but never the last byte, so that a later job syncs the file under its final name.
-// Returns whether the member is available in full.
-bool MemberExtractor::extract_member(std::uint64_t available_bytes) {
-  if (member_.size() >= kJobBytes) {
-    const std::uint64_t end =
-        (std::min(member_.end - 1, available_bytes) - member_.begin) / kBulkChunkBytes * kBulkChunkBytes;
-    const Path directory = get_extraction_directory(tar_path_);
-    file_system_.create_directory(directory);
-    const Path path = directory / std::to_string(member_.begin);
-    copy_extents(file_system_, tar_path_, {{path, {extracted_bytes_, end}, member_.begin}},
-                 &checksums_[path]);
-    extracted_bytes_ = end;
-  }
-  return member_.end <= available_bytes;
-}
-
-std::vector<BlockingJob> MemberExtractor::create_read_back_jobs() const {
-  std::vector<BlockingJob> jobs;
-  for (const auto& [path, checksums] : checksums_)
-    std::ranges::move(checksums.create_read_back_jobs(file_system_, path), std::back_inserter(jobs));
-  return jobs;
-}
-
 std::vector<BlockingJob> begin_unpacking(FileSystem& file_system, const Path& tar_path,
-                                         const Path& destination) {
+                                         const Path& destination,
+                                         std::map<std::uint64_t, ExtractedMember>* extracted_members) {
+  std::map<std::uint64_t, ExtractedMember> no_members;
+  TreeBuilder builder(file_system, tar_path, destination,
+                      extracted_members ? *extracted_members : no_members);
   std::vector<BlockingJob> jobs;
   std::vector<Extent> extents;
   std::uint64_t job_bytes = 0;
   const auto add_job = [&] {
     jobs.emplace_back(
-        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {}), nullptr));
+        std::bind_front(copy_extents, std::ref(file_system), tar_path, std::exchange(extents, {})));
     job_bytes = 0;
   };
-  for (const Extent& file : TreeBuilder(file_system, tar_path, destination).create_tree()) {
+  for (const Extent& file : builder.create_tree()) {
     for (std::uint64_t offset = file.file_range.begin; offset < file.file_range.end; offset += kJobBytes) {
       extents.push_back(
           {file.path, {offset, std::min(offset + kJobBytes, file.file_range.end)}, file.tar_offset});

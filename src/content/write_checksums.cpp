@@ -1,38 +1,50 @@
 #include "content/write_checksums.h"
 
-#include "core/error.h"
-
 namespace obt {
 
-void WriteChecksums::add_write(std::uint64_t offset, ByteView bytes) {
-  const Write write{bytes.size(), compute_crc32c(bytes)};
-  const std::scoped_lock lock(mutex_);
-  writes_[offset] = write;
+void WriteChecksums::Write::read_back(FileSystem& file_system, const Path& path, std::uint64_t offset,
+                                      const ByteSink& sink) const {
+  std::uint32_t actual_crc = 0;
+  const auto append_chunk = [&](ByteView chunk) {
+    actual_crc = compute_crc32c(chunk, actual_crc);
+    sink(chunk);
+  };
+  const auto file = file_system.open_file(path, OpenMode::kRead, CacheMode::kDirect);
+  if (read_direct_range(*file, {offset, offset + size_bytes}, append_chunk) != size_bytes ||
+      actual_crc != crc)
+    throw Error(ErrorCode::kUnavailable, "{} was modified after offset {}", path.string(), offset);
+}
+
+std::uint64_t WriteChecksums::get_end_offset() const {
+  return writes.empty() ? 0 : writes.rbegin()->first + writes.rbegin()->second.size_bytes;
+}
+
+IntervalSet WriteChecksums::find_written_ranges(Range range) const {
+  IntervalSet ranges;
+  auto write = writes.upper_bound(range.begin);
+  if (write != writes.begin()) --write;
+  for (; write != writes.end() && write->first < range.end; ++write)
+    ranges.add_range({write->first, write->first + write->second.size_bytes});
+  return ranges & range;
 }
 
 std::vector<BlockingJob> WriteChecksums::create_read_back_jobs(FileSystem& file_system,
                                                                const Path& path) const {
-  const std::shared_ptr<File> file = file_system.open_file(path, OpenMode::kRead, CacheMode::kDirect);
-  const std::uint64_t size_bytes =
-      writes_.empty() ? 0 : writes_.rbegin()->first + writes_.rbegin()->second.size_bytes;
-  if (file->get_size() != size_bytes)
-    throw Error(ErrorCode::kUnavailable, "{} was modified: it does not have size_bytes={}", path.string(),
-                size_bytes);
   std::vector<BlockingJob> jobs;
-  jobs.reserve(writes_.size());
-  for (const auto& entry : writes_) {
-    jobs.emplace_back([file, path, offset = entry.first, write = entry.second] {
-      const Buffer buffer = Buffer::allocate_aligned(kBulkChunkBytes);
-      std::uint32_t crc = 0;
-      for (std::size_t position = 0; position < write.size_bytes; position += buffer.size()) {
-        const std::size_t count = file->read_at(offset + position, buffer.get_view());
-        crc = compute_crc32c(buffer.get_view().first(std::min(count, write.size_bytes - position)), crc);
-      }
-      if (crc != write.crc)
-        throw Error(ErrorCode::kUnavailable, "{} was modified after offset {}", path.string(), offset);
+  jobs.reserve(writes.size());
+  for (const auto& entry : writes) {
+    jobs.emplace_back([&file_system, path, entry] {
+      entry.second.read_back(file_system, path, entry.first, [](ByteView) {});
     });
   }
   return jobs;
+}
+
+FileStatus check_file_size(FileSystem& file_system, const Path& path, std::uint64_t size_bytes) {
+  const std::optional<FileStatus> status = file_system.get_status(path);
+  if (status && status->size_bytes == size_bytes) return *status;
+  throw Error(ErrorCode::kUnavailable, "{} was modified: it does not have size_bytes={}", path.string(),
+              size_bytes);
 }
 
 }  // namespace obt

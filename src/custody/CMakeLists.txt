@@ -1,1 +1,1 @@
-add_layer(custody LAYERS messaging)
+add_layer(custody LAYERS content messaging)

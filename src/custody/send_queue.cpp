@@ -1,5 +1,6 @@
 #include "custody/send_queue.h"
 
+#include "content/payload/part_index.h"
 #include "core/rounding.h"
 #include "custody/custody_policy.h"
 #include "custody/storage_budget.h"
@@ -19,6 +20,13 @@ constexpr SendRank kFallbackRank{INT64_MAX};
 std::uint64_t compute_read_ahead_bytes(BitRate rate) {
   return std::min(compute_capacity_bytes(rate, 150ms),
                   std::clamp(compute_capacity_bytes(rate, 40ms), 24 * kMebibyte, 48 * kMebibyte));
+}
+
+// The part index goes first, because the destination needs it to decode parts in any order.
+Range select_first_range(const CustodyEntry& entry, const IntervalSet& ranges) {
+  const Content* content = entry.find_content();
+  const Range index = content != nullptr ? ranges.find_first_overlap(locate_part_index(*content)) : Range();
+  return index.empty() ? ranges.front() : index;
 }
 
 }  // namespace
@@ -140,7 +148,7 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
                              progress.in_flight;
   if (ranges.empty()) return false;
 
-  Range range = ranges.front();
+  Range range = select_first_range(*entry, ranges);
   range.end =
       std::min(range.end, range.begin + round_up_to_multiple(chunk_bytes, entry->descriptor->segment_bytes));
   entry->peers[peer_].in_flight.add_range(range);

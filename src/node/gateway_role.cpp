@@ -73,6 +73,8 @@ void GatewayRole::connect_pushes() {
   agent_.receiver.invalid_signature_observers.add_observer(
       std::bind_front(&FailureDetector::record_invalid_signature, &failures_));
   failures_.change_observers.add_observer(std::bind_front(&CommandDispatcher::update_command, &commands_));
+  publication_.blockage_observers.add_observer(
+      std::bind_front(&CommandDispatcher::set_wait_reason, &commands_));
   publication_.corruption_observers.add_observer([this](const CustodyEntry& entry) {
     for (const auto& [peer, progress] : entry.peers) agent_.signals.schedule_signal(peer, entry.id);
   });

@@ -187,6 +187,8 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   if (entry == nullptr || entry->is_closed()) return;
   push_failures_.erase(entry->id);
   if (entry->direction == Direction::kPush && command.failure) push_failures_[entry->id] = *command.failure;
+  push_wait_reasons_.erase(entry->id);
+  if (command.wait_reason) push_wait_reasons_.edit(*entry) = *command.wait_reason;
   statuses_.schedule_update(entry->id);
   // A command that waited in a mailbox must not undo a later change.
   if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {

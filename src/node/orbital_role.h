@@ -113,7 +113,8 @@ class OrbitalRole final : public TransferEndpoint {
       agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {
         return list_summaries().front();
       }};
-  std::map<TransferId, Reason> push_failures_;  // As the gateway last reported them.
+  std::map<TransferId, Reason> push_failures_;           // As the gateway last reported them.
+  EntryTable<Reason> push_wait_reasons_{agent_.ledger};  // Likewise.
   std::optional<WallTime> last_signal_time_;
 };
 

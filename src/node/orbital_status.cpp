@@ -65,7 +65,8 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
     describe_complete_payload(status,
                               Reason{ReasonCode::kInGroundCustody,
                                      "in custody on the ground; waiting for the archive's confirmation"});
-    const std::optional<Reason>& obstacle = ground_obstacles_.get_archive_obstacle();
+    std::optional<Reason> obstacle = ground_obstacles_.get_archive_obstacle();
+    if (push_wait_reasons_.contains(entry.id)) obstacle = push_wait_reasons_.get(entry.id);
     if (const std::optional<Reason> reason = obstacle ? obstacle : chain_.get_wait_reason()) {
       status.state = TransferState::kQueued;
       status.reason = *reason;

@@ -119,6 +119,26 @@ std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& stag
       StoreAccess::kWrite);
 }
 
+void GuardedStore::check_key_is_usable(const ObjectDescriptor& descriptor) {
+  run_operation([&] { store_->check_key_is_usable(descriptor); }, StoreAccess::kWrite);
+}
+
+StagedObject GuardedStore::stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                                      const StagedObject& source, std::uint64_t size_bytes) {
+  return run_operation(
+      [&] {
+        if (!is_remote()) check_identity();
+        return store_->stage_copy(staging_name, descriptor, source, size_bytes);
+      },
+      StoreAccess::kWrite);
+}
+
+RangeReader GuardedStore::open_range_reader(const ObjectDescriptor& descriptor) {
+  return [this, reader = store_->open_range_reader(descriptor)](std::uint64_t offset, MutableByteView bytes) {
+    run_operation([&] { reader(offset, bytes); });
+  };
+}
+
 bool GuardedStore::expose_object(const StagedObject& object, StagingOrigin origin) {
   return run_operation([&] { return store_->expose_object(object, origin); }, StoreAccess::kWrite);
 }

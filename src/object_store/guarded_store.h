@@ -31,6 +31,10 @@ class GuardedStore final : public ObjectStore {
   std::vector<std::string> list_children(const std::string& key) override;
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
+  void check_key_is_usable(const ObjectDescriptor& descriptor) override;
+  StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                          const StagedObject& source, std::uint64_t size_bytes) override;
+  RangeReader open_range_reader(const ObjectDescriptor& descriptor) override;
   bool expose_object(const StagedObject& object, StagingOrigin origin) override;
   void discard_staging(const std::string& staging_name) override;
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override;

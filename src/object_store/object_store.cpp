@@ -12,6 +12,10 @@ void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
   for (const BlockingJob& job : jobs) job();
 }
 
+RangeReader ObjectStore::open_range_reader(const ObjectDescriptor& descriptor) {
+  return std::bind_front(&ObjectStore::read_range, this, descriptor.key);
+}
+
 std::string ObjectStore::create_staging_name() {
   return process_prefix_ + std::to_string((*staging_count_)++);
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "content/bulk_file.h"
+#include "content/payload/block_format.h"
 #include "core/random.h"
 #include "manifest/fragment.h"
 
@@ -40,11 +41,15 @@ class ObjectWriter {
   virtual ~ObjectWriter() = default;
   // Makes the file the object's bytes without a copy, instead of any parts. Returns false if it cannot.
   virtual bool link_file(FileSystem& file_system, const Path& path) = 0;
-  // Thread-safe, in any order. All parts but the last are multiples of kMinimumPartBytes.
+  // Thread-safe, in any order. In a remote store, all parts but the last have at least 5 MiB.
   virtual void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) = 0;
-  // Optional, and never concurrently with itself: the parts up to size_bytes are written, and more will
-  // follow.
-  virtual void unpack_prefix(std::uint64_t /*size_bytes*/) {}
+  // A thread-safe hint: the ranges of a tar archive that are the contents of large files.
+  virtual void add_tar_members(const IntervalSet& /*members*/) {}
+  virtual std::uint64_t measure_free_bytes() { return UINT64_MAX; }
+  // Thread-safe. Makes the written parts durable, and returns the state for resume_staging().
+  virtual Bytes save_state() = 0;
+  // Call it first. Takes over the parts of an earlier process's writer. Returns false if they are discarded.
+  virtual bool resume_staging(const std::string& staging_name, ByteView state) = 0;
   // Call it after the last part, and run its jobs before finish_object(). Throws kInvalidArgument for a tar
   // archive that cannot be unpacked.
   virtual std::vector<BlockingJob> begin_unpacking() { return {}; }
@@ -71,8 +76,13 @@ class ObjectStore {
   virtual std::vector<std::string> list_children(const std::string& key) = 0;  // Sorted last components.
 
   // Throws kAlreadyExists if other content is known to occupy the key.
+  virtual void check_key_is_usable(const ObjectDescriptor& descriptor) = 0;
+  // Includes that check.
   virtual std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                                      const ObjectDescriptor& descriptor) = 0;
+  // Stages the bytes of `source`, which is exposed, without sending them again. Includes that check.
+  virtual StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                                  const StagedObject& source, std::uint64_t size_bytes) = 0;
   // Returns true once the object is visible and durable, whichever caller exposed it. Returns false if it is
   // not visible and no caller can expose `object` any more. It never replaces an object.
   virtual bool expose_object(const StagedObject& object, StagingOrigin origin) = 0;
@@ -83,6 +93,8 @@ class ObjectStore {
   virtual void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) = 0;
   virtual void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) = 0;
   virtual void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) = 0;
+  // Does not block. For many calls of read_range(). It reads a directory as its tar archive.
+  virtual RangeReader open_range_reader(const ObjectDescriptor& descriptor);
   virtual void remove_object(const std::string& key) = 0;  // Atomic and durable. The key may be missing.
   // Those of `keys` that have no object.
   virtual std::set<std::string> find_absent_objects(const std::set<std::string>& keys) = 0;

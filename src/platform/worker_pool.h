@@ -16,8 +16,15 @@ class WorkerPool {
       : thread_name_(thread_name), maximum_thread_count_(maximum_thread_count) {}
   ~WorkerPool() { stop_workers(); }
 
-  void submit_job(std::function<void()> job);  // Thread-safe. Jobs start in the order of submission.
-  void stop_workers();                         // Waits for running jobs and discards the others.
+  // Thread-safe. Jobs start in the order of submission. If the pool has no thread and the system refuses one,
+  // the job runs within this call.
+  void submit_job(std::function<void()> job);
+  // Calls run_job(index) for each index below job_count, on this thread and on the workers that become free,
+  // at most `concurrency` at once. A thread takes no job after an exception, which is rethrown once none is
+  // running.
+  void run_jobs(std::size_t job_count, std::size_t concurrency,
+                const std::function<void(std::size_t)>& run_job);
+  void stop_workers();  // Waits for running jobs and discards the others.
 
  private:
   void run_worker();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "manifest/hash_chain.h"
 #include "publication/part_writer.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 constexpr const char* kBasesKey = "bases";  // The first component of format_base_key().
 constexpr std::string_view kInboxPrefix = "inbox";
+constexpr std::size_t kConcurrentReadCount = 16;
 
 enum class CopyState { kIntact, kAbsent, kCorrupt, kUnreadable };
 
@@ -18,59 +21,19 @@ struct CopyCheck {
   Range failed_range;
 };
 
-class RetainingWriter final : public ObjectWriter {
- public:
-  RetainingWriter(std::unique_ptr<ObjectWriter> object, std::unique_ptr<ObjectWriter> base,
-                  std::function<void(ObjectWriter&)> expose_base)
-      : object_(std::move(object)), base_(std::move(base)), expose_base_(std::move(expose_base)) {}
-
-  // A user who edits the visible file must not change the retained base.
-  bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
-  void write_part(std::size_t part_index, std::uint64_t offset, ByteView bytes) override {
-    object_->write_part(part_index, offset, bytes);
-    base_->write_part(part_index, offset, bytes);
-  }
-  void unpack_prefix(std::uint64_t size_bytes) override { object_->unpack_prefix(size_bytes); }
-  std::vector<BlockingJob> begin_unpacking() override { return object_->begin_unpacking(); }
-  StagedObject finish_object() override {
-    expose_base_(*base_);
-    return object_->finish_object();
-  }
-
- private:
-  std::unique_ptr<ObjectWriter> object_;
-  std::unique_ptr<ObjectWriter> base_;
-  std::function<void(ObjectWriter&)> expose_base_;
-};
-
-void finish_and_expose(ObjectStore& store, ObjectWriter& writer) {
-  const StagedObject object = writer.finish_object();
-  if (store.expose_object(object, StagingOrigin::kThisProcess)) return;
+StagedObject finish_and_expose(ObjectStore& store, ObjectWriter& writer) {
+  StagedObject object = writer.finish_object();
+  if (store.expose_object(object, StagingOrigin::kThisProcess)) return object;
   throw Error(ErrorCode::kUnavailable, "cannot create {}", store.format_location(object.descriptor.key));
-}
-
-// Throws kMalformedData if the object is too short.
-void read_copy(ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t offset,
-               MutableByteView bytes) {
-  if (!copy.is_directory) return store.read_range(copy.key, offset, bytes);
-  const Range range{offset, offset + bytes.size()};
-  store.read_object_range(copy, range, [&](ByteView chunk) {
-    const std::size_t count = std::min(chunk.size(), bytes.size());
-    std::copy_n(chunk.data(), count, bytes.data());
-    bytes = bytes.subspan(count);
-  });
-  if (!bytes.empty())
-    throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", store.format_location(copy.key),
-                range.end);
 }
 
 // A copy is unreadable if two reads fail although the store answers a listing, as with a bad sector or an
 // archived storage class. An outage of the whole store throws.
-CopyState try_read_copy(ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t offset,
+CopyState try_read_copy(ObjectStore& store, const RangeReader& read_copy, std::uint64_t offset,
                         MutableByteView bytes) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     try {
-      read_copy(store, copy, offset, bytes);
+      read_copy(offset, bytes);
       return CopyState::kIntact;
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::kNotFound) return CopyState::kAbsent;
@@ -90,7 +53,7 @@ CopyState probe_copy(ObjectStore& store, const ObjectDescriptor& copy, const Bas
                           ? damage.unreadable_ranges.at(copy.key)
                           : Range{base.size_bytes - 1, base.size_bytes};
   Bytes bytes(range.end - range.begin);
-  return try_read_copy(store, copy, range.begin, bytes);
+  return try_read_copy(store, store.open_range_reader(copy), range.begin, bytes);
 }
 
 // Passes the copy's bytes to `sink`, up to the first failure.
@@ -98,13 +61,29 @@ CopyCheck check_copy(
     ObjectStore& store, const ObjectDescriptor& copy, std::uint64_t size_bytes,
     const ByteSink& sink = [](ByteView) {}) {
   Sha256Hasher hasher;
-  Bytes bytes;
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += bytes.size()) {
-    bytes.resize(std::min(kMinimumPartBytes, size_bytes - offset));
-    const CopyState state = try_read_copy(store, copy, offset, bytes);
-    if (state != CopyState::kIntact) return {state, {offset, offset + bytes.size()}};
-    hasher.append_bytes(bytes);
-    sink(bytes);
+  const RangeReader read_copy = store.open_range_reader(copy);
+  struct Chunk {
+    Range range;
+    Buffer bytes = Buffer::allocate_aligned(range.size());
+    CopyState state = CopyState::kIntact;
+  };
+  for (std::uint64_t offset = 0; offset < size_bytes;) {
+    // The first read is alone, because the copy is usually absent.
+    const std::size_t chunk_count = offset > 0 && store.is_remote() ? kConcurrentReadCount : 1;
+    std::deque<Chunk> chunks;
+    std::vector<BlockingJob> jobs;
+    for (; offset < size_bytes && chunks.size() < chunk_count; offset = chunks.back().range.end) {
+      chunks.push_back({{offset, std::min(offset + kMinimumPartBytes, size_bytes)}});
+      jobs.emplace_back([&, &chunk = chunks.back()] {
+        chunk.state = try_read_copy(store, read_copy, chunk.range.begin, chunk.bytes.get_view());
+      });
+    }
+    store.run_jobs(jobs);
+    for (const Chunk& chunk : chunks) {
+      if (chunk.state != CopyState::kIntact) return {chunk.state, chunk.range};
+      hasher.append_bytes(chunk.bytes.get_view());
+      sink(chunk.bytes.get_view());
+    }
   }
   return {hasher.get_digest() == copy.sha256 ? CopyState::kIntact : CopyState::kCorrupt};
 }
@@ -154,21 +133,32 @@ std::string format_inbox_link_key(const BaseKey& key) {
 }
 
 // An earlier attempt may have left the base, which a delta may already need.
-std::unique_ptr<ObjectWriter> BaseStore::retain_file(std::unique_ptr<ObjectWriter> writer,
-                                                     const std::string& staging_name,
-                                                     const BaseFile& file) const {
-  const ObjectDescriptor base = describe_retained_base(file.sequence, file.sha256);
-  if (verify_or_remove_base(store_, base, file.size_bytes)) return writer;
-  return std::make_unique<RetainingWriter>(std::move(writer), store_.begin_object(staging_name, base),
-                                           std::bind_front(finish_and_expose, std::ref(store_)));
+ObjectDescriptor BaseStore::prepare_retention(const ObjectDescriptor& visible, std::uint64_t sequence,
+                                              std::uint64_t size_bytes) const {
+  store_.check_key_is_usable(visible);
+  ObjectDescriptor base = describe_retained_base(sequence, visible.sha256);
+  base.is_directory = visible.is_directory;
+  return verify_or_remove_base(store_, base, size_bytes) ? visible : base;
+}
+
+StagedObject BaseStore::retain_and_stage(ObjectWriter& base_writer, const std::string& staging_name,
+                                         const ObjectDescriptor& visible, std::uint64_t size_bytes) const {
+  const StagedObject base = finish_and_expose(store_, base_writer);
+  try {
+    return store_.stage_copy(staging_name, visible, base, size_bytes);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument && error.get_code() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kUnavailable, "the retained base changed while it was copied: {}", error.what());
+  }
 }
 
 RangeReader BaseStore::open_base(const BaseFile& base, BaseDamage& damage) const {
   if (visible_prefix_ != kInboxPrefix) restore_retained_base(base, damage);
   for (const ObjectDescriptor& copy : list_copies(base)) {
     if (probe_copy(store_, copy, base, damage) != CopyState::kIntact) continue;
-    return [&store = store_, copy](std::uint64_t offset, MutableByteView bytes) {
-      if (try_read_copy(store, copy, offset, bytes) != CopyState::kIntact) {
+    return [&store = store_, copy, read_copy = store_.open_range_reader(copy)](std::uint64_t offset,
+                                                                               MutableByteView bytes) {
+      if (try_read_copy(store, read_copy, offset, bytes) != CopyState::kIntact) {
         throw Error(ErrorCode::kNotFound, "cannot read the base {} at offset {}",
                     store.format_location(copy.key), offset);
       }
@@ -190,9 +180,15 @@ void BaseStore::restore_retained_base(const BaseFile& base, BaseDamage& damage) 
 
 // The size in a delta's manifest may be wrong, so only the hash of the whole object proves corruption.
 void BaseStore::remove_corrupt_base(const ObjectDescriptor& retained) const {
-  if (compute_streamed_sha256([&](const ByteSink& sink) { store_.read_object(retained, sink); }) !=
-      retained.sha256)
-    store_.remove_object(retained.key);
+  try {
+    if (compute_streamed_sha256([&](const ByteSink& sink) { store_.read_object(retained, sink); }) ==
+        retained.sha256)
+      return;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidArgument)
+      throw;  // The directory has a special file, or changes.
+  }
+  store_.remove_object(retained.key);
 }
 
 void BaseStore::find_damage(const BaseFile& base, BaseDamage& damage) const {

@@ -1,5 +1,5 @@
-// The retained bases of one stream: private copies of visible files, against which deltas are decoded.
-// No other code knows how they are stored. Methods block and throw Error.
+// The retained bases of one stream: copies of visible files, or hard links to them, against which deltas are
+// decoded. No other code knows how they are stored. Methods block and throw Error.
 #pragma once
 
 #include <map>
@@ -32,10 +32,13 @@ class BaseStore {
   BaseStore(ObjectStore& store, std::string visible_prefix, std::string stream)
       : store_(store), visible_prefix_(std::move(visible_prefix)), stream_(std::move(stream)) {}
 
-  // Returns a writer that also retains what it writes as `file`. The base is durable once finish_object()
-  // returns. The caller discards staging_name afterwards.
-  std::unique_ptr<ObjectWriter> retain_file(std::unique_ptr<ObjectWriter> writer,
-                                            const std::string& staging_name, const BaseFile& file) const;
+  // Returns the object that a checkpoint is to be written to: its base, or `visible` if that is retained
+  // already.
+  ObjectDescriptor prepare_retention(const ObjectDescriptor& visible, std::uint64_t sequence,
+                                     std::uint64_t size_bytes) const;
+  // Finishes and exposes the base, and then stages `visible` as its copy, under staging_name.
+  StagedObject retain_and_stage(ObjectWriter& base_writer, const std::string& staging_name,
+                                const ObjectDescriptor& visible, std::uint64_t size_bytes) const;
   // Returns a thread-safe reader of a copy that is not known to be damaged, or an empty one if there is
   // none. If decoding then fails with kNotFound, call find_damage() and open the base again.
   RangeReader open_base(const BaseFile& base, BaseDamage& damage) const;
@@ -46,8 +49,9 @@ class BaseStore {
   // Writes the visible file again. Returns false if the retained base is absent, unreadable or corrupt.
   bool restore_visible_file(const BaseFile& base) const;
 
- private:
   std::string format_stream_key() const;
+
+ private:
   ObjectDescriptor describe_retained_base(std::uint64_t sequence, const Sha256Digest& sha256) const;
   ObjectDescriptor describe_visible_file(const BaseFile& base) const;
   std::vector<ObjectDescriptor> list_copies(const BaseFile& base) const;  // In order of preference.

@@ -20,9 +20,9 @@ bool ChainVerifier::verify_part(PayloadReader& reader, Range part, const ByteSin
   return is_valid;
 }
 
-std::optional<Buffer> ChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
+std::optional<Fragment> ChainVerifier::read_verified_part(PayloadReader& reader, Range part) {
   if (const std::optional<Fragment> fragment = read_valid_fragment(reader, part))
-    return match_boundaries(*fragment) ? std::optional(fragment->data) : std::nullopt;
+    return match_boundaries(*fragment) ? fragment : std::nullopt;
   if (!verify_part(reader, part, [](ByteView) {}))
     return std::nullopt;  // Shorter reads locate the corruption.
   throw Error(ErrorCode::kUnavailable, "two reads of payload range [{}, {}) differ", part.begin, part.end);
@@ -54,11 +54,15 @@ void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) 
 }
 
 bool ChainVerifier::match_boundaries(const Fragment& fragment) {
-  const Range range = fragment.get_range();
-  const std::uint64_t side_bytes = std::min(range.size(), kMaximumFragmentBytes);
+  return add_verified_range(
+      {fragment.offset, fragment.get_range().end, fragment.begin_state, fragment.end_state});
+}
+
+bool ChainVerifier::add_verified_range(const VerifiedRange& range) {
+  const std::uint64_t side_bytes = std::min(range.end - range.begin, kMaximumFragmentBytes);
   const bool is_begin_match =
-      match_claim(range.begin, {fragment.begin_state, {range.begin, range.begin + side_bytes}});
-  const bool is_end_match = match_claim(range.end, {fragment.end_state, {range.end - side_bytes, range.end}});
+      match_claim(range.begin, {range.begin_state, {range.begin, range.begin + side_bytes}});
+  const bool is_end_match = match_claim(range.end, {range.end_state, {range.end - side_bytes, range.end}});
   return is_begin_match && is_end_match;
 }
 

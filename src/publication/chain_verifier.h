@@ -9,6 +9,16 @@
 
 namespace obt {
 
+// A range of a payload whose bytes lead from one state to the other.
+struct VerifiedRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  ChainState begin_state{};
+  ChainState end_state{};
+
+  OBT_FIELDS(begin, end, begin_state, end_state)
+};
+
 // Thread-safe. The proof holds once the reads have covered the payload and no range is corrupt.
 class ChainVerifier {
  public:
@@ -17,7 +27,8 @@ class ChainVerifier {
   // Blocks. Passes the part's bytes to `sink` in order, and returns true, unless it finds corruption.
   bool verify_part(PayloadReader& reader, Range part, const ByteSink& sink);
   // The same with a single read. Returns nullopt if it finds corruption.
-  std::optional<Buffer> read_verified_part(PayloadReader& reader, Range part);
+  std::optional<Fragment> read_verified_part(PayloadReader& reader, Range part);
+  bool add_verified_range(const VerifiedRange& range);  // Returns false if it breaks the chain.
   IntervalSet get_corrupt_ranges() const;
 
  private:

@@ -1,6 +1,6 @@
 #include "publication/payload_file.h"
 
-#include "publication/decoding_pipeline.h"
+#include "publication/part_pipeline.h"
 #include "publication/part_writer.h"
 
 namespace obt {

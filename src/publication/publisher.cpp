@@ -24,7 +24,8 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
                      const std::shared_ptr<ObjectStore>& archive_store)
     : object_store_(archive_store ? archive_store : open_inbox_store(environment)),
       context_(new PublisherContext{environment, *object_store_, client, /*is_inbox=*/!archive_store}),
-      cleaner_(std::make_unique<StagingCleaner>(environment.loop, environment.problems, *object_store_)) {
+      cleaner_(std::make_unique<StagingCleaner>(environment.loop, environment.problems, *object_store_,
+                                                context_->staging_progress)) {
   std::map<std::string, SnapshotRecord> states = load_log_states(environment.store, environment.cluster);
   for (const NodeId id :
        archive_store ? environment.cluster.list_nodes(Role::kOrbital) : std::vector{environment.self}) {

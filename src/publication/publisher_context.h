@@ -4,13 +4,21 @@
 #include <set>
 
 #include "object_store/object_store.h"
+#include "publication/base_range_cache.h"
 #include "publication/base_store.h"
 #include "publication/publisher.h"
+#include "publication/staging_progress.h"
 #include "publication/staging_queue.h"
 
 namespace obt {
 
 class StreamPublisher;
+
+// The space in the object store that a staging task has yet to fill.
+struct SpaceReservation {
+  std::uint64_t size_bytes = 0;
+  bool is_payload_complete = false;
+};
 
 struct PublisherContext {
   PublisherEnvironment environment;
@@ -24,7 +32,16 @@ struct PublisherContext {
   std::map<TransferId, std::set<TransferId>> supplied_transfers;
   std::map<Sha256Digest, std::pair<BaseDamage, MonotonicTime>>
       base_damage;  // With the time of its discovery.
-  StagingQueue bulk_queue{environment.loop, WorkLane::kArchive, kMaximumRunningStagingJobs};
+  // Only with a remote store.
+  std::unique_ptr<BaseRangeCache> base_cache =
+      object_store.is_remote() ? std::make_unique<BaseRangeCache>(environment) : nullptr;
+  StagingProgressStore staging_progress{environment.file_system,
+                                        environment.cluster.get_node(environment.self).data_directory};
+  std::map<std::string, SpaceReservation> space_reservations;  // By staging name.
+  std::shared_ptr<std::uint64_t> total_unhashed_bytes = std::make_shared<std::uint64_t>();
+  StagingQueue bulk_queue{environment.loop,
+                          object_store.is_remote() ? WorkLane::kRequest : WorkLane::kArchive,
+                          object_store.is_remote() ? kMaximumRunningUploadJobs : kMaximumRunningStagingJobs};
   StagingQueue small_upload_queue{environment.loop, WorkLane::kRequest, kMaximumRunningSmallUploadJobs};
 
   void defer_callback(std::function<void()> callback) const {

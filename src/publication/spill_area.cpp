@@ -6,6 +6,9 @@ namespace obt {
 namespace {
 
 constexpr Duration kBatchInterval = 25ms;
+// Each running write takes a thread and three copies of its chunk.
+constexpr std::size_t kMaximumLocalWriteCount = 16;
+constexpr std::size_t kMaximumRemoteWriteCount = 64;
 constexpr Duration kRemovalRetryDelay = 2s;  // Writes fail at once meanwhile.
 
 bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
@@ -21,6 +24,8 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
       local_store_(local_store),
       object_store_(object_store),
       key_(fmt::format("{}/{}", kSpillKey, gateway_name)),
+      write_queue_(loop, WorkLane::kRequest,
+                   object_store.is_remote() ? kMaximumRemoteWriteCount : kMaximumLocalWriteCount),
       listing_job_(loop, problems, {.subject = key_ + " listing", .action = "list " + key_},
                    [this] { return prepare_listing(); }),
       removal_job_(loop, problems,
@@ -126,12 +131,12 @@ void SpillArea::start_writes() {
       finish_write(*write);
       continue;
     }
-    const auto write_chunk = [write] {
+    const auto write_chunk = [this, write] {
+      if (is_store_unavailable_) return;
       const bool is_valid = write->storage->write_chunk(write->chunk, write->fragments);
       write->outcome = is_valid ? WriteOutcome::kDurable : WriteOutcome::kCorrupt;
     };
-    loop_.submit_work(WorkLane::kRequest, write_chunk,
-                      std::bind_front(&SpillArea::commit_write, this, write));
+    write_queue_.submit_work({}, write_chunk, std::bind_front(&SpillArea::commit_write, this, write));
   }
 }
 

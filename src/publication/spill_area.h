@@ -6,6 +6,7 @@
 
 #include "core/retried_job.h"
 #include "publication/spilled_payload.h"
+#include "publication/staging_queue.h"
 
 namespace obt {
 
@@ -89,7 +90,8 @@ class SpillArea {
   std::uint64_t pending_bytes_ = 0;
   std::vector<SpillChunk> obsolete_chunks_;
   // From a failed write until a removal succeeds, writes fail at once, so that they do not delay commits.
-  bool is_store_unavailable_ = false;
+  std::atomic<bool> is_store_unavailable_ = false;
+  StagingQueue write_queue_;
   Timer write_timer_{loop_, [this] { start_writes(); }};
   RetriedJob listing_job_;
   RetriedJob removal_job_;

@@ -13,18 +13,23 @@ StagingRank compute_staging_rank(const Manifest& manifest, MonotonicTime start_t
 }
 
 void StagingQueue::submit_work(const StagingRank& rank, std::function<void()> work,
-                               EventLoop::Completion completion) {
-  waiting_jobs_.emplace(rank, Job{std::move(work), std::move(completion)});
+                               EventLoop::Completion completion, std::uint64_t memory_bytes) {
+  waiting_jobs_.emplace(rank, Job{std::move(work), std::move(completion), memory_bytes});
   start_jobs();
 }
 
 void StagingQueue::start_jobs() {
-  for (; running_job_count_ < maximum_running_job_count_ && !waiting_jobs_.empty(); ++running_job_count_) {
+  for (; running_job_count_ < maximum_running_job_count_ &&
+         running_memory_bytes_ < maximum_running_job_count_ * kMeanStagingJobBytes && !waiting_jobs_.empty();
+       ++running_job_count_) {
     Job job = std::move(waiting_jobs_.extract(waiting_jobs_.begin()).mapped());
+    running_memory_bytes_ += job.memory_bytes;
     loop_.submit_work(lane_, std::move(job.work),
-                      [this, completion = std::move(job.completion)](const std::optional<Error>& error) {
+                      [this, memory_bytes = job.memory_bytes,
+                       completion = std::move(job.completion)](const std::optional<Error>& error) {
                         completion(error);  // First, so that the task's next job competes for this thread.
                         --running_job_count_;
+                        running_memory_bytes_ -= memory_bytes;
                         start_jobs();
                       });
   }

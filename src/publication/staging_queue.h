@@ -12,6 +12,9 @@
 namespace obt {
 
 inline constexpr std::size_t kMaximumRunningStagingJobs = 16;
+// A job's upload is mostly latency: 8 MiB take 0.2 s at 100 ms and 85 MB/s.
+inline constexpr std::size_t kMaximumRunningUploadJobs = 40;
+inline constexpr std::uint64_t kMeanStagingJobBytes = 16 * kMebibyte;  // Fewer jobs run if they take more.
 // Half of WorkLane::kRequest, so that log records, shard reads and large files never queue behind them.
 inline constexpr std::size_t kMaximumRunningSmallUploadJobs = 128;
 
@@ -32,12 +35,15 @@ class StagingQueue {
       : loop_(loop), lane_(lane), maximum_running_job_count_(maximum_running_job_count) {}
 
   // Like EventLoop::submit_work(). The lowest rank starts first.
-  void submit_work(const StagingRank& rank, std::function<void()> work, EventLoop::Completion completion);
+  void submit_work(const StagingRank& rank, std::function<void()> work, EventLoop::Completion completion,
+                   std::uint64_t memory_bytes = 0);
+  std::size_t get_maximum_running_job_count() const { return maximum_running_job_count_; }
 
  private:
   struct Job {
     std::function<void()> work;
     EventLoop::Completion completion;
+    std::uint64_t memory_bytes = 0;
   };
 
   void start_jobs();
@@ -47,6 +53,7 @@ class StagingQueue {
   const std::size_t maximum_running_job_count_;
   std::multimap<StagingRank, Job> waiting_jobs_;
   std::size_t running_job_count_ = 0;
+  std::uint64_t running_memory_bytes_ = 0;
 };
 
 }  // namespace obt

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "publication/base_store.h"
-#include "publication/decoding_pipeline.h"
+#include "publication/part_pipeline.h"
 #include "publication/publisher_context.h"
 
 namespace obt {
@@ -40,20 +40,31 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   void start_jobs();
   // Suppresses the callback, and discards what is staged and not exposed.
   void cancel_task();
+  std::uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
-  enum class Phase { kBegin, kParts, kUnpacking, kDone };
+  // kDiagnosis finds out whether a payload that does not decode is corrupt.
+  enum class Phase { kBegin, kParts, kDiagnosis, kUnpacking, kDone };
   // A request takes round trips or syncs, whatever the object's size.
   enum class JobKind { kRequest, kBulk };
 
   // Enters next_phase when the job ends.
   void submit_job(
-      JobKind kind, Phase next_phase, BlockingJob job, std::function<void()> handle_success = [] {});
-  void submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion);
+      JobKind kind, Phase next_phase, BlockingJob job, std::function<void()> handle_success = [] {},
+      std::uint64_t memory_bytes = 0);
+  void submit_work(JobKind kind, BlockingJob job, EventLoop::Completion completion,
+                   std::uint64_t memory_bytes = 0);
   JobKind select_finishing_kind() const;
   void start_first_job();
-  void start_part_jobs();
-  void start_decoding_jobs();
+  IntervalSet get_readable_ranges() const;
+  SpaceReservation compute_space_reservation() const;
+  void reserve_space();
+  bool uses_pipeline() const;
+  void start_pipeline_jobs();
+  void save_progress_if_due();
+  void start_verification_jobs();
+  bool needs_diagnosis() const;
+  void release_resources();
   void handle_error();
   void record_base_damage();
   void start_unpacking_jobs();
@@ -64,12 +75,14 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   // These run on worker threads.
   bool open_base();
   void begin_object(const PayloadReader* reader);
-  void process_part(PayloadReader& reader, Range part);
+  void resume_staging();
+  void finish_object();
   void finish_bytes(PayloadReader* reader);
   void write_stream(const std::function<void(const ByteSink&)>& producer);
   void decompress_payload(PayloadReader* reader, const ByteSink& sink) const;
   void read_local_copy(const Path& path, const ByteSink& sink) const;
 
+  PublisherContext& context_;
   PublisherEnvironment environment_;
   ObjectStore& object_store_;
   const bool is_small_upload_;
@@ -83,18 +96,25 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   const StagingRank rank_;
   const StagingSource source_;
   const std::string staging_name_;
-  const std::string base_staging_name_;
+  const std::string copy_staging_name_;  // Of the visible file, if it is a copy of the retained base.
   const std::uint64_t part_bytes_;
   Callback callback_;  // Empty once cancelled.
   ChainVerifier verifier_;
   Phase phase_ = Phase::kBegin;
-  IntervalSet unread_ranges_;
+  IntervalSet unverified_ranges_;  // Of the payload, by verifier_.
   std::size_t job_count_ = 0;
   std::size_t next_unpacking_index_ = 0;
   std::optional<Error> error_;
-  std::optional<DecodingPipeline> pipeline_;
+  std::optional<PartPipeline> pipeline_;
+  std::uint64_t written_bytes_ = 0;
+  std::uint64_t saved_bytes_ = 0;  // Of the last saved progress.
+  bool is_saving_progress_ = false;
+  std::shared_ptr<BaseRangeCache::Entry> cache_entry_;
   // Written only by jobs that run alone.
   std::unique_ptr<ObjectWriter> writer_;
+  ObjectDescriptor written_descriptor_;  // That of the writer.
+  std::uint64_t free_bytes_ = 0;
+  VerifiedParts resumed_parts_;
   RangeReader read_base_;
   BaseDamage base_damage_;
   bool is_base_missing_ = false;

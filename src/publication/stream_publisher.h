@@ -75,6 +75,7 @@ class StreamPublisher {
     std::shared_ptr<StagingTask> task;
     std::optional<StagedObject> object;
     std::optional<std::string> staging_error;
+    bool has_wasted_writes = false;  // An attempt has failed after writing parts.
     RetryDelay retry_delay;
     std::optional<MonotonicTime> retry_time;
     std::uint64_t compared_sequence = 0;   // The reserved sequence number whose file it is compared with.

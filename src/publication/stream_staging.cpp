@@ -10,6 +10,11 @@ namespace {
 // Small files are staged concurrently to overlap their syncs. A large file has the disk to itself.
 constexpr std::size_t kMaximumStagingTasks = 12;
 constexpr std::uint64_t kMaximumStagingBytes = 32 * kMebibyte;
+// Decoding a block of a text shard takes one core for seconds, so more compressed files run at once.
+constexpr std::uint64_t kDecodedBytesDivisor = 8;
+// After repeated failures, the attempts to stage a file write at most at this rate.
+constexpr BitRate kMaximumWastedRate = BitRate::from_mbps(100);
+constexpr Duration kMaximumStagingRetryDelay = 10min;
 
 }  // namespace
 
@@ -70,7 +75,8 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   transfer.task->start_jobs();
   ++load.task_count;
   load.has_complete_file |= is_source_complete(transfer);
-  load.size_bytes += manifest.content->size_bytes;
+  load.size_bytes += manifest.content->size_bytes /
+                     (manifest.content->compression == Compression::kBlocks ? kDecodedBytesDivisor : 1);
   return is_source_complete(transfer) && load.task_count < kMaximumStagingTasks &&
          load.size_bytes < kMaximumStagingBytes;
 }
@@ -122,12 +128,17 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
     set_staging_error(transfer, std::nullopt);
     return;
   }
+  const std::uint64_t written_bytes = transfer.task->get_written_bytes();
   retry_staging(transfer);
   const auto* error = std::get_if<Error>(&result);
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
   if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
     set_staging_error(transfer, *error);
+    if (written_bytes > 0 && std::exchange(transfer.has_wasted_writes, true)) {
+      *transfer.retry_time +=
+          std::min(*compute_transmission_time(written_bytes, kMaximumWastedRate), kMaximumStagingRetryDelay);
+    }
   } else if (transfer.fallback_path) {
     transfer.source = *std::exchange(transfer.fallback_path, std::nullopt);
   } else if (!std::holds_alternative<TransferId>(transfer.source)) {

@@ -45,20 +45,27 @@ void CommandDispatcher::update_command(const CustodyEntry& entry) {
     (has_command ? commands_ : verdicts_).add_item(entry.orbital_node, entry.id);
 }
 
+void CommandDispatcher::set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason) {
+  if (!reason && !wait_reasons_.contains(entry.id)) return;
+  wait_reasons_.edit(entry) = reason;
+  update_command(entry);
+}
+
 // If the node reports a failure that the ground no longer has, a command without `failure` withdraws it.
 bool CommandDispatcher::needs_verdict(const CustodyEntry& entry) const {
   const SourceKnowledge& knowledge = sources_.get_knowledge(entry.id);
   if (entry.direction != Direction::kPush || knowledge.is_orphaned) return false;
   const std::optional<SourceStatus>& status = knowledge.source_status;
-  return find_failure_(entry.id) || (status && status->state == TransferState::kFailed);
+  return find_failure_(entry.id) || wait_reasons_.contains(entry.id) ||
+         (status && status->state == TransferState::kFailed);
 }
 
 CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) const {
   CommandList list{.is_partial = true};
   for (const TransferId& id : ids) {
     const CustodyEntry& entry = *ledger_.find_entry(id);
-    list.commands.push_back(
-        {*entry.manifest, entry.is_abandonment_requested, entry.requested_priority, find_failure_(id)});
+    list.commands.push_back({*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
+                             find_failure_(id), wait_reasons_.get(id)});
   }
   return list;
 }

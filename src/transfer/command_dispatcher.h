@@ -16,6 +16,7 @@ class CommandDispatcher {
                     SourceTracker& sources, FailureLookup find_failure);
 
   void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
+  void set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason);
 
  private:
   bool needs_verdict(const CustodyEntry& entry) const;
@@ -31,6 +32,7 @@ class CommandDispatcher {
   // Verdicts last until an operator acts, so they have their own outbox and delay no command.
   Outbox<TransferId> commands_;
   Outbox<TransferId> verdicts_;
+  EntryTable<std::optional<Reason>> wait_reasons_{ledger_};  // A withdrawn one stays, as nullopt.
   EntryTable<Bytes> queued_messages_{ledger_};
 };
 

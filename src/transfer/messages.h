@@ -12,9 +12,10 @@ struct TransferCommand {
   Manifest manifest;
   bool is_abandonment_requested = false;
   std::optional<std::int32_t> requested_priority;
-  std::optional<Reason> failure;  // Of a push.
+  std::optional<Reason> failure;      // Of a push.
+  std::optional<Reason> wait_reason;  // Why the gateway cannot publish a push until an operator acts.
 
-  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure)
+  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason)
 };
 
 // From a gateway to an orbital node, or to another gateway.

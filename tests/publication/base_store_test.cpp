@@ -14,13 +14,15 @@ namespace {
 class BaseStoreTest : public testing::Test {
  protected:
   BaseStoreTest() {
-    const auto writer =
-        bases.retain_file(store->begin_object(store->create_staging_name(),
-                                              {"objects/sat/model/00000001/weights", base.sha256}),
-                          store->create_staging_name(), base);
+    const ObjectDescriptor visible{"objects/sat/model/00000001/weights", base.sha256};
+    const auto writer = store->begin_object("base", bases.prepare_retention(visible, 1, content.size()));
     writer->write_part(0, 0, content);
-    store->expose_object(writer->finish_object(), StagingOrigin::kThisProcess);
+    store->expose_object(bases.retain_and_stage(*writer, "visible", visible, content.size()),
+                         StagingOrigin::kThisProcess);
   }
+
+  // As on S3, and after a resend.
+  void store_base_separately() { replace_file_durably(disk, retained_path, content); }
 
   // Returns no bytes if no copy is usable.
   Bytes read_base() {
@@ -42,6 +44,7 @@ class BaseStoreTest : public testing::Test {
 };
 
 TEST_F(BaseStoreTest, VisibleFileServesInsteadOfAnUnreadableBaseWhichIsKept) {
+  store_base_separately();
   disk.set_unreadable_ranges(retained_path, Range{4096, 8192});
   EXPECT_THROW(read_base(), Error);
   bases.find_damage(base, damage);
@@ -53,10 +56,24 @@ TEST_F(BaseStoreTest, VisibleFileServesInsteadOfAnUnreadableBaseWhichIsKept) {
 }
 
 TEST_F(BaseStoreTest, CorruptBaseIsReplacedByTheVisibleFile) {
+  store_base_separately();
   disk.flip_bit(retained_path, 5);
   bases.find_damage(base, damage);
   EXPECT_EQ(read_base(), content);
   EXPECT_EQ(read_whole_file(disk, retained_path), content);
+}
+
+TEST_F(BaseStoreTest, BaseSharesTheBlocksOfTheVisibleFileAndOutlivesIt) {
+  EXPECT_EQ(disk.get_status(visible_path)->link_count, 2);
+  disk.remove_path(visible_path);
+  EXPECT_EQ(read_base(), content);
+}
+
+TEST_F(BaseStoreTest, DamageToSharedBlocksFreesTheKeyForAResend) {
+  disk.flip_bit(visible_path, 5);
+  bases.find_damage(base, damage);
+  EXPECT_THAT(read_base(), testing::IsEmpty());
+  EXPECT_THAT(bases.list_bases(), testing::IsEmpty());
 }
 
 TEST_F(BaseStoreTest, EditedVisibleFileDoesNotBecomeTheBase) {

@@ -107,6 +107,19 @@ TEST_P(ObjectStoreTest, ReadsRanges) {
   }
 }
 
+TEST_P(ObjectStoreTest, CopyOutlivesItsSource) {
+  const auto store = open_store("a");
+  const Bytes content = random.draw_bytes(2 * kMinimumPartBytes + 1);
+  const StagedObject source = stage_object(*store, "bases/a +%/1/file", content);
+  store->expose_object(source, StagingOrigin::kThisProcess);
+  const StagedObject copy =
+      store->stage_copy("copy", {kKey, source.descriptor.sha256}, source, content.size());
+  EXPECT_FALSE(find_object(*store, {kKey}));
+  store->remove_object(source.descriptor.key);
+  EXPECT_TRUE(store->expose_object(copy, StagingOrigin::kThisProcess));
+  EXPECT_TRUE(find_object(*store, {kKey}) == content);
+}
+
 TEST_P(ObjectStoreTest, NeverReplacesAnObject) {
   const auto store = open_store("a");
   const StagedObject first = stage_object(*store, kKey, as_bytes("first"));
@@ -137,7 +150,8 @@ TEST_P(ObjectStoreTest, DiscardsStagingOfAnEarlierProcessAtOnceAndOfOthersLater)
   VirtualScheduler scheduler;
   SimulatedEventLoop loop(scheduler);
   ProblemRegistry problems;
-  StagingCleaner cleaner(loop, problems, *store);
+  const StagingProgressStore progress(file_system, directory.get_path());
+  StagingCleaner cleaner(loop, problems, *store, progress);
   cleaner.start_cleanup();
   scheduler.run_for(1s);
   EXPECT_THAT(store->list_children(kStagingKey), ElementsAre(foreign.staging_name));

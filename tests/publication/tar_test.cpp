@@ -7,6 +7,7 @@
 #include "content/tar_packer.h"
 #include "content/tar_unpacker.h"
 #include "core/file_operations.h"
+#include "manifest/hash_chain.h"
 #include "object_store/directory/directory_store.h"
 #include "publication/backend_test.h"
 
@@ -76,10 +77,8 @@ TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
         create_directory_store({source.parent_path() / "store", "a"}, file_system, name_source);
     const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/file"});
     writer->write_part(0, 0, ByteView(bytes).first(kMinimumPartBytes));
-    writer->unpack_prefix(kMinimumPartBytes);
-    std::filesystem::resize_file(store->format_location("staging/x").append(suffix), kMebibyte);
+    std::fstream(store->format_location("staging/x").append(suffix)) << '!';
     writer->write_part(1, kMinimumPartBytes, ByteView(bytes).subspan(kMinimumPartBytes));
-    writer->unpack_prefix(2 * kMinimumPartBytes);
     EXPECT_THAT([&] { store->run_jobs(writer->begin_unpacking()); },
                 throws_error(ErrorCode::kUnavailable, "was modified after offset 0"))
         << suffix;
@@ -87,28 +86,55 @@ TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
   }
 }
 
-TEST_F(TarTest, CompletesMembersThatWereExtractedFromAPrefix) {
+TEST_F(TarTest, DirectoryStoreUnpacksPartsInAnyOrderWithAnyMemberHint) {
   for (const char* name : {"a", "executable", "small/b", "z"}) {
     std::string content;
-    while (content.size() < (name[0] == 's' ? 100 : 17 * kMebibyte))
+    while (content.size() < (name[0] == 's' ? 100 : kMebibyte))
       content += name + std::to_string(content.size());
     write_source_file(name, content);
   }
   std::filesystem::permissions(source / "executable", std::filesystem::perms::owner_all);
-  const Bytes archive = pack_directory(source);
-  const Path tar_path = source.parent_path() / "archive.tar";
-  replace_file_durably(file_system, tar_path, archive);
-  MemberExtractor extractor(file_system, tar_path);
-  for (std::uint64_t size_bytes = 100; size_bytes < 46 * kMebibyte; size_bytes += 5 * kMebibyte)
-    extractor.extract_prefix(size_bytes);
+  const Bytes canonical_archive = pack_directory(source);
+  const Range first_member{512, 512 + std::filesystem::file_size(source / "a")};
+  SeededRandom random(1);
+  const auto store = create_directory_store({source.parent_path() / "store", "a"}, file_system, random);
+  for (std::size_t index = 0; index < 18; ++index) {
+    SCOPED_TRACE(index);
+    Bytes archive = canonical_archive;
+    archive.resize(archive.size() + 512 * (index % 2));  // Other programs pad the trailer.
+    const ObjectDescriptor descriptor{fmt::format("objects/{}/tree", index), compute_sha256(archive), true};
+    const auto writer = store->begin_object("x", descriptor);
+    writer->add_tar_members(std::array{Range(), first_member, Range{1000, 3 * kMebibyte}}[index % 3]);
+    constexpr std::size_t kPartBytes = 262'403;
+    const std::size_t part_count = archive.size() / kPartBytes + 1;
+    for (std::size_t count = 0; count < part_count; ++count) {
+      const std::size_t offset = (count + index / 6) % part_count * kPartBytes;
+      writer->write_part(0, offset,
+                         ByteView(archive).subspan(offset, std::min(kPartBytes, archive.size() - offset)));
+    }
+    if (index < 2) {
+      EXPECT_EQ(std::filesystem::file_size(store->format_location("staging/x.tar.members/512")),
+                first_member.size());
+    }
+    store->run_jobs(writer->begin_unpacking());
+    ASSERT_TRUE(store->expose_object(writer->finish_object(), StagingOrigin::kThisProcess));
+    EXPECT_TRUE(pack_directory(store->format_location(descriptor.key)) == canonical_archive);
+    EXPECT_TRUE(find_object(*store, descriptor) == archive);
+    EXPECT_THAT(store->list_children(kStagingKey), testing::IsEmpty());
+  }
+}
 
-  const Path output_directory = source.parent_path() / "unpacked";
-  const std::vector<BlockingJob> jobs = begin_unpacking(file_system, tar_path, output_directory);
-  EXPECT_EQ(std::filesystem::file_size(output_directory / "a"), 16 * kMebibyte);
-  EXPECT_EQ(std::filesystem::file_size(output_directory / "z"), 8 * kMebibyte);
-  for (const BlockingJob& job : jobs) job();
-  EXPECT_TRUE(pack_directory(output_directory) == archive);
-  EXPECT_FALSE(file_system.get_status(get_extraction_directory(tar_path)));
+TEST_F(TarTest, ReadsAnyRangeOfADirectorysArchive) {
+  write_source_file("a/empty", "");
+  write_source_file("b", std::string(5000, 'b'));
+  write_source_file(std::string(200, 'c'), std::string(512, 'c'));
+  const Bytes archive = pack_directory(source);
+  const TarRangeReader reader(file_system, source);
+  for (std::size_t offset = 0; offset < archive.size(); offset += 101) {
+    Bytes bytes(1500, 1);
+    bytes.resize(reader.read_at(offset, bytes));
+    EXPECT_EQ(as_text(bytes), as_text(archive).substr(offset, 1500));
+  }
 }
 
 TEST_F(TarTest, KeepsTheExecutableBitButNoSpecialBit) {

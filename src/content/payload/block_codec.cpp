@@ -113,26 +113,26 @@ void copy_whole_block(ByteView source, MutableByteView output) {
   std::ranges::copy(source, output.begin());
 }
 
-void decode_body(const EncodedBlock& block, ByteView base, ByteView twin, MutableByteView output) {
-  switch (block.header.method) {
+void decode_body(BlockMethod method, ByteView body, ByteView base, ByteView twin, MutableByteView output) {
+  switch (method) {
     case BlockMethod::kRaw:
-      return copy_whole_block(block.body, output);
+      return copy_whole_block(body, output);
     case BlockMethod::kZstd:
-      return decompress_zstd(block.body, output);
+      return decompress_zstd(body, output);
     case BlockMethod::kBzip3:
-      return decompress_bzip3(block.body, output);
+      return decompress_bzip3(body, output);
     case BlockMethod::kFloats:
-      return decode_floats(block.body, {}, output);
+      return decode_floats(body, {}, output);
     case BlockMethod::kBaseCopy:
       return copy_whole_block(base, output);
     case BlockMethod::kBaseDifference:
-      return decode_floats(block.body, base, output);
+      return decode_floats(body, base, output);
     case BlockMethod::kTwinCopy:
       return copy_whole_block(twin, output);
     case BlockMethod::kWeightsFromTwin:
-      return decode_weights(block.body, twin, output);
+      return decode_weights(body, twin, output);
     case BlockMethod::kMasterFromTwin:
-      return decode_master(block.body, twin, output);
+      return decode_master(body, twin, output);
   }
 }
 
@@ -153,11 +153,15 @@ EncodedBlock encode_block(const InputBlock& block, std::uint32_t crc, const Bloc
 
 Buffer decode_block(const EncodedBlock& block, const BlockReferences& references) {
   Buffer output = Buffer::allocate(block.header.size_bytes);
-  decode_body(block, references.base.get_view(), references.twin.get_view(), output.get_view());
-  if (const std::uint32_t crc = compute_crc32c(output.get_view()); crc != block.header.crc)
-    throw Error(ErrorCode::kMalformedData, "a block decodes to crc={:08x}; expected {:08x}", crc,
-                block.header.crc);
+  decode_block(block.header, block.body, references, output.get_view());
   return output;
+}
+
+void decode_block(const BlockHeader& header, ByteView body, const BlockReferences& references,
+                  MutableByteView output) {
+  decode_body(header.method, body, references.base.get_view(), references.twin.get_view(), output);
+  if (const std::uint32_t crc = compute_crc32c(output); crc != header.crc)
+    throw Error(ErrorCode::kMalformedData, "a block decodes to crc={:08x}; expected {:08x}", crc, header.crc);
 }
 
 }  // namespace obt

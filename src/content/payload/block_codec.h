@@ -17,5 +17,8 @@ EncodedBlock encode_block(const InputBlock& block, std::uint32_t crc, const Bloc
                           BlockMethod other_method);
 // Any block with a valid header is safe. Throws kMalformedData unless the result has the header's CRC.
 Buffer decode_block(const EncodedBlock& block, const BlockReferences& references);
+// The same, into header.size_bytes of `output`. It and the references are aligned for their elements.
+void decode_block(const BlockHeader& header, ByteView body, const BlockReferences& references,
+                  MutableByteView output);
 
 }  // namespace obt

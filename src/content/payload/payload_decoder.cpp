@@ -2,12 +2,26 @@
 
 #include <deque>
 
+#include "content/bulk_file.h"
 #include "content/payload/block_codec.h"
+#include "manifest/fragment.h"
 
 namespace obt {
 namespace {
 
-// The payload's hash is verified, so a block that does not decode is its sender's fault and not a disk's.
+constexpr std::size_t kDecodingBatchBytes = 4 * kMebibyte;
+
+struct BlockView {
+  BlockHeader header;
+  ByteView body;
+  MutableByteView output;
+};
+
+bool is_element_aligned(const std::uint8_t* address) {
+  return reinterpret_cast<std::uintptr_t>(address) % alignof(std::uint64_t) == 0;
+}
+
+// A block that does not decode is its sender's fault, provided that the payload has its hash.
 auto attribute_to_payload(const auto& decode) {
   try {
     return decode();
@@ -41,28 +55,28 @@ Bytes read_payload_bytes(const DecodingSources& sources, std::uint64_t offset, s
 }
 
 EncodedBlock read_referenced_block(const DecodingSources& sources, std::uint64_t offset) {
-  const Bytes fields =
-      read_payload_bytes(sources, offset + 1, read_payload_bytes(sources, offset, 1).front());
-  const BlockHeader header = attribute_to_payload([&] { return decode_block_header(fields); });
-  if (uses_twin(header.method) || header.size_bytes > kMaximumBlockBytes)
+  check_reference(offset, 1, sources.payload_bytes);
+  const std::optional<LocatedBlock> block = locate_block(read_payload_bytes(
+      sources, offset, std::min<std::uint64_t>(1 + UINT8_MAX, sources.payload_bytes - offset)));
+  if (!block || uses_twin(block->header.method) || block->header.size_bytes > kMaximumBlockBytes)
     throw Error(ErrorCode::kInvalidArgument, "invalid payload: the block at offset={} cannot be referenced",
                 offset);
-  return {header, read_payload_bytes(sources, offset + 1 + fields.size(), header.body_bytes)};
+  return {block->header, read_payload_bytes(sources, offset + block->header_bytes, block->header.body_bytes)};
 }
 
 // The parts of the base that some blocks use. Nearby parts share one read, which may be a request to S3.
 class BaseExtents {
  public:
-  BaseExtents(std::span<const EncodedBlock* const> blocks, const DecodingSources& sources) {
-    constexpr std::uint64_t kMaximumGapBytes = 4 * kKibibyte;
+  BaseExtents(std::span<const BlockHeader> headers, const DecodingSources& sources) {
     IntervalSet ranges;
-    for (const EncodedBlock* block : blocks) {
-      if (!uses_base(block->header.method)) continue;
-      const Range range =
-          check_reference(block->header.reference_offset, block->header.size_bytes, sources.base_bytes);
-      ranges.add_range({range.begin, std::min(range.end + kMaximumGapBytes, sources.base_bytes)});
+    for (const BlockHeader& header : headers) {
+      if (!uses_base(header.method)) continue;
+      const Range range = check_reference(header.reference_offset, header.size_bytes,
+                                          std::min(sources.base_bytes, kMaximumPayloadBytes));
+      ranges.add_range({range.begin, range.end + kMaximumBaseGapBytes});
     }
-    for (const Range& range : ranges) extents_[range.begin] = read_extent(sources, range);
+    for (const Range& range : ranges)
+      extents_[range.begin] = read_extent(sources, {range.begin, range.end - kMaximumBaseGapBytes});
   }
 
   Buffer find_bytes(const BlockHeader& header) const {  // Empty if the block uses no base.
@@ -71,13 +85,12 @@ class BaseExtents {
     const Buffer bytes = extent.get_slice(header.reference_offset - offset, header.size_bytes);
     if (compute_crc32c(bytes.get_view()) != header.base_crc)
       throw Error(ErrorCode::kNotFound, "the base is corrupt after offset {}", header.reference_offset);
-    const bool is_aligned = (header.reference_offset - offset) % alignof(std::uint64_t) == 0;
-    return is_aligned ? bytes : Buffer::copy_from(bytes.get_view());
+    return is_element_aligned(bytes.data()) ? bytes : Buffer::copy_from(bytes.get_view());
   }
 
  private:
   static Buffer read_extent(const DecodingSources& sources, Range range) {
-    Buffer extent = Buffer::allocate(range.size());
+    Buffer extent = allocate_file_buffer(range.begin, range.size());
     try {
       sources.read_base(range.begin, extent.get_view());
     } catch (const Error& error) {
@@ -89,6 +102,33 @@ class BaseExtents {
 
   std::map<std::uint64_t, Buffer> extents_;
 };
+
+void decode_batch(std::span<const BlockView> blocks, const DecodingSources& sources) {
+  std::map<std::uint64_t, EncodedBlock> twins;
+  std::vector<BlockHeader> required_headers;
+  for (const BlockView& block : blocks) {
+    const std::uint64_t offset = block.header.reference_offset;
+    required_headers.push_back(uses_twin(block.header.method)
+                                   ? (twins[offset] = read_referenced_block(sources, offset)).header
+                                   : block.header);
+    check_reference(0, required_headers.back().size_bytes, 2 * block.header.size_bytes);
+  }
+  const BaseExtents base(required_headers, sources);
+  for (const BlockView& block : blocks) {
+    attribute_to_payload([&] {
+      BlockReferences references{base.find_bytes(block.header)};
+      if (uses_twin(block.header.method)) {
+        const EncodedBlock& twin = twins.at(block.header.reference_offset);
+        references.twin = decode_block(twin, {base.find_bytes(twin.header)});
+      }
+      if (is_element_aligned(block.output.data()))
+        return decode_block(block.header, block.body, references, block.output);
+      const Buffer output = Buffer::allocate(block.output.size());
+      decode_block(block.header, block.body, references, output.get_view());
+      std::copy_n(output.data(), output.size(), block.output.data());
+    });
+  }
+}
 
 class SequentialDecoder {
  public:
@@ -153,26 +193,47 @@ ByteView BlockSplitter::append_header_bytes(ByteView bytes) {
   return bytes;
 }
 
+std::optional<LocatedBlock> locate_block(ByteView bytes) {
+  if (bytes.empty() || bytes.size() <= bytes.front()) return std::nullopt;
+  const ByteView fields = bytes.subspan(1, bytes.front());
+  return LocatedBlock{attribute_to_payload([&] { return decode_block_header(fields); }), 1 + fields.size()};
+}
+
+IntervalSet decode_block_sequence(ByteView bytes, std::uint64_t payload_offset,
+                                  const DecodingSources& sources, MutableByteView output) {
+  IntervalSet base_ranges;
+  for (std::size_t offset = 0; offset < output.size();) {
+    std::vector<BlockView> batch;
+    for (const std::size_t end = std::min(offset + kDecodingBatchBytes, output.size()); offset < end;) {
+      const std::optional<LocatedBlock> block = locate_block(bytes);
+      if (!block || block->get_encoded_bytes() > bytes.size() ||
+          block->header.size_bytes > output.size() - offset) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "invalid payload: the block at offset={} is truncated or exceeds the file",
+                    payload_offset);
+      }
+      const BlockHeader& header = block->header;
+      if (uses_twin(header.method)) check_reference(header.reference_offset, 1, payload_offset);
+      if (uses_base(header.method)) base_ranges.add_range({offset, offset + header.size_bytes});
+      batch.push_back({header, bytes.subspan(block->header_bytes, header.body_bytes),
+                       output.subspan(offset, header.size_bytes)});
+      offset += header.size_bytes;
+      payload_offset += block->get_encoded_bytes();
+      bytes = bytes.subspan(block->get_encoded_bytes());
+    }
+    decode_batch(batch, sources);
+  }
+  return base_ranges;
+}
+
 std::vector<Buffer> decode_blocks(std::span<const EncodedBlock> blocks, const DecodingSources& sources) {
-  std::map<std::uint64_t, EncodedBlock> twins;
-  std::vector<const EncodedBlock*> required_blocks;
-  for (const EncodedBlock& block : blocks) {
-    const std::uint64_t offset = block.header.reference_offset;
-    required_blocks.push_back(
-        uses_twin(block.header.method) ? &(twins[offset] = read_referenced_block(sources, offset)) : &block);
-    check_reference(0, required_blocks.back()->header.size_bytes, 2 * block.header.size_bytes);
-  }
-  const BaseExtents base(required_blocks, sources);
-  const auto decode_one = [&](const EncodedBlock& block, const Buffer& twin) {
-    const BlockReferences references{base.find_bytes(block.header), twin};
-    return attribute_to_payload([&] { return decode_block(block, references); });
-  };
   std::vector<Buffer> outputs;
+  std::vector<BlockView> batch;
   for (const EncodedBlock& block : blocks) {
-    const bool has_twin = uses_twin(block.header.method);
-    outputs.push_back(
-        decode_one(block, has_twin ? decode_one(twins.at(block.header.reference_offset), {}) : Buffer()));
+    outputs.push_back(Buffer::allocate(block.header.size_bytes));
+    batch.push_back({block.header, block.body, outputs.back().get_view()});
   }
+  decode_batch(batch, sources);
   return outputs;
 }
 

@@ -8,6 +8,9 @@
 
 namespace obt {
 
+// One read of the base also covers gaps of this size between the ranges that blocks use.
+inline constexpr std::uint64_t kMaximumBaseGapBytes = 4 * kKibibyte;
+
 struct DecodingSources {
   std::uint64_t payload_bytes = 0;
   RangeReader read_payload;  // Called only for bytes before the block that is decoded.
@@ -31,6 +34,19 @@ class BlockSplitter {
   std::optional<EncodedBlock> block_;  // Has its header, and lacks part of its body.
 };
 
+struct LocatedBlock {
+  BlockHeader header;
+  std::size_t header_bytes = 0;
+
+  std::size_t get_encoded_bytes() const { return header_bytes + header.body_bytes; }
+};
+
+// The block at the start of `bytes`, or nullopt if they end within its header.
+std::optional<LocatedBlock> locate_block(ByteView bytes);
+// Fills `output` from the blocks at the start of `bytes`, which are at payload_offset. Returns the ranges of
+// `output` that were decoded from the base.
+IntervalSet decode_block_sequence(ByteView bytes, std::uint64_t payload_offset,
+                                  const DecodingSources& sources, MutableByteView output);
 // Returns one buffer for each block.
 std::vector<Buffer> decode_blocks(std::span<const EncodedBlock> blocks, const DecodingSources& sources);
 // For a block that has no twin and at most kMaximumBlockBytes.

@@ -10,6 +10,8 @@ void corrupt_files(SimulatedFileSystem& disk, const Path& directory, SeededRando
   disk.visit_files(directory,
                    [&](const Path& path, const SparseBytes& bytes) { sizes[path] = bytes.get_size(); });
   for (const auto& [path, size_bytes] : sizes) {
+    // A retained base shares its blocks with the visible file, which the promises require to stay intact.
+    if (disk.get_status(path)->link_count > 1) disk.restore_snapshot(disk.take_snapshot(path), path);
     if (size_bytes > 0) disk.flip_bit(path, random.draw_integer(0, size_bytes - 1));
   }
 }

@@ -6,10 +6,10 @@
 #include <set>
 
 #include "content/tar_packer.h"
-#include "content/tar_unpacker.h"
 #include "core/block_io.h"
 #include "core/file_operations.h"
 #include "manifest/hash_chain.h"
+#include "object_store/directory/staged_file.h"
 
 namespace obt {
 namespace {
@@ -58,6 +58,19 @@ class DirectoryStore final : public ObjectStore {
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
 
+  // The copy is hard links, so it has the fingerprint of its source unless that was written to meanwhile.
+  StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                          const StagedObject& source, std::uint64_t /*size_bytes*/) override {
+    check_key_is_usable(descriptor);
+    StagedObject object{descriptor, staging_name};
+    const Path path = create_staging_directory(object);
+    link_tree(get_path(source.descriptor.key), path, descriptor.is_directory);
+    object.receipt = compute_fingerprint(path);
+    if (object.receipt != source.receipt && !has_content(path, descriptor))
+      throw Error(ErrorCode::kUnavailable, "{} was modified", format_location(source.descriptor.key));
+    return object;
+  }
+
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
     const Path directory = get_object_directory(object.descriptor.key);
@@ -81,7 +94,7 @@ class DirectoryStore final : public ObjectStore {
   void discard_staging(const std::string& staging_name) override {
     remove_staging_directory(staging_name);
     file_system_.remove_path(get_staged_tar_path(staging_name));
-    file_system_.remove_path(get_extraction_directory(get_staged_tar_path(staging_name)));
+    file_system_.remove_path(get_member_directory(get_staged_tar_path(staging_name)));
   }
 
   void read_object(const ObjectDescriptor& descriptor, const ByteSink& sink) override {
@@ -99,10 +112,29 @@ class DirectoryStore final : public ObjectStore {
 
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
     const auto file = file_system_.open_file(get_path(key), OpenMode::kRead, CacheMode::kBuffered);
-    if (file->read_at(offset, bytes) != bytes.size()) {
-      throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
-                  offset + bytes.size());
-    }
+    if (file->read_at(offset, bytes) != bytes.size()) throw make_truncation_error(key, offset + bytes.size());
+  }
+
+  RangeReader open_range_reader(const ObjectDescriptor& descriptor) override {
+    struct Source {
+      std::mutex mutex;
+      Path file_path;
+      std::optional<TarRangeReader> tar_reader;
+    };
+    return
+        [this, descriptor, source = std::make_shared<Source>()](std::uint64_t offset, MutableByteView bytes) {
+          if (const std::scoped_lock lock(source->mutex); source->file_path.empty()) {
+            const Path path = get_path(descriptor.key);
+            const bool is_directory = file_system_.get_status(path).value_or(FileStatus()).is_directory;
+            const Path file_path = is_directory ? get_retained_tar_path(descriptor) : path;
+            if (!file_system_.get_status(file_path)) source->tar_reader.emplace(file_system_, path);
+            source->file_path = file_path;
+          }
+          const std::size_t count = source->tar_reader
+                                        ? source->tar_reader->read_at(offset, bytes)
+                                        : read_uncached(file_system_, source->file_path, offset, bytes);
+          if (count != bytes.size()) throw make_truncation_error(descriptor.key, offset + bytes.size());
+        };
   }
 
   void remove_object(const std::string& key) override {
@@ -150,6 +182,37 @@ class DirectoryStore final : public ObjectStore {
   }
   Path get_retained_tar_path(const ObjectDescriptor& descriptor) const {
     return get_path("tars") / format_hex(descriptor.sha256);
+  }
+
+  Error make_truncation_error(const std::string& key, std::uint64_t offset) const {
+    return Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key), offset);
+  }
+
+  // Returns the staged path.
+  Path create_staging_directory(const StagedObject& object) {
+    ensure_directory(get_path(kStagingKey));
+    file_system_.create_directory(get_staging_path(object.staging_name));
+    if (Path(get_object_name(object.descriptor.key)).has_parent_path())
+      create_directories_durably(file_system_, get_staged_path(object).parent_path());
+    return get_staged_path(object);
+  }
+
+  void link_tree(const Path& source, const Path& destination, bool is_directory) {
+    std::vector<Path> files;
+    std::vector directories{destination.parent_path()};
+    const auto link_entry = [&](const Path& source_path, const Path& path, bool is_directory_entry) {
+      (is_directory_entry ? directories : files).push_back(path);
+      if (!(is_directory_entry ? file_system_.create_directory(path)
+                               : file_system_.create_hard_link(source_path, path)))
+        throw Error(ErrorCode::kIo, "cannot link {} as {}", source_path.string(), path.string());
+    };
+    link_entry(source, destination, is_directory);
+    if (is_directory) {
+      const TarPacker packer(file_system_, source);
+      for (const TarEntry& entry : packer.get_entries())
+        link_entry(source / entry.path, destination / entry.path, entry.is_directory);
+    }
+    file_system_.sync_paths(files, directories);  // The files, for their link counts.
   }
 
   // Syncs each directory once, unless a user deletes it.
@@ -217,9 +280,13 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void read_path(const Path& path, const ObjectDescriptor& descriptor, const ByteSink& sink) {
-    if (!file_system_.get_status(path)) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
-    const Path file_path = descriptor.is_directory ? get_retained_tar_path(descriptor) : path;
-    if (descriptor.is_directory && !file_system_.get_status(file_path)) {
+    const std::optional<FileStatus> status = file_system_.get_status(path);
+    if (!status) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+    // The retained base of a directory is unpacked, unless it was resent or is from an older version.
+    const bool is_directory =
+        descriptor.is_directory || (status->is_directory && descriptor.key.starts_with("bases/"));
+    const Path file_path = is_directory ? get_retained_tar_path(descriptor) : path;
+    if (is_directory && !file_system_.get_status(file_path)) {
       return TarPacker(file_system_, path, CacheMode::kDirect).write_archive(sink);
     }
     BulkReader(file_system_, file_path, CacheMode::kDirect).read_to_end(sink);
@@ -283,7 +350,7 @@ class DirectoryStore final : public ObjectStore {
     return status && status->is_directory && file_system_.list_directory(path).empty();
   }
 
-  void check_key_is_usable(const ObjectDescriptor& descriptor) {
+  void check_key_is_usable(const ObjectDescriptor& descriptor) override {
     const Path path = get_path(descriptor.key);
     const Path directory = get_object_directory(descriptor.key);
     if (const Path parent = directory.parent_path();
@@ -310,14 +377,9 @@ class DirectoryStore::Writer final : public ObjectWriter {
       : store_(store),
         file_system_(store.file_system_),
         object_(std::move(object)),
-        staged_path_(store.get_staged_path(object_)),
+        staged_path_(store.create_staging_directory(object_)),
         file_path_(object_.descriptor.is_directory ? store.get_staged_tar_path(object_.staging_name)
-                                                   : staged_path_) {
-    store.ensure_directory(store.get_path(kStagingKey));
-    file_system_.create_directory(store.get_staging_path(object_.staging_name));
-    if (Path(get_object_name(object_.descriptor.key)).has_parent_path())
-      create_directories_durably(file_system_, staged_path_.parent_path());
-  }
+                                                   : staged_path_) {}
 
   bool link_file(FileSystem& file_system, const Path& path) override {
     if (&file_system != &file_system_ || !file_system_.create_hard_link(path, file_path_)) return false;
@@ -326,32 +388,55 @@ class DirectoryStore::Writer final : public ObjectWriter {
   }
 
   void write_part(std::size_t /*part_index*/, std::uint64_t offset, ByteView bytes) override {
-    checksums_.add_write(offset, bytes);
-    open_writer().write_at(offset, bytes);
+    file_.write_at(offset, bytes);
   }
 
-  void unpack_prefix(std::uint64_t size_bytes) override {
-    if (object_.descriptor.is_directory) extractor_.extract_prefix(size_bytes);
+  void add_tar_members(const IntervalSet& members) override { file_.add_members(members); }
+  std::uint64_t measure_free_bytes() override {
+    return file_system_.get_available_bytes(staged_path_.parent_path());
+  }
+
+  Bytes save_state() override {
+    Bytes state = file_.save_state();
+    file_system_.sync_directory(store_.get_path(kStagingKey));
+    return state;
+  }
+
+  // The read-back detects whatever has happened to the files meanwhile.
+  bool resume_staging(const std::string& staging_name, ByteView state) override {
+    const Path path = object_.descriptor.is_directory
+                          ? store_.get_staged_tar_path(staging_name)
+                          : store_.get_staged_path({object_.descriptor, staging_name});
+    bool has_files = false;
+    for (const auto& [from, to] : {std::pair(path, file_path_),
+                                   std::pair(get_member_directory(path), get_member_directory(file_path_))}) {
+      if (!file_system_.get_status(from)) continue;
+      file_system_.rename_path(from, to, RenameMode::kNoReplace);
+      has_files = true;
+    }
+    if (has_files) file_.restore_state(state);
+    store_.discard_staging(staging_name);
+    return has_files;
   }
 
   // Several parts may have been written over hours, so they are read back after the fingerprint is taken.
   std::vector<BlockingJob> begin_unpacking() override {
-    const bool has_several_parts = checksums_.count_writes() > 1;
-    if (!object_.descriptor.is_directory && !has_several_parts) return {};
+    const bool has_several_writes = file_.count_writes() > 1;
+    if (!object_.descriptor.is_directory && !has_several_writes) return {};
     sync_file();
+    if (!object_.descriptor.is_directory) return file_.create_read_back_jobs();
     std::vector<BlockingJob> jobs;
-    if (has_several_parts) jobs = checksums_.create_read_back_jobs(file_system_, file_path_);
-    if (!object_.descriptor.is_directory) return jobs;
-    std::ranges::move(extractor_.create_read_back_jobs(), std::back_inserter(jobs));
     try {
-      std::ranges::move(obt::begin_unpacking(file_system_, file_path_, staged_path_),
-                        std::back_inserter(jobs));
-      return jobs;
+      jobs = file_.begin_unpacking(staged_path_);
     } catch (const Error&) {
-      check_file_fingerprint();  // Corruption is retried, whereas an invalid archive fails the transfer.
-      store_.run_jobs(jobs);
+      // Corruption is retried, whereas an invalid archive fails the transfer.
+      has_several_writes ? store_.run_jobs(file_.create_read_back_jobs()) : check_file_fingerprint();
       throw;
     }
+    if (!has_several_writes) return jobs;
+    file_fingerprint_ = store_.compute_fingerprint(file_path_);  // Unpacking may have filled its holes.
+    std::ranges::move(file_.create_read_back_jobs(), std::back_inserter(jobs));
+    return jobs;
   }
 
   StagedObject finish_object() override {
@@ -363,15 +448,9 @@ class DirectoryStore::Writer final : public ObjectWriter {
   }
 
  private:
-  BulkWriter& open_writer() {
-    const std::scoped_lock lock(mutex_);
-    if (!writer_) writer_.emplace(file_system_, file_path_);
-    return *writer_;
-  }
-
   void sync_file() {
     if (file_fingerprint_.empty()) {
-      open_writer().sync_data();
+      BulkWriter(file_system_, file_path_).sync_data();
       file_fingerprint_ = store_.compute_fingerprint(file_path_);
     } else {
       // Without a journal, a file system writes the new link count only with the file's own metadata.
@@ -387,14 +466,18 @@ class DirectoryStore::Writer final : public ObjectWriter {
 
   // Removes or retains the tar archive. Returns the directory's fingerprint.
   Bytes finish_directory() {
+    Bytes fingerprint = store_.compute_fingerprint(staged_path_);
+    file_.check_members();
     if (store_.options_.retains_noncanonical_tars && !is_tar_canonical()) {
+      file_.fill_holes();
       const Path retained_path = store_.get_retained_tar_path(object_.descriptor);
       store_.ensure_directory(retained_path.parent_path());
       file_system_.rename_path(file_path_, retained_path, RenameMode::kReplace);
       file_system_.sync_directory(retained_path.parent_path());
     }
     file_system_.remove_path(file_path_);
-    return store_.compute_fingerprint(staged_path_);
+    file_system_.remove_path(get_member_directory(file_path_));
+    return fingerprint;
   }
 
   bool is_tar_canonical() {
@@ -407,11 +490,8 @@ class DirectoryStore::Writer final : public ObjectWriter {
   StagedObject object_;
   Path staged_path_;
   Path file_path_;  // Receives the object's bytes.
-  MemberExtractor extractor_{file_system_, file_path_};
-  WriteChecksums checksums_;
+  StagedFile file_{file_system_, file_path_, object_.descriptor.is_directory};
   Bytes file_fingerprint_;
-  std::mutex mutex_;
-  std::optional<BulkWriter> writer_;
 };
 
 std::unique_ptr<ObjectWriter> DirectoryStore::begin_object(const std::string& staging_name,

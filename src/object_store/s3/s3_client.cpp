@@ -50,9 +50,9 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header));) {
     response.headers[to_lower_case(header->name)] = header->value;
   }
-  // CompleteMultipartUpload, a POST, may report an error in the body of a 200 response.
+  // CompleteMultipartUpload, a POST, and UploadPartCopy may report an error in the body of a 200 response.
   const bool has_success_status = response.status / 100 == 2;
-  if (has_success_status && request.method != "POST") return;
+  if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) return;
   pugi::xml_document document;
   document.load_string(response.body.c_str());
   const pugi::xml_node error = document.child("Error");
@@ -114,7 +114,7 @@ S3Client::S3Client(const ArchiveConfig& config)
                 config.endpoint);
   }
   credentials_.emplace();
-  signature_options_ = fmt::format("aws:amz:{}:s3", find_aws_region());
+  region_ = find_aws_region();
   if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
 }
 
@@ -143,12 +143,16 @@ std::string S3Client::format_location(const std::string& key) const {
   return fmt::format("{}{}/{}{}", kScheme, bucket_, prefix_, key);
 }
 
-// libcurl 7 signs the URL as it is, so it must be canonical: encoded, sorted, and with '=' in each parameter.
+std::string S3Client::format_object_path(const std::string& key) const {
+  std::string path = "/" + encode_url_component(bucket_);
+  if (key.empty()) return path;
+  for (const Path& component : Path(prefix_ + key)) path += "/" + encode_url_component(component);
+  return path;
+}
+
+// The URL is canonical, as sign_request() requires.
 std::string S3Client::format_url(const S3Request& request) const {
-  std::string url = endpoint_ + "/" + encode_url_component(bucket_);
-  if (!request.key.empty()) {
-    for (const Path& component : Path(prefix_ + request.key)) url += "/" + encode_url_component(component);
-  }
+  std::string url = endpoint_ + format_object_path(request.key);
   char separator = '?';
   for (const auto& [name, value] : request.query) {
     url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_url_component(value));
@@ -159,18 +163,15 @@ std::string S3Client::format_url(const S3Request& request) const {
 S3Response S3Client::send_once(const S3Request& request, const Credentials& credentials) {
   std::map<std::string, std::string> headers = request.headers;
   headers.emplace("content-type", "application/octet-stream");
-  headers.emplace("x-amz-content-sha256", "UNSIGNED-PAYLOAD");  // Uploads carry a signed CRC32C instead.
-  if (!credentials.session_token.empty()) headers.emplace("x-amz-security-token", credentials.session_token);
+  const std::string url = format_url(request);
+  sign_request(request.method, url, headers, credentials, region_);
   const CurlHeaderList header_list = make_header_list(headers);
   S3Response response{.request_line = request.method + " " + format_location(request.key)};
 
   CurlHandle connection = handles_.acquire_handle();
   CURL* handle = connection.get();
-  curl_easy_setopt(handle, CURLOPT_URL, format_url(request).c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, header_list.get());
-  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, signature_options_.c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, credentials.access_key_id.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);

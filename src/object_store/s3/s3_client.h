@@ -13,6 +13,7 @@ namespace obt {
 
 inline constexpr std::chrono::seconds kDefaultS3StallTimeout = 60s;
 inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
+inline constexpr const char* kCopySourceHeader = "x-amz-copy-source";
 inline constexpr long kConflict = 409;
 inline constexpr long kPreconditionFailed = 412;
 
@@ -53,6 +54,7 @@ class S3Client {
   S3Response send_request(const S3Request& request);
   const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
   std::string format_location(const std::string& key) const;
+  std::string format_object_path(const std::string& key) const;  // /BUCKET/PREFIX/KEY, percent-encoded.
 
  private:
   std::string format_url(const S3Request& request) const;
@@ -61,7 +63,7 @@ class S3Client {
   std::string endpoint_;
   std::string bucket_;
   std::string prefix_;
-  std::string signature_options_;
+  std::string region_;
   std::optional<CredentialProvider> credentials_;  // Loaded once the configuration is validated.
   std::optional<CertificateStore> certificates_;   // For an HTTPS endpoint.
   CurlHandlePool handles_{/*idle_timeout=*/15s};

@@ -6,14 +6,15 @@
 #include <deque>
 #include <future>
 #include <ranges>
-#include <semaphore>
 #include <set>
 #include <sstream>
 
-#include "core/parallel_jobs.h"
+#include "content/payload/part_index.h"
+#include "core/rounding.h"
 #include "object_store/record_format.h"
 #include "object_store/s3/s3_document.h"
 #include "object_store/s3/s3_records.h"
+#include "platform/worker_pool.h"
 
 namespace obt {
 namespace {
@@ -27,9 +28,10 @@ constexpr std::size_t kMinimumListedKeyCount =
     64;  // For fewer keys, HEAD requests are faster than a listing.
 constexpr std::size_t kMaximumPrefetchedChunks = 8;
 constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
+constexpr std::size_t kMaximumConcurrentCopies = 128;
+constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
+constexpr long kNotImplemented = 501;
 constexpr long kRangeNotSatisfiable = 416;
-
-using ThreadPermit = std::unique_ptr<std::counting_semaphore<>, void (*)(std::counting_semaphore<>*)>;
 
 enum class Comparison { kAbsent, kEqual, kDifferent };
 
@@ -42,7 +44,7 @@ struct Upload {
 
 struct UploadedPart {
   std::string etag;
-  std::string checksum;
+  std::string checksum;  // Empty for a copied part.
 
   OBT_FIELDS(etag, checksum)
 };
@@ -60,7 +62,7 @@ std::string format_completion_body(const Receipt& receipt) {
   root.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
   for (const auto& [part_number, part] : receipt.parts) {
     pugi::xml_node element = root.append_child("Part");
-    element.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
+    if (!part.checksum.empty()) element.append_child("ChecksumCRC32C").text() = part.checksum.c_str();
     element.append_child("ETag").text() = part.etag.c_str();
     element.append_child("PartNumber").text() = part_number;
   }
@@ -96,25 +98,48 @@ std::vector<std::set<std::string>> group_adjacent_keys(const std::set<std::strin
   return groups;
 }
 
+std::string format_staging_key(const std::string& name) { return fmt::format("{}/{}", kStagingKey, name); }
+
+S3Request create_part_request(const Upload& upload, std::size_t part_number) {
+  return {"PUT", upload.key, {{"partNumber", std::to_string(part_number)}, {"uploadId", upload.upload_id}}};
+}
+
+void abort_upload(S3Client& client, const Upload& upload) {
+  const S3Response response = client.send_request({"DELETE", upload.key, {{"uploadId", upload.upload_id}}});
+  if (!response.is_missing()) response.check_success();
+}
+
 class MultipartWriter final : public ObjectWriter {
  public:
-  MultipartWriter(S3Client& client, StagedObject object, Upload upload)
-      : client_(client), object_(std::move(object)), receipt_{std::move(upload)} {}
+  MultipartWriter(ObjectStore& store, S3Client& client, StagedObject object, Upload upload)
+      : store_(store), client_(client), object_(std::move(object)), receipt_{std::move(upload)} {}
 
   bool link_file(FileSystem& /*file_system*/, const Path& /*path*/) override { return false; }
 
   void write_part(std::size_t part_index, std::uint64_t /*offset*/, ByteView bytes) override {
     const std::size_t part_number = part_index + 1;
     const std::string checksum = format_s3_checksum(bytes);
-    S3Response response = client_.send_request(
-        {.method = "PUT",
-         .key = receipt_.upload.key,
-         .query = {{"partNumber", std::to_string(part_number)}, {"uploadId", receipt_.upload.upload_id}},
-         .headers = {{kChecksumHeader, checksum}},
-         .body = bytes});
+    S3Request request = create_part_request(receipt_.upload, part_number);
+    request.headers = {{kChecksumHeader, checksum}};
+    request.body = bytes;
+    S3Response response = client_.send_request(request);
     response.check_success();
     const std::scoped_lock lock(mutex_);
     receipt_.parts[part_number] = {response.headers["etag"], checksum};
+  }
+
+  Bytes save_state() override {
+    const std::scoped_lock lock(mutex_);
+    return encode_value(receipt_);
+  }
+
+  bool resume_staging(const std::string& staging_name, ByteView state) override {
+    if (!store_.read_record(format_staging_key(staging_name))) return false;
+    abort_upload(client_, receipt_.upload);
+    receipt_ = decode_value<Receipt>(state);
+    store_.replace_record(format_staging_key(object_.staging_name), encode_record(receipt_.upload));
+    store_.remove_record(format_staging_key(staging_name));
+    return true;
   }
 
   StagedObject finish_object() override {
@@ -124,6 +149,7 @@ class MultipartWriter final : public ObjectWriter {
   }
 
  private:
+  ObjectStore& store_;
   S3Client& client_;
   StagedObject object_;
   std::mutex mutex_;
@@ -148,22 +174,43 @@ class S3Store final : public ObjectStore {
     return records_.list_children(key);
   }
 
-  std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
-                                             const ObjectDescriptor& descriptor) override {
+  void check_key_is_usable(const ObjectDescriptor& descriptor) override {
     if (was_occupied(descriptor.key) && compare_object(descriptor) == Comparison::kDifferent) {
       throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
                   format_location(descriptor.key));
     }
-    const S3Response response =
-        client_.send_request({.method = "POST",
-                              .key = descriptor.key,
-                              .query = {{"uploads", ""}},
-                              .headers = {{"x-amz-checksum-algorithm", "CRC32C"},
-                                          {kSha256Header, format_hex(descriptor.sha256)}}});
-    const pugi::xml_document document = parse_result(response, "InitiateMultipartUploadResult");
-    const Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
-    replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
-    return std::make_unique<MultipartWriter>(client_, StagedObject{descriptor, staging_name}, upload);
+  }
+
+  std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
+                                             const ObjectDescriptor& descriptor) override {
+    const Upload upload = begin_upload(staging_name, descriptor, {{"x-amz-checksum-algorithm", "CRC32C"}});
+    return std::make_unique<MultipartWriter>(*this, client_, StagedObject{descriptor, staging_name}, upload);
+  }
+
+  // The upload has no checksum algorithm, because MinIO then rejects UploadPartCopy.
+  StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                          const StagedObject& source, std::uint64_t size_bytes) override {
+    Receipt receipt{begin_upload(staging_name, descriptor, {})};
+    const std::uint64_t part_bytes = std::clamp(divide_rounding_up(size_bytes, 4 * kMaximumConcurrentCopies),
+                                                kMinimumPartBytes, kMaximumCopiedPartBytes);
+    const std::size_t part_count = divide_rounding_up(size_bytes, part_bytes);
+    for (std::size_t number = 1; number <= part_count; ++number) receipt.parts.try_emplace(number);
+    std::atomic<bool> is_copy_refused = false;
+    job_pool_.run_jobs(part_count, kMaximumConcurrentCopies, [&](std::size_t index) {
+      if (is_copy_refused) return;
+      S3Request request = create_part_request(receipt.upload, index + 1);
+      request.headers = {
+          {kCopySourceHeader, client_.format_object_path(source.descriptor.key)},
+          {"x-amz-copy-source-range", fmt::format("bytes={}-{}", index * part_bytes,
+                                                  std::min((index + 1) * part_bytes, size_bytes) - 1)}};
+      const S3Response response = client_.send_request(request);
+      if (response.is_denied() || response.status == kNotImplemented) return is_copy_refused.store(true);
+      receipt.parts.at(index + 1).etag =
+          parse_result(response, "CopyPartResult").document_element().child_value("ETag");
+    });
+    if (!is_copy_refused) return {descriptor, staging_name, encode_value(receipt)};
+    discard_staging(staging_name);
+    return download_and_upload(source.descriptor.key, size_bytes, *begin_object(staging_name, descriptor));
   }
 
   // No origin needs another verification: the server checks each part against the receipt, and parts cannot
@@ -183,7 +230,7 @@ class S3Store final : public ObjectStore {
       if (origin == StagingOrigin::kThisProcess) completed_staging_names_.insert(object.staging_name);
       return true;
     }
-    abort_upload(receipt.upload);
+    abort_upload(client_, receipt.upload);
     return compare_object(object.descriptor) == Comparison::kEqual;
   }
 
@@ -192,7 +239,7 @@ class S3Store final : public ObjectStore {
     if (!take_completed_name(staging_name)) {
       const std::optional<Upload> upload = load_record<Upload>(*this, key);
       if (!upload) return;
-      abort_upload(*upload);
+      abort_upload(client_, *upload);
     }
     remove_record(key);
   }
@@ -208,8 +255,9 @@ class S3Store final : public ObjectStore {
       while (!range.empty() && chunks.size() < std::min(depth, kMaximumPrefetchedChunks)) {
         const Range part{range.begin, std::min(range.end, range.begin + kMinimumPartBytes)};
         range.begin = part.end;
-        chunks.push_back(std::async(depth == 1 ? std::launch::deferred : std::launch::async,
-                                    &S3Store::download_range, this, descriptor.key, part));
+        chunks.push_back(
+            std::async(depth == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred,
+                       &S3Store::download_range, this, descriptor.key, part));
       }
       const std::string chunk = chunks.front().get();
       chunks.pop_front();
@@ -250,21 +298,34 @@ class S3Store final : public ObjectStore {
   }
 
   void run_jobs(std::span<const BlockingJob> jobs) override {
-    std::vector<ThreadPermit> permits;  // The calling thread needs none.
-    while (permits.size() + 1 < std::min(jobs.size(), kMaximumConcurrentJobs) &&
-           thread_permits_.try_acquire())
-      permits.emplace_back(&thread_permits_,
-                           [](std::counting_semaphore<>* semaphore) { semaphore->release(); });
-    run_parallel_jobs(
-        jobs.size(), [&](std::size_t index) { jobs[index](); }, static_cast<int>(permits.size()) + 1);
+    job_pool_.run_jobs(jobs.size(), kMaximumConcurrentJobs, [&](std::size_t index) { jobs[index](); });
   }
 
   std::string format_location(const std::string& key) const override { return client_.format_location(key); }
   bool is_remote() const override { return true; }
 
  private:
-  static std::string format_staging_key(const std::string& name) {
-    return fmt::format("{}/{}", kStagingKey, name);
+  Upload begin_upload(const std::string& staging_name, const ObjectDescriptor& descriptor,
+                      std::map<std::string, std::string> headers) {
+    check_key_is_usable(descriptor);
+    headers[kSha256Header] = format_hex(descriptor.sha256);
+    const S3Response response = client_.send_request({"POST", descriptor.key, {{"uploads", ""}}, headers});
+    const pugi::xml_document document = parse_result(response, "InitiateMultipartUploadResult");
+    Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
+    replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
+    return upload;
+  }
+
+  // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
+  StagedObject download_and_upload(const std::string& key, std::uint64_t size_bytes, ObjectWriter& writer) {
+    const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
+    job_pool_.run_jobs(
+        divide_rounding_up(size_bytes, part_bytes), kMaximumPrefetchedChunks, [&](std::size_t index) {
+          const Buffer part = Buffer::allocate(std::min(part_bytes, size_bytes - index * part_bytes));
+          read_range(key, index * part_bytes, part.get_view());
+          writer.write_part(index, index * part_bytes, part.get_view());
+        });
+    return writer.finish_object();
   }
 
   // Short at the end of the object.
@@ -283,12 +344,6 @@ class S3Store final : public ObjectStore {
   bool take_completed_name(const std::string& staging_name) {
     const std::scoped_lock lock(mutex_);
     return completed_staging_names_.erase(staging_name) > 0;
-  }
-
-  void abort_upload(const Upload& upload) {
-    const S3Response response =
-        client_.send_request({"DELETE", upload.key, {{"uploadId", upload.upload_id}}});
-    if (!response.is_missing()) response.check_success();
   }
 
   Comparison compare_object(const ObjectDescriptor& descriptor) {
@@ -323,10 +378,10 @@ class S3Store final : public ObjectStore {
 
   S3Client client_;
   S3Records records_{client_, std::bind_front(&ObjectStore::create_staging_name, this)};
-  std::counting_semaphore<> thread_permits_{kMaximumJobThreads};
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
   std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
+  WorkerPool job_pool_{"obt-s3", kMaximumJobThreads};
 };
 
 }  // namespace

@@ -220,6 +220,13 @@ void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optio
   report_store_error(context_.problems, id ? to_string(*id) : context_.get_name(orbital_node),
                      monitor_.get_obstacle() ? std::nullopt : error);
   id ? statuses_.schedule_update(*id) : status_scan_.start(orbital_node);
+  const CustodyEntry* entry = id ? ledger_.find_entry(*id) : nullptr;
+  if (entry == nullptr) return;
+  const bool is_blocked = error && (error->get_code() == ErrorCode::kStorageExhausted ||
+                                    error->get_code() == ErrorCode::kAlreadyExists);
+  blockage_observers.notify_observers(
+      *entry,
+      is_blocked ? std::optional(Reason{ReasonCode::kStoreUnavailable, error->what()}) : std::nullopt);
 }
 
 void PublicationDriver::release_transfer(const TransferId& id) {

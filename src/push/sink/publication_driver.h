@@ -36,6 +36,8 @@ class PublicationDriver final : private PublisherClient {
   ObserverList<const PublicationOutcome&> outcome_observers;
   ObserverList<const CustodyEntry&> corruption_observers;  // Ranges failed verification and were dropped.
   ObserverList<CustodyEntry&> missing_base_observers;
+  // The store has no space or no free key for the push; or with nullopt, that has ended.
+  ObserverList<const CustodyEntry&, const std::optional<Reason>&> blockage_observers;
 
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
