@@ -228,9 +228,9 @@ def test_hugging_face_waits_for_every_rank_and_pushes_the_final_model(training):
 
 
 def test_every_truncation_of_a_legacy_torch_file_is_noticed(training):
-    storage = b"\x80\x02(X\x07\0\0\0storagectorch\nFloatStorage\nX\x01\0\0\00X\x03\0\0\0cpuK\x02NtQ."
+    storage = b"\x80\x02(X\x07\0\0\0storagectorch\nFloatStorage\nX\x01\0\0\0kX\x03\0\0\0cpuK\x02NtQ."
     header = b"".join(pickle.dumps(value, 2) for value in (0x1950A86A20F9469CFC6C, 1001, {}))
-    content = header + storage + pickle.dumps(["0"], 2) + struct.pack("<Q2f", 2, 0.5, 1.5)
+    content = header + storage + pickle.dumps(["k"], 2) + struct.pack("<Q2f", 2, 0.5, 1.5)
     training.write_files("", {f"{size}.pt": content[:size] for size in range(len(content) + 1)})
     for path in training.path.iterdir():
         os.utime(path, (1000, 1000))
