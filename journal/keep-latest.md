@@ -11,6 +11,9 @@ upload runs. The options were compared by analysis:
 | Abandon at the commit | A full node refuses the upload, which is the original fault. |
 | Abandon at the commit, and let the upload exceed `storage_bytes` by the stale bytes (chosen) | Atomic. If the disk itself lacks the space, the oldest stale pushes are abandoned first, only as many as are needed. |
 
+At first a full disk could also cost the newest queued push, so a failed upload left no checkpoint at all. That push now always stays.
+The price: a disk without room for it and the upload refuses the upload, which is visible and loses nothing.
+
 **What "started" means.** The first rule was "any byte was sent". But a node sends blind in every planned pass, so during an outage every
 checkpoint would have started, and the node would have filled again. Ignoring blind sends altogether lets nothing land over a link that
 has lost only its uplink. So the oldest push that was sent blind counts as started, and the others do not.

@@ -11,13 +11,17 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ or $labels.node $labels.instance }} does not answer."}
+      # An archive node that serves TLS names the stream and the transfer only to a scrape with a token.
       - alert: ObtStreamBlocked
         expr: max by (node, stream, transfer, archive) (obt_blocked_stream_info)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A failed transfer blocks stream {{ $labels.stream }} of {{ $labels.node }}."
-          description: "Supply its file again, or run: obt abandon {{ $labels.transfer }} --node {{ $labels.archive }}"
+          summary: >-
+            A failed transfer blocks {{ with $labels.stream }}stream {{ . }}{{ else }}a stream{{ end }} of {{ $labels.node }}.
+          description: >-
+            {{ with $labels.transfer }}Supply its file again, or run: obt abandon {{ . }}{{ else }}For the stream and its
+            remedy, run: obt status{{ end }} --node {{ $labels.archive }}
       # Every kind of problem that has no alert of its own. The metric supplies the severity.
       - alert: ObtProblem
         expr: >-

@@ -47,19 +47,20 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
       throw make_prefix_error(token, "the stream of transfer " + call.id_text);
   } else if (call.query.contains("stream")) {
     check_prefix(token, "stream", call.query.at("stream"));
-  } else if (required_role == TokenRole::kRead || route_path == "/v1/batches") {
-    return;
   } else if (route_path.starts_with("/v1/shards")) {
-    check_prefix(token, "shard", get_parameter(call.query, call.query.contains("name") ? "name" : "prefix"));
-  } else {
+    const std::string name = get_parameter(call.query, call.query.contains("name") ? "name" : "prefix");
+    if (name.empty()) throw make_prefix_error(token, "all shards: select shards/PREFIX/");
+    check_prefix(token, "shard", name);
+  } else if (required_role != TokenRole::kRead && route_path != "/v1/batches") {
     throw make_prefix_error(token, operation + " without a stream");
   }
 }
 
 void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission) {
   check_prefix(token, "stream", submission.stream);
-  if (const auto path = parse_restore_path(submission.name); path && direction == Direction::kPull)
-    check_prefix(token, "stream", path->stream);
+  if (direction != Direction::kPull) return;
+  const std::optional<RestorePath> path = parse_restore_path(submission.name);
+  check_prefix(token, path ? "stream" : "shard", path ? path->stream : submission.name);
 }
 
 }  // namespace obt

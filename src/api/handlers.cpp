@@ -84,7 +84,8 @@ CatalogQuery ApiCall::get_page_query() const {
       .node_name = query.contains("node") ? resolve_node_name(node, query.at("node")) : "",
       .stream = get_parameter(query, "stream"),
       .file_name = get_parameter(query, "name"),
-      .limit = get_integer_parameter<std::size_t>(query, "limit", kDefaultPageSize)};
+      .limit = get_integer_parameter<std::size_t>(query, "limit", kDefaultPageSize),
+      .stream_prefixes = token.stream_prefixes};
   if (page_query.limit == 0) page_query.limit = SIZE_MAX;
   if (query.contains("before")) page_query.before = parse_transfer_id(query.at("before"));
   return page_query;

@@ -58,7 +58,7 @@ FleetView collect_fleet_view(const ApiCall& call) {
 
 Overview collect_overview(const ApiCall& call) {
   Overview overview = build_overview(collect_fleet_view(call), call.node.get_catalog());
-  if (call.token.is_restricted()) overview.problems.erase_examples();  // They name other streams.
+  if (call.token.is_restricted()) overview.problems.erase_details();
   return overview;
 }
 
@@ -91,8 +91,11 @@ HttpResponse check_health(const ApiCall& call) {
                              {"problems", problems}});
 }
 
+// An API serves TLS if its network is not trusted. Only a token for all streams then sees their names.
 HttpResponse show_metrics(const ApiCall& call) {
-  const Overview overview = collect_overview(call);
+  Overview overview = build_overview(collect_fleet_view(call), call.node.get_catalog());
+  if (call.node.get_self().serves_tls() && (call.token.name.empty() || call.token.is_restricted()))
+    overview.problems.erase_details();
   return {.content_type = "text/plain; version=0.0.4",
           .body = format_prometheus_metrics(
               overview, query_passes(call, {.since = overview.snapshot.time - kRecentPassDuration}),

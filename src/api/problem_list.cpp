@@ -46,6 +46,17 @@ void ProblemList::remove_symptoms(std::string_view symptom_kind, std::string_vie
   if (group->examples.empty()) groups_.erase(group);
 }
 
+void ProblemList::erase_details() {
+  for (ProblemGroup& group : groups_) {
+    std::set<NodeId> nodes;
+    for (const Problem& problem : std::exchange(group.examples, {})) {
+      if (nodes.insert(problem.node).second)
+        group.examples.push_back(
+            {.node = problem.node, .message = "its details need a token for all streams"});
+    }
+  }
+}
+
 bool ProblemList::has_problem(std::string_view kind, NodeId node) const {
   const auto group = std::ranges::find(groups_, kind, &ProblemGroup::kind);
   return group != groups_.end() && std::ranges::count(group->examples, node, &Problem::node) > 0;

@@ -15,9 +15,7 @@ class ProblemList {
   void add_reported_problems(NodeId reporter, std::vector<ProblemGroup> groups);
   // Removes the problems of symptom_kind that concern a node with a problem of cause_kind.
   void remove_symptoms(std::string_view symptom_kind, std::string_view cause_kind);
-  void erase_examples() {
-    for (ProblemGroup& group : groups_) group.examples.clear();
-  }
+  void erase_details();  // They name streams and transfers. Each kind keeps its count and its nodes.
 
   bool has_problem(std::string_view kind, NodeId node) const;
   std::uint64_t count_problems(ProblemKind kind) const;

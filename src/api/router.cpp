@@ -15,7 +15,7 @@ struct Route {
 };
 
 constexpr unsigned kForbidden = 403;
-// Paths under kProtectedPrefix need the token. The others change nothing and reveal no transfer.
+// Paths under kProtectedPrefix need the token. The others change nothing.
 constexpr std::string_view kProtectedPrefix = "/v1/";
 constexpr std::string_view kTransferPrefix = "/v1/transfers/";
 const Route kRoutes[] = {
@@ -69,11 +69,11 @@ ApiToken authenticate_request(const NodeRuntime& node, std::string_view authoriz
               node.get_self().name);
 }
 
-// Monitoring sends no token, so it needs no certificate. The dashboard's page would send one.
+// Monitoring without a token needs no certificate. The dashboard's page would send one.
 void check_encryption(const NodeRuntime& node, const HttpRequest& request) {
   const std::string& path = request.target.path;
-  if (request.is_encrypted || !node.get_self().serves_tls() || path == "/health" || path == "/metrics")
-    return;
+  const bool is_public = path == "/health" || (path == "/metrics" && request.authorization.empty());
+  if (request.is_encrypted || !node.get_self().serves_tls() || is_public) return;
   throw Error(ErrorCode::kInvalidArgument, "node {} serves {} only over TLS: use https://",
               node.get_self().name, path);
 }
@@ -93,7 +93,9 @@ HttpResponse dispatch_request(ApiCall& call) {
   check_encryption(call.node, request);
   std::string path = request.target.path;
   const bool is_protected = path.starts_with(kProtectedPrefix);
-  if (is_protected) call.token = authenticate_request(call.node, request.authorization);
+  const bool has_optional_token =
+      path == "/metrics" && request.is_encrypted && !request.authorization.empty();
+  if (is_protected || has_optional_token) call.token = authenticate_request(call.node, request.authorization);
   if (path.starts_with(kTransferPrefix)) {
     const std::size_t id_index = kTransferPrefix.size();
     call.id_text = path.substr(id_index, path.find('/', id_index) - id_index);

@@ -23,13 +23,20 @@ CatalogQuery parse_transfer_query(const ApiCall& call) {
 JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, CustodianDetail detail) {
   const NodeSnapshot& snapshot = fleet.snapshot;
   update_lateness(status, snapshot.time);
-  if (status.eta < snapshot.time) status.eta.reset();
+  const std::vector<Pass> passes =
+      is_final(status.state) ? std::vector<Pass>()
+                             : list_upcoming_passes(*snapshot.plan, status.orbital_node, snapshot.time, 1);
+  // The orbital node's last ETA counts on the current pass, and the node cannot report a new one.
+  const bool is_contact_overdue = fleet.get_own_role() == Role::kArchive &&
+                                  status.reason.code == ReasonCode::kWaitingForContact && !passes.empty() &&
+                                  passes.front().start <= snapshot.time;
+  if (status.eta < snapshot.time || is_contact_overdue) status.eta.reset();
   JsonWriter transfer = describe_transfer(status, fleet.get_node_name, detail);
   if (get_reported_state(status) == TransferState::kFailed)
     transfer.add_field("abandon_command", fleet.format_abandon_command(status.id));
   if (is_final(status.state)) return transfer;
   std::optional<JsonWriter> next_pass;
-  for (const Pass& pass : list_upcoming_passes(*snapshot.plan, status.orbital_node, snapshot.time, 1)) {
+  for (const Pass& pass : passes) {
     next_pass.emplace().add_field("station", fleet.get_node_name(pass.station));
     next_pass->add_field("start", pass.start);
   }
@@ -65,7 +72,6 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("counts", describe_state_counts(overview.counts));
   document.add_field("problems", describe_problems(overview.problems, overview.get_node_name));
   if (!call.query.contains("before")) document.add_field("nodes", describe_node_states(overview));
-  call.erase_uncovered_transfers(page.statuses);
   return make_listing_response(std::move(document), "transfers", std::move(page.statuses),
                                [overview = std::move(overview)](const TransferStatus& status) {
                                  return describe_current_transfer(status, overview,

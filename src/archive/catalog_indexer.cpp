@@ -72,6 +72,15 @@ std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery&
   return std::move(page.statuses);
 }
 
+bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
+  const CatalogQuery query{.node_name = node_name,
+                           .direction = Direction::kPush,
+                           .states = {TransferState::kVisible},
+                           .is_deleted = true,
+                           .limit = 1};
+  return !catalog.list_statuses(query).statuses.empty();
+}
+
 CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catalog& catalog,
                                std::shared_ptr<ObjectStore> store, Publisher& publisher,
                                std::string gateway_name)

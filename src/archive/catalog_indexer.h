@@ -51,5 +51,6 @@ class CatalogIndexer {
 // Returns the page of final statuses that `query` selects, and moves the query to the next page, or after the
 // last to the first. Blocks and throws Error.
 std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query);
+bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name);  // Of any node, if empty.
 
 }  // namespace obt

@@ -34,8 +34,9 @@ struct OutcomeQuery {
   std::uint64_t after_cursor = 0;
   bool are_statuses_requested = false;
   std::optional<Receipt> receipt;  // Of the node's publication log. It tells the node the epoch.
+  bool has_deleted_files = false;  // The archive has deleted some of the node's files.
 
-  OBT_FIELDS(nonce, after_cursor, are_statuses_requested, receipt)
+  OBT_FIELDS(nonce, after_cursor, are_statuses_requested, receipt, has_deleted_files)
 };
 
 struct OutcomeList {
@@ -46,8 +47,11 @@ struct OutcomeList {
   std::vector<TransferId> ids;
   std::vector<TransferStatus> statuses;
   std::vector<TransferId> missing_ids;  // The next page of the files that the node lists as missing.
+  // The next page of its visible pushes, by is_deleted. It is empty while neither side knows of a deletion.
+  std::vector<TransferId> undeleted_ids;
+  std::vector<TransferId> deleted_ids;
 
-  OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids)
+  OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids, undeleted_ids, deleted_ids)
 };
 
 // From a gateway to an orbital node or a station: what has become of the node's published files.
@@ -55,11 +59,12 @@ struct FileNotice {
   static constexpr MessageType kType = MessageType::kFileNotice;
   std::vector<TransferId> missing_ids;
   std::vector<TransferId> restored_ids;
-  std::vector<TransferId> abandoned_ids;
+  std::vector<TransferId> deleted_ids;  // Or missing, and abandoned.
   std::vector<TransferId> recovered_ids;
+  std::vector<TransferId> undeleted_ids;  // A restore of the store has undone their deletion.
 
   bool operator==(const FileNotice&) const = default;
-  OBT_FIELDS(missing_ids, restored_ids, abandoned_ids, recovered_ids)
+  OBT_FIELDS(missing_ids, restored_ids, deleted_ids, recovered_ids, undeleted_ids)
 };
 
 }  // namespace obt

@@ -9,7 +9,7 @@ namespace {
 constexpr ProblemKind kStreamsAwaitReport{"streams_await_report", Severity::kWarning};
 constexpr Duration kProblemInterval = 1s;
 constexpr Duration kQueryInterval = 20s;
-constexpr Duration kMissingFileQueryInterval = 3s;
+constexpr Duration kShortQueryInterval = 3s;
 constexpr Duration kReplyTimeout = 2s;
 constexpr std::uint64_t kMaximumSequence = std::uint64_t{1} << 48;
 
@@ -80,7 +80,8 @@ void OutcomeReconciler::report_closed_logs() {
 
 void OutcomeReconciler::handle_report(NodeId orbital_node) {
   const NodeState& state = nodes_[orbital_node];
-  if (!state.is_comparing && context_.loop.get_time() >= state.next_query_time)
+  const bool has_new_deletions = state.deletion_count != catalog_.get_deletion_count() && !state.nonce;
+  if (!state.is_comparing && (has_new_deletions || context_.loop.get_time() >= state.next_query_time))
     send_query(orbital_node, /*are_statuses_requested=*/false);
 }
 
@@ -89,9 +90,11 @@ void OutcomeReconciler::send_query(NodeId node, bool are_statuses_requested) {
   if (monitor_.get_obstacle() || !recovery_.is_finished()) return;
   state.next_query_time = context_.loop.get_time() + kReplyTimeout;
   if (state.progress.epoch != monitor_.get_epoch()) state.progress = {.epoch = monitor_.get_epoch()};
+  state.deletion_count = catalog_.get_deletion_count();
   state.nonce = context_.random.draw_value<std::uint32_t>();
-  router_.send_message(node, OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested,
-                                          monitor_.get_receipt(Direction::kPush, node)});
+  router_.send_message(node,
+                       OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested,
+                                    monitor_.get_receipt(Direction::kPush, node), state.has_deleted_files});
 }
 
 void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeList& received_list) {
@@ -127,6 +130,7 @@ void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
       [this, comparison] {
         find_lost_outcomes(*comparison);
         compose_notice(*comparison);
+        compare_deletions(*comparison);
       },
       [this, comparison](const std::optional<Error>& error) {
         nodes_[comparison->node].is_comparing = false;
@@ -168,13 +172,25 @@ void OutcomeReconciler::compose_notice(Comparison& comparison) const {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
     if (status && !status->path.empty() && !status->is_missing)
       (status->state == TransferState::kRecovered ? notice.recovered_ids : notice.restored_ids).push_back(id);
-    if (status && get_reported_state(*status) == TransferState::kAbandoned)
-      notice.abandoned_ids.push_back(id);
+    if (status && get_reported_state(*status) == TransferState::kAbandoned) notice.deleted_ids.push_back(id);
   }
   for (const TransferStatus& file : list_next_page(catalog_, comparison.page_query)) {
     (get_reported_state(file) == TransferState::kRecovered ? notice.recovered_ids : notice.missing_ids)
         .push_back(file.id);
   }
+}
+
+// The node lists its files, so that the narrow uplink carries only the differences.
+void OutcomeReconciler::compare_deletions(Comparison& comparison) const {
+  comparison.has_deleted_files = has_deleted_pushes(catalog_, comparison.page_query.node_name);
+  const auto is_deleted = [this](const TransferId& id) {
+    const std::optional<TransferStatus> status = catalog_.read_status(id);
+    return status && status->is_deleted;
+  };
+  std::ranges::copy_if(comparison.list.undeleted_ids, std::back_inserter(comparison.notice.deleted_ids),
+                       is_deleted);
+  std::ranges::remove_copy_if(comparison.list.deleted_ids,
+                              std::back_inserter(comparison.notice.undeleted_ids), is_deleted);
 }
 
 void OutcomeReconciler::handle_comparison(const std::shared_ptr<Comparison>& comparison) {
@@ -189,7 +205,7 @@ void OutcomeReconciler::handle_comparison(const std::shared_ptr<Comparison>& com
 }
 
 void OutcomeReconciler::advance_cursor(const Comparison& comparison) {
-  const auto& [node, list, page_query, unknown_ids, restatements, notice] = comparison;
+  const auto& [node, list, page_query, unknown_ids, restatements, notice, has_deleted_files] = comparison;
   NodeState& state = nodes_[node];
   if (state.progress.epoch != monitor_.get_epoch()) return;
   if (notice != FileNotice()) router_.send_message(node, notice);
@@ -199,13 +215,16 @@ void OutcomeReconciler::advance_cursor(const Comparison& comparison) {
       router_.send_message(station, FileNotice{notice.missing_ids});
   }
   state.page_end_id = page_query.before;
+  const bool has_new_deletions =
+      std::exchange(state.has_deleted_files, has_deleted_files) != has_deleted_files ||
+      !notice.deleted_ids.empty();
   if (std::exchange(state.progress.cursor, list.cursor) != list.cursor)
     put_node_record(context_.store, format_progress_record(context_.get_name(node)), state.progress);
   if (!list.is_at_end) return send_query(node, /*are_statuses_requested=*/false);
   publisher_.get_node(node).reopen_log(state.progress.epoch);
   const bool has_missing_files = !list.missing_ids.empty() || !restatements.empty() || page_query.before;
-  state.next_query_time =
-      context_.loop.get_time() + (has_missing_files ? kMissingFileQueryInterval : kQueryInterval);
+  state.next_query_time = context_.loop.get_time() +
+                          (has_missing_files || has_new_deletions ? kShortQueryInterval : kQueryInterval);
 }
 
 }  // namespace obt

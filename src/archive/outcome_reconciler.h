@@ -31,6 +31,8 @@ class OutcomeReconciler {
     std::optional<TransferId> page_end_id;  // Of the next page of its files that are not visible.
     MonotonicTime next_query_time;
     bool is_comparing = false;
+    bool has_deleted_files = false;
+    std::uint64_t deletion_count = 0;  // The catalog's, at the last query.
   };
   struct Comparison {
     NodeId node = kNoNode;
@@ -40,14 +42,17 @@ class OutcomeReconciler {
     std::set<TransferId> unknown_ids;
     std::vector<PublicationOutcome> restatements;
     FileNotice notice;
+    bool has_deleted_files = false;
   };
 
   void send_query(NodeId node, bool are_statuses_requested);
   void handle_list(const MessageOrigin& origin, const OutcomeList& received_list);
   void start_comparison(NodeId node, const OutcomeList& list);
-  // Both run on a worker thread.
+  // These run on a worker thread.
   void find_lost_outcomes(Comparison& comparison) const;
   void compose_notice(Comparison& comparison) const;
+  void compare_deletions(Comparison& comparison) const;
+
   void handle_comparison(const std::shared_ptr<Comparison>& comparison);
   void advance_cursor(const Comparison& comparison);
   void report_closed_logs();

@@ -21,16 +21,22 @@ void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuer
   if (!receipts_.accept_receipt(origin, query.receipt)) return;
   const auto list = std::make_shared<OutcomeList>();
   const auto missing_query = std::make_shared<CatalogQuery>(missing_query_);
+  const auto visible_query = std::make_shared<CatalogQuery>(visible_query_);
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, list, query, missing_query] {
+      [this, list, query, missing_query, visible_query] {
         *list = read_outcomes(query);
         for (const TransferStatus& file : list_next_page(catalog_, *missing_query))
           list->missing_ids.push_back(file.id);
+        if (!query.has_deleted_files && !has_deleted_pushes(catalog_, /*node_name=*/"")) return;
+        for (const TransferStatus& file : list_next_page(catalog_, *visible_query))
+          (file.is_deleted ? list->deleted_ids : list->undeleted_ids).push_back(file.id);
       },
-      [this, list, query, missing_query, gateway = origin.node](const std::optional<Error>& error) {
+      [this, list, query, missing_query, visible_query,
+       gateway = origin.node](const std::optional<Error>& error) {
         if (error) return;  // The gateway asks again.
         missing_query_ = *missing_query;
+        visible_query_ = *visible_query;
         // A push that was abandoned here stays in the ledger until the archive has logged that.
         std::erase_if(list->statuses,
                       [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });
@@ -65,10 +71,13 @@ void OutcomeWitness::handle_notice(const MessageOrigin& origin, const FileNotice
   set_missing_flags(notice.missing_ids, true);
   set_missing_flags(notice.restored_ids, false);
   mark_recovered_files(notice.recovered_ids);
-  if (notice.abandoned_ids.empty()) return;
+  if (notice.deleted_ids.empty() && notice.undeleted_ids.empty()) return;
   // After an error the next OutcomeList causes another notice.
   context_.loop.submit_work(
-      WorkLane::kRequest, [this, ids = notice.abandoned_ids] { catalog_.apply_change({.deleted_ids = ids}); },
+      WorkLane::kRequest,
+      [this, notice] {
+        catalog_.apply_change({.deleted_ids = notice.deleted_ids, .undeleted_ids = notice.undeleted_ids});
+      },
       [](const std::optional<Error>&) {});
 }
 

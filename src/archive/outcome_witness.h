@@ -1,4 +1,5 @@
-// Tells a gateway which outcomes this orbital node has heard of, and learns which files the archive has lost.
+// Tells a gateway which outcomes this orbital node has heard of, and learns which files the archive has lost
+// or deleted.
 #pragma once
 
 #include "archive/receipt_keeper.h"
@@ -25,7 +26,9 @@ class OutcomeWitness {
   Ledger& ledger_;
   Catalog& catalog_;
   ReceiptKeeper& receipts_;
-  CatalogQuery missing_query_{.states = {TransferState::kFailed}};  // Selects the next page.
+  // They select the next pages.
+  CatalogQuery missing_query_{.states = {TransferState::kFailed}};
+  CatalogQuery visible_query_{.direction = Direction::kPush, .states = {TransferState::kVisible}};
 };
 
 }  // namespace obt

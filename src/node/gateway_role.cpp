@@ -34,7 +34,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                return chains_.is_history_known(node, boot_id) ? std::nullopt
                                                               : std::optional(chains_.explain_wait(node));
              }),
-      commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_,
+      commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_) {

@@ -59,7 +59,7 @@ void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback ca
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   const bool is_open = entry != nullptr && !entry->is_closed();
-  if (is_open) record_abandoning_token(*entry, request.token_name);
+  if (is_open) registry_.record_abandoning_token(*entry, request.token_name);
   if (is_open && entry->direction == Direction::kPull) {
     inbox_.abandon_pull(*entry);
     statuses_.reply_when_final(id, std::move(callback));
@@ -80,7 +80,7 @@ void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallbac
     if (!other->is_closed()) predecessors.push_back(other);
   }
   for (CustodyEntry* other : predecessors) {
-    record_abandoning_token(*other, request.token_name);
+    registry_.record_abandoning_token(*other, request.token_name);
     entry->direction == Direction::kPush ? abandon_push(*other) : inbox_.abandon_pull(*other);
   }
   if (entry->direction == Direction::kPush)
@@ -102,11 +102,6 @@ void OrbitalRole::abandon_push(CustodyEntry& entry) {
   statuses_.publish_outcome(
       {.manifest = *entry.manifest, .state = TransferState::kAbandoned, .time = agent_.get_wall_time()});
   agent_.ledger.release_payload(entry);
-}
-
-void OrbitalRole::record_abandoning_token(CustodyEntry& entry, const std::string& token_name) {
-  if (!token_name.empty())
-    registry_.revise_manifest(entry, [&](Manifest& manifest) { manifest.abandoned_by = token_name; });
 }
 
 // The new push needs the space now, also if the archive has yet to decide the outcome of this one.
@@ -195,7 +190,9 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
     set_priority(
         entry->id, *command.requested_priority, [](const TransferStatus&) {}, nullptr);
   }
-  if (command.is_abandonment_requested && entry->direction == Direction::kPull) inbox_.abandon_pull(*entry);
+  if (!command.is_abandonment_requested || entry->direction != Direction::kPull) return;
+  registry_.record_abandoning_token(*entry, command.abandoned_by);
+  inbox_.abandon_pull(*entry);
 }
 
 }  // namespace obt

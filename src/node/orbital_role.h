@@ -61,7 +61,6 @@ class OrbitalRole final : public TransferEndpoint {
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry);
   void abandon_push(CustodyEntry& entry);
-  void record_abandoning_token(CustodyEntry& entry, const std::string& token_name);
   void supersede_push(CustodyEntry& entry, const std::string& token_name);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
   void apply_final_notice(const FinalNotice& notice);

@@ -156,7 +156,10 @@ void StationRole::release_empty_pushes(NodeId peer, const CustodySignal& signal)
 }
 
 void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
-  status.custody_bytes = entry.get_claimed_ranges().count_bytes();
+  IntervalSet crossed_ranges = entry.get_progress(entry.orbital_node).claim.ranges;
+  if (entry.direction == Direction::kPush)
+    crossed_ranges = entry.get_claimed_ranges() | agent_.ledger.get_held_ranges(entry);
+  status.custody_bytes = crossed_ranges.count_bytes();
   const NodeId next_hop =
       entry.direction == Direction::kPush ? get_gateway(entry.orbital_node) : entry.orbital_node;
   if (const std::optional<Reason> reason = replies_.find_missing_object_reason(entry)) {

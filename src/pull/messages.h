@@ -68,8 +68,9 @@ struct PullOffer {
   Manifest request;  // Unsigned, with the current ticket and content.
   bool is_abandonment_requested = false;
   std::optional<Reason> failure;  // Why the archive cannot read the shard.
+  std::string abandoned_by;
 
-  OBT_FIELDS(request, is_abandonment_requested, failure)
+  OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.

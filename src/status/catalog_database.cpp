@@ -149,18 +149,19 @@ class CatalogDatabase::Connection {
   void merge_matches(std::uint64_t category, const CatalogQuery& query,
                      std::map<std::string, std::uint64_t>& cursors_by_id) {
     const std::string sql = fmt::format(
-        "SELECT id, cursor FROM transfers INDEXED BY {} WHERE category = ?1 {} {} {} AND id < ?5 ORDER BY id "
-        "DESC",
+        "SELECT id, cursor, {} FROM transfers INDEXED BY {} WHERE category = ?1 {} {} {} AND id < ?5 "
+        "ORDER BY id DESC",
+        query.stream_prefixes.empty() ? "?2" : "stream",  // Without that column, the index covers the query.
         select_index(query), query.stream.empty() ? "" : "AND stream = ?2",
         query.sequence == 0 ? "" : "AND sequence = ?3", query.file_name.empty() ? "" : "AND file_name = ?4");
     const Rows rows = select_rows(sql, category, query.stream, query.sequence, query.file_name,
                                   query.before.value_or(TransferId{UINT64_MAX, UINT64_MAX}));
     while (rows->executeStep()) {
       std::string id = rows->getColumn(0).getString();
-      if (cursors_by_id.size() == query.limit) {
-        if (id < cursors_by_id.begin()->first) return;
-        cursors_by_id.erase(cursors_by_id.begin());
-      }
+      const bool is_full = cursors_by_id.size() == query.limit;
+      if (is_full && id < cursors_by_id.begin()->first) return;
+      if (!query.matches_stream(rows->getColumn(2).getString())) continue;
+      if (is_full) cursors_by_id.erase(cursors_by_id.begin());
       cursors_by_id.emplace(std::move(id), rows->getColumn(1).getInt64());
     }
   }
@@ -189,10 +190,8 @@ class CatalogDatabase::Connection {
     last_cursor_ = select_integer("SELECT max(cursor) FROM transfers");
     for (const CatalogRow& row : change.rows) write_row(row);
     if (change.clears_deletions) clear_deletions();
-    for (const TransferId& id : change.deleted_ids) {
-      execute_statement("INSERT OR IGNORE INTO deletions VALUES (?)", id);
-      if (auto status = select_status("id = ?", id)) write_row({*std::move(status), /*is_amendment=*/true});
-    }
+    for (const TransferId& id : change.deleted_ids) set_deleted(id, true);
+    for (const TransferId& id : change.undeleted_ids) set_deleted(id, false);
     for (const auto& [category, difference] : row_count_changes_)
       execute_statement("UPDATE categories SET row_count = row_count + ? WHERE category = ?", difference,
                         category);
@@ -228,6 +227,12 @@ class CatalogDatabase::Connection {
     if (category != 0) return category;
     return select_category(
         "INSERT INTO categories (node, direction, state, is_deleted) VALUES (?, ?, ?, ?) RETURNING category");
+  }
+
+  void set_deleted(const TransferId& id, bool is_deleted) {
+    execute_statement(
+        is_deleted ? "INSERT OR IGNORE INTO deletions VALUES (?)" : "DELETE FROM deletions WHERE id = ?", id);
+    if (auto status = select_status("id = ?", id)) write_row({*std::move(status), /*is_amendment=*/true});
   }
 
   void clear_deletions() {

@@ -18,7 +18,8 @@ struct CatalogRow {
 struct CatalogChange {
   std::vector<CatalogRow> rows;
   bool clears_deletions = false;
-  std::vector<TransferId> deleted_ids;             // Sets is_deleted, also in statuses that are added later.
+  std::vector<TransferId> deleted_ids;  // Sets is_deleted, also in statuses that are added later.
+  std::vector<TransferId> undeleted_ids;
   std::map<std::string, std::uint64_t> positions;  // How far each source of changes has been applied.
 };
 

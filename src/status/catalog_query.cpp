@@ -17,10 +17,15 @@ bool matches_search(const TransferStatus& status, const CatalogSearch& search) {
 
 }  // namespace
 
+bool CatalogQuery::matches_stream(std::string_view name) const {
+  const auto is_prefix = [&](const std::string& prefix) { return name.starts_with(prefix); };
+  return (stream.empty() || stream == name) &&
+         (stream_prefixes.empty() || std::ranges::any_of(stream_prefixes, is_prefix));
+}
+
 bool matches_query(const TransferStatus& status, const CatalogQuery& query) {
   return (query.node_name.empty() || query.node_name == status.node_name) &&
-         (!query.direction || query.direction == status.direction) &&
-         (query.stream.empty() || query.stream == status.stream) &&
+         (!query.direction || query.direction == status.direction) && query.matches_stream(status.stream) &&
          (query.sequence == 0 || query.sequence == status.sequence) &&
          (query.file_name.empty() || query.file_name == get_file_name(status)) &&
          (query.states.empty() || query.states.contains(get_reported_state(status))) &&

@@ -28,6 +28,9 @@ struct CatalogQuery {
   std::optional<TransferId> before;  // Only lower ids.
   std::size_t limit = SIZE_MAX;
   std::optional<CatalogSearch> search;
+  std::vector<std::string> stream_prefixes;  // The stream starts with one of them.
+
+  bool matches_stream(std::string_view name) const;
 };
 
 bool matches_query(const TransferStatus& status, const CatalogQuery& query);

@@ -118,6 +118,13 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
   answer_waiting_callers(id);
 }
 
+std::string StatusPublisher::find_abandoning_token(const CustodyEntry& entry) {
+  if (!entry.is_abandonment_requested) return "";
+  TransferStatus status = describe_manifest(*entry.manifest);
+  attribution_observers.notify_observers(status);
+  return status.abandoned_by;
+}
+
 TransferId StatusPublisher::publish_refusal(TransferStatus status) {
   const WallTime now = context_.get_wall_time();
   const TransferId id = status.id;

@@ -39,10 +39,12 @@ class StatusPublisher {
   // Like reply_when_durable(), but first waits a few seconds at most for the transfer to become final.
   void reply_when_final(const TransferId& id, StatusCallback callback);
   void send_final_notice(NodeId recipient, const TransferId& id);
+  // The name of the token that requested the abandonment, or "".
+  std::string find_abandoning_token(const CustodyEntry& entry);
 
   ObserverList<const TransferStatus&> update_observers;  // Pending transfers only.
   ObserverList<const TransferStatus&> final_observers;
-  // They may set the abandoned_by that a final status lacks.
+  // They may set the abandoned_by that a status lacks.
   ObserverList<TransferStatus&> attribution_observers;
   // Gateways set it. It returns the receipt for a final notice, or nullopt to withhold the notice.
   std::function<std::optional<Receipt>(const TransferStatus&)> issue_receipt;

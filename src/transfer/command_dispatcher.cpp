@@ -9,10 +9,12 @@ constexpr Duration kVerdictInterval = 3s;
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                                     SourceTracker& sources, FailureLookup find_failure)
+                                     SourceTracker& sources, StatusPublisher& statuses,
+                                     FailureLookup find_failure)
     : router_(router),
       ledger_(ledger),
       sources_(sources),
+      statuses_(statuses),
       find_failure_(std::move(find_failure)),
       poster_(peers, router),
       commands_(loop, {kMaximumCommandsPerMessage, kSendDelay, MailboxPoster::kRefreshInterval},
@@ -65,7 +67,8 @@ CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) 
   for (const TransferId& id : ids) {
     const CustodyEntry& entry = *ledger_.find_entry(id);
     list.commands.push_back({*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
-                             find_failure_(id), wait_reasons_.get(id)});
+                             find_failure_(id), wait_reasons_.get(id),
+                             statuses_.find_abandoning_token(entry)});
   }
   return list;
 }

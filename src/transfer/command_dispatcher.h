@@ -4,6 +4,7 @@
 #include "messaging/mailbox_poster.h"
 #include "messaging/outbox.h"
 #include "status/source_tracker.h"
+#include "status/status_publisher.h"
 #include "transfer/messages.h"
 
 namespace obt {
@@ -13,7 +14,7 @@ class CommandDispatcher {
   using FailureLookup = std::function<std::optional<Reason>(const TransferId&)>;
 
   CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                    SourceTracker& sources, FailureLookup find_failure);
+                    SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure);
 
   void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
   void set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason);
@@ -27,6 +28,7 @@ class CommandDispatcher {
   MessageRouter& router_;
   Ledger& ledger_;
   const SourceTracker& sources_;
+  StatusPublisher& statuses_;
   FailureLookup find_failure_;
   MailboxPoster poster_;
   // Verdicts last until an operator acts, so they have their own outbox and delay no command.

@@ -11,18 +11,31 @@ CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, 
                     std::bind_front(&CommandExecutor::update_entry, this));
   log_.transfer_observers.add_observer(std::bind_front(&CommandExecutor::handle_logged_commands, this));
   log_.append_observers.add_observer(std::bind_front(&CommandExecutor::notify_gateways, this));
-  statuses_.attribution_observers.add_observer([this](TransferStatus& status) {
-    if (const LoggedCommand* command = log_.find_command(status.id, kAbandon))
-      status.abandoned_by = command->token_name;
+  statuses_.attribution_observers.add_observer(
+      [this](TransferStatus& status) { status.abandoned_by = find_abandoning_token(status); });
+  statuses_.final_observers.add_observer([this](const TransferStatus& status) {
+    log_.erase_commands(status.id);
+    successor_ids_.erase(status.id);
   });
-  statuses_.final_observers.add_observer(
-      [this](const TransferStatus& status) { log_.erase_commands(status.id); });
   router_.add_handler<CommandList>(std::bind_front(&CommandExecutor::handle_command_list, this));
   router_.add_handler<PredecessorAbandonment>(
       [this](const MessageOrigin& origin, const PredecessorAbandonment& message) {
         if (peers_.get_open_gateways().contains(origin.node) && !message.is_logged)
           log_.submit_command({kAbandonPredecessors, message.id});
       });
+}
+
+std::string CommandExecutor::find_abandoning_token(const TransferStatus& status) const {
+  if (const LoggedCommand* command = log_.find_command(status.id, kAbandon)) return command->token_name;
+  for (const TransferId& id : successor_ids_) {
+    const LoggedCommand* command = log_.find_command(id, kAbandonPredecessors);
+    const std::optional<TransferStatus> successor = catalog_.find_status(id);
+    if (command != nullptr && successor && id != status.id &&
+        successor->orbital_node == status.orbital_node && successor->direction == status.direction &&
+        successor->stream == status.stream)
+      return command->token_name;
+  }
+  return "";
 }
 
 void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallback callback,
@@ -63,6 +76,7 @@ void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferSta
 
 void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids) {
   for (const TransferId& id : ids) {
+    if (log_.find_command(id, kAbandonPredecessors) != nullptr) successor_ids_.insert(id);
     CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
     if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) confirm_priority(*entry);
@@ -70,7 +84,9 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
   }
   catalog_.load_statuses(ids, [this, ids] {
     for (const TransferId& id : ids) {
-      if (catalog_.has_final_status(id)) log_.erase_commands(id);
+      if (!catalog_.has_final_status(id)) continue;
+      log_.erase_commands(id);
+      successor_ids_.erase(id);
     }
   });
 }

@@ -20,6 +20,7 @@ class CommandExecutor {
   ObserverList<CustodyEntry&> predecessor_observers;  // The entry's predecessors are to be abandoned.
 
  private:
+  std::string find_abandoning_token(const TransferStatus& status) const;  // Its name, or "".
   void handle_logged_commands(const std::vector<TransferId>& ids);
   void update_entry(CustodyEntry& entry);
   void confirm_priority(CustodyEntry& entry);
@@ -39,6 +40,7 @@ class CommandExecutor {
   StatusPublisher& statuses_;
   CommandLog& log_;
   EntryTable<AppliedCommands> applied_commands_{ledger_};
+  std::set<TransferId> successor_ids_;  // The pending transfers with a kAbandonPredecessors command.
 };
 
 }  // namespace obt

@@ -14,8 +14,9 @@ struct TransferCommand {
   std::optional<std::int32_t> requested_priority;
   std::optional<Reason> failure;      // Of a push.
   std::optional<Reason> wait_reason;  // Why the gateway cannot publish a push until an operator acts.
+  std::string abandoned_by;
 
-  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason)
+  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason, abandoned_by)
 };
 
 // From a gateway to an orbital node, or to another gateway.

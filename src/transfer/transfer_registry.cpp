@@ -60,6 +60,11 @@ CustodyEntry& TransferRegistry::register_transfer(Manifest manifest, const std::
   return entry;
 }
 
+void TransferRegistry::record_abandoning_token(CustodyEntry& entry, const std::string& token_name) {
+  if (!token_name.empty() && entry.manifest->abandoned_by.empty())
+    revise_manifest(entry, [&](Manifest& manifest) { manifest.abandoned_by = token_name; });
+}
+
 void TransferRegistry::revise_manifest(CustodyEntry& entry, const std::function<void(Manifest&)>& change) {
   Manifest manifest = *entry.manifest;
   change(manifest);

@@ -20,6 +20,7 @@ class TransferRegistry {
   // Records a transfer that is refused, and so is in no stream.
   // Returns the id under which it is listed: see StatusPublisher::publish_refusal().
   TransferId record_refusal(const Manifest& manifest, Reason reason, DeadlineStatus deadline_status);
+  void record_abandoning_token(CustodyEntry& entry, const std::string& token_name);  // The first one stays.
 
   ObserverList<const CustodyEntry&> registration_observers;
 

@@ -1,6 +1,8 @@
 // Each fault shows its own cause and no other, and a healthy fleet shows none.
+#include "api/pass_json.h"
 #include "api/prometheus_metrics.h"
 #include "lab/simulated_fleet.h"
+#include "status/storage_monitor.h"
 
 namespace obt {
 namespace {
@@ -95,6 +97,56 @@ TEST_P(SimulatedStatusTest, HealthyFleetShowsNothingWithFullAndEmptyQueues) {
   EXPECT_LT(passes[0].downlink.idle_time, 1s);
   EXPECT_GT(passes[3].downlink.idle_time, 9s);
   EXPECT_NEAR(passes[0].uplink_bytes + passes[1].uplink_bytes, 3 * kBytesPerSecond, 100'000);
+}
+
+TEST_P(SimulatedStatusTest, TimelineClassifiesPasses) {
+  add_passes(5);
+  scenario.contacts[0].start += 4s;
+  scenario.contacts.erase(scenario.contacts.begin() + 1);
+  scenario.plan.erase(scenario.plan.begin() + 2);
+  scenario.plan.push_back({kSatellite, kStation, -20s, -10s, BitRate::from_mbps(8), BitRate::from_mbps(2)});
+  add_push(30 * kBytesPerSecond);
+  checks[105s] = [this] {
+    const FleetView fleet{get_engine(kArchive).get_snapshot(), list_roles(*cluster),
+                          [](NodeId) { return ""; }};
+    const Json timeline =
+        describe_timeline(fleet, {}, get_engine(kArchive).get_pass_history().list_passes({}));
+    ASSERT_EQ(timeline.size(), 5) << "a pass before the fleet's start is not missed";
+    for (int index = 0; index < 5; ++index) EXPECT_EQ(timeline[index]["is_missed"], index == 1);
+    EXPECT_NEAR(timeline[0]["downlink_efficiency"].get<double>(), 0.57, 0.05);
+    EXPECT_TRUE(timeline[2]["planned"].is_null() && timeline[2]["downlink_efficiency"].is_null());
+    EXPECT_EQ(timeline[3]["is_open"], true);
+    EXPECT_NEAR(timeline[3]["downlink_efficiency"].get<double>(), 0.9, 0.1) << "of the elapsed time only";
+    EXPECT_TRUE(timeline[4]["actual"].is_null());
+    EXPECT_TRUE(describe_timeline(fleet, {.participants = std::set{kArchive}}, {}).empty());
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, NamesALateTransferAnOldSingleCopyAndAnEndingPlan) {
+  add_passes(1);
+  add_push(kBytesPerSecond);
+  scenario.transfers.back().deadline = 3s;
+  checks[5s] = [this] {
+    const auto list_kinds_after = [this](Duration delay) {
+      FleetView fleet{get_engine(kSatellite).get_snapshot(), list_roles(*cluster), [](NodeId) { return ""; }};
+      fleet.snapshot.time += delay;
+      const Overview overview = build_overview(fleet, get_engine(kSatellite).get_catalog());
+      Problems kinds;
+      for (const ProblemGroup& group : overview.problems.get_groups()) kinds.insert(group.kind);
+      return kinds;
+    };
+    EXPECT_THAT(list_kinds_after(5h), ElementsAre("deadline_at_risk"));
+    EXPECT_THAT(list_kinds_after(7h), ElementsAre("data_with_one_copy", "deadline_at_risk"));
+    EXPECT_THAT(list_kinds_after(78h), testing::Contains("plan_running_out"));
+  };
+  run_and_list_causes();
+}
+
+TEST(StorageProblemTest, EvictableBytesDoNotCount) {
+  EXPECT_FALSE(
+      find_storage_problem({.capacity_bytes = 100, .used_bytes = 99, .evictable_bytes = 50}, Role::kStation));
+  EXPECT_TRUE(find_storage_problem({.capacity_bytes = 100, .used_bytes = 99}, Role::kStation));
 }
 
 TEST_P(SimulatedStatusTest, SmallPullsCountAsUplinkBytes) {

@@ -37,3 +37,15 @@ tests:
       - alertname: ObtNodeDown
         eval_time: 5m
         exp_alerts: [{exp_labels: {severity: critical, node: gw}, exp_annotations: {summary: gw does not answer.}}]
+  # A scrape without a token lacks the stream and the transfer.
+  - interval: 1m
+    input_series:
+      - {series: 'obt_blocked_stream_info{node="sat-01",archive="gw"}', values: 1+0x10}
+    alert_rule_test:
+      - alertname: ObtStreamBlocked
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: sat-01, archive: gw}
+            exp_annotations:
+              summary: A failed transfer blocks a stream of sat-01.
+              description: "For the stream and its remedy, run: obt status --node gw"

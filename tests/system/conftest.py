@@ -1,9 +1,12 @@
 """Fixtures that run clusters of real processes."""
 
+import subprocess
+from pathlib import Path
+
 import pytest
 from browser_support import start_browser
 from lab_support import Cluster, run_scenario, write_scenario
-from s3_support import MinioServer
+from s3_support import MinioServer, format_archive_settings
 
 
 @pytest.fixture
@@ -46,3 +49,29 @@ def minio(tmp_path, monkeypatch):
 def browser():
     with start_browser() as driver:
         yield driver
+
+
+@pytest.fixture(params=["directory", "s3"])
+def archive_settings(request):
+    """The `settings` of a scenario, for each back end."""
+    return format_archive_settings(request.getfixturevalue("minio").port) if request.param == "s3" else ""
+
+
+@pytest.fixture(scope="session")
+def preload_library(tmp_path_factory):
+    """For LD_PRELOAD. It simulates disk faults."""
+    path = tmp_path_factory.mktemp("preload") / "disk_faults.so"
+    sources = [Path(__file__).with_name(name) for name in ("unreadable_blocks.cpp", "small_disk.cpp")]
+    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", path, *sources], check=True)
+    return path
+
+
+@pytest.fixture
+def set_disk_capacity(monkeypatch, preload_library):
+    """A function that sets the space for payloads on the disk of a node that starts after this fixture."""
+    monkeypatch.setenv("LD_PRELOAD", str(preload_library))
+
+    def write_capacity(cluster, node, size_bytes):
+        Path(cluster.nodes[node]["data_directory"], "payload_capacity").write_text(str(size_bytes))
+
+    return write_capacity

@@ -1,6 +1,7 @@
 """TLS, named tokens, and the check before a step of a key rotation."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
@@ -13,17 +14,18 @@ import threading
 
 import pytest
 from archive_cluster import ArchiveCluster
-from command_support import open_connection, push_path, send_request, write_random_file
+from command_support import list_transfers, open_connection, push_path, send_request, write_random_file
 from lab_support import run_obt, wait_until
 from s3_support import create_certificate
 
 
 @pytest.fixture
-def tls_cluster(tmp_path, monkeypatch):
-    for name in ("https_proxy", "all_proxy", "no_proxy"):
+def tls_cluster(request, tmp_path, monkeypatch):
+    minio = request.getfixturevalue("minio") if getattr(request, "param", None) == "s3" else None
+    for name in ("http_proxy", "https_proxy", "all_proxy", "no_proxy"):
         monkeypatch.delenv(name, raising=False)
         monkeypatch.delenv(name.upper(), raising=False)
-    cluster = ArchiveCluster(tmp_path, None)
+    cluster = ArchiveCluster(tmp_path, minio)
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace('api = "', 'api = "https://'))
     run_obt("keygen", "--cluster", cluster.cluster_file)
     yield cluster
@@ -56,6 +58,7 @@ def create_token(cluster, node, name, *arguments):
     return {"env": os.environ | {"OBT_TOKEN": token}}
 
 
+@pytest.mark.parametrize("tls_cluster", ["directory", "s3"], indirect=True)
 def test_files_cross_a_verified_tls_connection(tls_cluster, tmp_path):
     tls_cluster.start_nodes(*tls_cluster.nodes)
     path = write_random_file(tmp_path / "model", 20_000_000)
@@ -84,8 +87,35 @@ def test_plain_http_serves_only_what_needs_no_token(tls_cluster, tmp_path):
     tls_cluster.start_nodes("sat-01")
     headers = {"Authorization": "Bearer " + (tmp_path / "keys/sat-01/api_token").read_text().strip()}
     connection = open_connection(tls_cluster, "sat-01")
-    for target, expected_status in (("/metrics", 200), ("/health", 200), ("/", 400), ("/v1/status", 400)):
+    for target, expected_status in (("/metrics", 400), ("/health", 200), ("/", 400), ("/v1/status", 400)):
         assert send_request(connection, "GET", target, headers=headers)[0] == expected_status
+    assert send_request(connection, "GET", "/metrics")[0] == 200
+
+
+def test_monitoring_names_streams_only_for_a_token_that_covers_all(tls_cluster, tmp_path):
+    tls_cluster.start_nodes(*tls_cluster.nodes)
+    failed = tls_cluster.run_json(
+        "sat-01", "pull", "absent", "--stream", "private", "--wait", expected_status=5
+    )
+    tls_cluster.run_command("archive-1", "wait", failed["id"], expected_status=5)
+    context = ssl.create_default_context(cafile=tmp_path / "keys/api_ca.pem")
+    connection = http.client.HTTPSConnection(tls_cluster.nodes["archive-1"]["api"], context=context)
+
+    def fetch_text(target, *token_arguments):
+        headers = {}
+        if token_arguments:
+            token = create_token(tls_cluster, "archive-1", *token_arguments, "--role", "read")
+            headers["Authorization"] = "Bearer " + token["env"]["OBT_TOKEN"]
+        return send_request(connection, "GET", target, headers=headers)[1].decode()
+
+    for text in (
+        fetch_text("/health"),
+        fetch_text("/metrics"),
+        fetch_text("/metrics", "first", "--stream-prefix", "a-"),
+        fetch_text("/v1/overview", "second", "--stream-prefix", "a-"),
+    ):
+        assert "blocked_stream" in text and "private" not in text and failed["id"] not in text
+    assert f'stream="private",transfer="{failed["id"]}"' in fetch_text("/metrics", "prometheus")
 
 
 def test_node_delivers_without_its_certificate(tls_cluster, tmp_path):
@@ -157,15 +187,22 @@ def test_roles_limit_a_token_until_it_is_revoked(cluster, tmp_path):
     cluster.run_command("archive-1", "status", **second_token)
 
 
-def test_stream_prefixes_hide_and_protect_other_streams(cluster, tmp_path):
+def test_stream_prefixes_hide_and_protect_other_streams(archive_settings, start_cluster, tmp_path):
+    cluster = start_cluster(settings=archive_settings)
     path = write_random_file(tmp_path / "model")
-    other_id = push_path(cluster, path, "--wait", stream="other")["id"]
+    cluster.run_command("archive-1", "put", path, "corpus/shard")
     arguments = ("team", "--role", "admin", "--stream-prefix", "a-", "--stream-prefix", "b-")
     tokens = {node: create_token(cluster, node, *arguments) for node in ("sat-01", "archive-1")}
     push_path(cluster, path, "--wait", stream="b-1", **tokens["sat-01"])
-    for command in ("status", "ls", "events"):
-        output = cluster.run_command("archive-1", command, "--json", **tokens["archive-1"]).stdout
+    other_id = push_path(cluster, path, "--wait", stream="other")["id"]
+    for command in ("status", "status --limit 1", "ls", "ls --limit 1", "events"):
+        output = cluster.run_command("archive-1", *command.split(), "--json", **tokens["archive-1"]).stdout
         assert re.findall(r'"stream": ?"(.*?)"', output) == ["b-1"]
+        assert other_id not in output
+    cluster.run_command("archive-1", "put", path, "a-data/shard", **tokens["archive-1"])
+    cluster.run_command(
+        "archive-1", "pull", "a-data/", "--stream", "a-1", "--to", "sat-01", "--wait", **tokens["archive-1"]
+    )
     for node, *command in (
         ("sat-01", "push", path, "--stream", "other"),
         ("sat-01", "abandon", other_id),
@@ -174,6 +211,9 @@ def test_stream_prefixes_hide_and_protect_other_streams(cluster, tmp_path):
         ("archive-1", "get", other_id, tmp_path / "copy"),
         ("archive-1", "prune", "--keep", 0),
         ("archive-1", "put", path, "corpus/shard"),
+        ("archive-1", "get", "shards/corpus/shard", tmp_path / "copy"),
+        ("archive-1", "ls", "shards/"),
+        ("sat-01", "pull", "corpus/shard", "--stream", "a-1"),
     ):
         assert (
             "limited to the prefixes"
@@ -208,6 +248,25 @@ def test_events_name_the_tokens_that_acted(start_cluster, tmp_path):
     for node in ("sat-01", "archive-1"):
         wait_until(lambda node=node: len(list_token_names(node)) == 2)
         assert list_token_names(node) == [("trainer", "on-archive-1"), ("trainer", "on-sat-01")]
+
+
+def test_events_name_the_ground_token_that_abandoned_a_pull_or_predecessors(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,3600,2,2,0,10,1"])
+    token = create_token(cluster, "archive-1", "operator", "--role", "submit")
+    pulls = [cluster.run_json("sat-01", "pull", "absent", "--stream", stream) for stream in "abb"]
+    pushes = [push_path(cluster, write_random_file(tmp_path / "model", size)) for size in (30_000_000, 1)]
+    wait_until(lambda: sum(bool(transfer["name"]) for transfer in list_transfers(cluster, "archive-1")) == 5)
+    cluster.run_command("archive-1", "abandon", pulls[0]["id"], **token)
+    for successor in (pulls[2], pushes[1]):
+        cluster.run_command("archive-1", "abandon", successor["id"], "--predecessors", **token)
+
+    def list_token_names(node):
+        events = map(json.loads, cluster.run_command(node, "events", "--json").stdout.splitlines())
+        return [event.get("abandoned_by") for event in events if event["state"] == "abandoned"]
+
+    for node in ("sat-01", "archive-1"):
+        wait_until(lambda node=node: len(list_token_names(node)) == 3)
+        assert list_token_names(node) == ["operator"] * 3
 
 
 def test_rotation_stops_for_a_satellite_that_missed_a_step(cluster):

@@ -5,6 +5,7 @@ import re
 import shutil
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 from browser_support import get_text
 from command_support import (
@@ -106,6 +107,71 @@ def test_simultaneous_faults_each_show_their_cause(browser, start_cluster, tmp_p
     assert run_doctor(cluster, "archive-1", expected_status=1).keys() == {"peer gs-03", "node_unreachable"}
 
 
+def test_disk_faults_each_show_their_cause(browser, set_disk_capacity, start_cluster, tmp_path):
+    cluster = start_cluster(
+        nodes=("sat-01", "sat-02", "gs-01", "gs-02", "archive-1"),
+        contacts=[f"{node},gs-01,0,3600,20,5,0,10,1" for node in ("sat-01", "sat-02")],
+    )
+    set_disk_capacity(cluster, "gs-02", 0)
+
+    path = write_random_file(tmp_path / "file", 1_000_000)
+    with cluster.pause_node("gs-01"):
+        push = push_path(cluster, path)
+        [payload_path] = Path(cluster.nodes["sat-01"]["data_directory"]).glob("payload/*.data")
+        with payload_path.open("r+b") as payload:
+            payload.seek(900_000)
+            payload.write(b"corrupt")
+        cluster.kill_node("sat-01")  # It may have read ahead.
+        cluster.restart_node("sat-01")
+    cluster.run_command("sat-01", "wait", push["id"], "--timeout", 60)
+
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    data_directory = cluster.nodes["sat-02"]["data_directory"]
+    with cluster.pause_node("sat-02"):
+        shutil.copytree(data_directory, tmp_path / "backup")
+    pull = cluster.run_json("sat-02", "pull", "shard", "--stream", "data", "--wait")
+    cluster.run_command("archive-1", "wait", pull["id"], "--timeout", 60)
+    report_times = set()
+
+    def has_reported_its_disk():  # It reports its status and its disk's position at equal intervals.
+        nodes = cluster.run_json("archive-1", "status")["nodes"]
+        report_times.update(node["report_time"] for node in nodes if node["name"] == "sat-02")
+        return len(report_times) > 3
+
+    wait_until(has_reported_its_disk)
+    cluster.kill_node("sat-02")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "backup", data_directory)
+    cluster.restart_node("sat-02")
+
+    browser.get(cluster.dashboard_url + "&state=")
+    expected = {("data_corrupted", "sat-01"), ("disk_rolled_back", "sat-02")}
+    wait_for_problems(cluster, browser, expected | {("storage_nearly_full", "gs-02")})
+    wait_until(lambda: "lost with the disk of sat-02" in get_text(browser, "#transfers"))
+    assert re.search(
+        "^state +lost", cluster.run_command("archive-1", "status", pull["id"]).stdout, re.MULTILINE
+    )
+    set_disk_capacity(cluster, "gs-02", 10**9)
+    wait_for_problems(cluster, browser, expected)
+
+
+def test_interrupted_pass_leaves_no_eta_and_its_station_counts_what_crossed(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,3600,2,2,0,10,1"])
+    transfer = push_path(cluster, write_random_file(tmp_path / "model", 50_000_000))
+    wait_until(lambda: any(transfer["eta"] for transfer in list_transfers(cluster, "archive-1")))
+    with cluster.pause_node("gs-01"):
+        wait_until(lambda: list_transfers(cluster, "archive-1")[0]["reason_code"] == "waiting_for_contact")
+        assert cluster.run_json("archive-1", "status", transfer["id"])["eta"] is None
+        cluster.kill_node("archive-1")
+    small = push_path(cluster, write_random_file(tmp_path / "small"), "--priority", 1, stream="other")
+    wait_until(
+        lambda: (
+            [transfer["custody_bytes"] for transfer in list_transfers(cluster, "gs-01", "--stream", "other")]
+            == [small["size_bytes"]]
+        )
+    )
+
+
 def test_healthy_fleet_shows_nothing_until_its_store_fails(browser, cluster, tmp_path):
     push_path(cluster, write_random_file(tmp_path / "model"), "--wait")
     browser.get(cluster.dashboard_url)
@@ -121,6 +187,7 @@ def test_healthy_fleet_shows_nothing_until_its_store_fails(browser, cluster, tmp
     for node in ("sat-01", "archive-1"):
         wait_until(lambda node=node: list_transfers(cluster, node)[-1]["reason_code"] == "store_unavailable")
         assert cluster.run_json(node, "status", transfer["id"])["eta"] is None
+    wait_for_problems(cluster, browser, {("store_empty", "archive-1")})
     assert "store" in run_doctor(cluster, "archive-1", expected_status=1)
 
 

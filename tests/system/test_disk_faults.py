@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 
 import pytest
 from command_support import hash_file, push_path, write_random_file
@@ -16,14 +15,6 @@ DAMAGED_BLOCKS = {
     "garbage": b"?" + os.urandom(BLOCK_BYTES - 1),
     "unreadable": b"UNREADABLE BLOCK".ljust(BLOCK_BYTES),  # See unreadable_blocks.cpp.
 }
-
-
-@pytest.fixture(scope="session")
-def preload_library(tmp_path_factory):
-    path = tmp_path_factory.mktemp("preload") / "unreadable_blocks.so"
-    source = REPOSITORY / "tests/system/unreadable_blocks.cpp"
-    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", path, source], check=True)
-    return path
 
 
 @pytest.fixture

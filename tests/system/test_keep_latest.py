@@ -1,5 +1,7 @@
 """--keep-latest of push and watch."""
 
+import os
+
 from command_support import (
     FUTURE_CONTACT,
     get_token_header,
@@ -24,8 +26,22 @@ def list_states(cluster, node="sat-01"):
     return [transfer["state"] for transfer in list_transfers(cluster, node)]
 
 
-def test_newest_pushes_take_the_space_of_stale_ones(start_cluster, tmp_path):
-    cluster = start_cluster(node_settings=SMALL_STORAGE)
+def get_storage(cluster):
+    return cluster.run_json("sat-01", "status")["storage"]
+
+
+def interrupt_upload(cluster, condition):
+    """Sends all but the last byte of a push with keep_latest=1, and disconnects once condition() is true."""
+    upload = open_connection(cluster, "sat-01")
+    headers = get_token_header(cluster, "sat-01") | {"Content-Length": str(CHECKPOINT_BYTES + 1)}
+    target = "/v1/pushes?stream=checkpoints&name=x&keep_latest=1"
+    upload.request("POST", target, os.urandom(CHECKPOINT_BYTES), headers)
+    wait_until(condition)
+    upload.close()
+
+
+def test_newest_pushes_take_the_space_of_stale_ones(archive_settings, start_cluster, tmp_path):
+    cluster = start_cluster(settings=archive_settings, node_settings=SMALL_STORAGE)
     cluster.run_command("sat-01", "inhibit")
     push_step(cluster, tmp_path, 0, stream="other", size_bytes=100)
     transfers = [push_step(cluster, tmp_path, step, "--keep-latest", 2) for step in range(1, 6)]
@@ -61,22 +77,26 @@ def test_push_that_is_not_accepted_abandons_nothing(start_cluster, tmp_path):
     cluster.run_command(
         "sat-01", "push", tmp_path / "step-1", "--stream", "s", "--keep-latest", 0, expected_status=2
     )
-
-    def get_used_bytes():
-        return cluster.run_json("sat-01", "status")["storage"]["used_bytes"]
-
-    upload = open_connection(cluster, "sat-01")
-    headers = get_token_header(cluster, "sat-01") | {"Content-Length": str(CHECKPOINT_BYTES + 1)}
-    upload.request(
-        "POST",
-        "/v1/pushes?stream=checkpoints&name=x&keep_latest=1",
-        (tmp_path / "step-1").read_bytes(),
-        headers,
-    )
-    wait_until(lambda: get_used_bytes() > 2_500_000)
-    upload.close()
-    wait_until(lambda: get_used_bytes() < 2_500_000)
+    interrupt_upload(cluster, lambda: get_storage(cluster)["used_bytes"] > 2_500_000)
+    wait_until(lambda: get_storage(cluster)["used_bytes"] < 2_500_000)
     assert list_states(cluster)[:2] == ["queued", "queued"]
+
+
+def test_failed_upload_to_a_full_disk_spares_the_newest_push(set_disk_capacity, start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    set_disk_capacity(cluster, "sat-01", 2_600_000)
+    wait_until(lambda: get_storage(cluster)["capacity_bytes"] <= 2_600_000)
+    for step in (1, 2):
+        push_step(cluster, tmp_path, step)
+    push_step(cluster, tmp_path, 3, "--keep-latest", 1, size_bytes=2_000_000, expected_status=3)
+    assert list_states(cluster) == ["queued", "queued", "refused"]
+    interrupt_upload(cluster, lambda: list_states(cluster)[0] == "abandoned")
+    wait_until(lambda: get_storage(cluster)["used_bytes"] < 1_500_000)
+    assert list_states(cluster) == ["abandoned", "queued", "refused"]
+    wait_until(
+        lambda: push_step(cluster, tmp_path, 4, "--keep-latest", 1, expected_status=None)["state"] == "queued"
+    )
+    assert list_states(cluster).count("queued") == 1
 
 
 def test_stale_pushes_free_their_space_after_a_restart(start_cluster, tmp_path):

@@ -235,3 +235,14 @@ def test_ground_request_that_is_retried_after_a_restore_arrives_once(cluster, tm
     cluster.accept_rollback()
     assert original["id"] in cluster.get_status(request_shard("first"), "sat-01")["reason"]
     assert request_shard("second")["sequence"] == 2
+
+
+def test_orbital_node_learns_of_a_deletion_and_of_the_restore_that_undoes_it(cluster):
+    deleted, kept = cluster.publish_file("a"), cluster.publish_file("b")
+    create_backup(cluster)
+    cluster.run_command("archive-1", "rm", deleted["id"])
+    wait_until(lambda: cluster.get_status(deleted, "sat-01")["is_deleted"])
+    assert not cluster.get_status(kept, "sat-01")["is_deleted"]
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_until(lambda: not cluster.get_status(deleted, "sat-01")["is_deleted"])

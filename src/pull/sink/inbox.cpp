@@ -104,7 +104,9 @@ void Inbox::accept_offer(const PullOffer& offer) {
   if (entry->find_content() == nullptr) ledger_.announce_content(*entry, offer.request.content);
   tickets_.remove_ticket(entry->manifest->stream, entry->id);  // A restored store may have a lower number.
   accept_reply(*entry, offer.request);
-  if (offer.is_abandonment_requested && !entry->is_closed()) abandon_pull(*entry);
+  if (!offer.is_abandonment_requested || entry->is_closed()) return;
+  registry_.record_abandoning_token(*entry, offer.abandoned_by);
+  abandon_pull(*entry);
 }
 
 void Inbox::adopt_outcome(CustodyEntry& entry, TransferState state) {

@@ -332,6 +332,7 @@ bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPul
 
 PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
+  offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
   offer.request.priority = entry.requested_priority.value_or(offer.request.priority);

@@ -125,8 +125,10 @@ bool PushIntake::claim_stale_storage(StorageRequest& request, std::uint64_t addi
   if (stale_bytes == 0 || total_bytes > storage_.get_capacity_bytes() + stale_bytes) return false;
   if (total_bytes <= storage_.get_disk_capacity_bytes())
     return storage_.evict_until_free(storage_.get_obtainable_bytes());
-  if (!std::exchange(request.has_abandoned_pushes, true))
-    stale_pushes_.abandon_stale_pushes(request.submission, total_bytes - storage_.get_disk_capacity_bytes());
+  if (!request.has_abandoned_pushes) {
+    request.has_abandoned_pushes = stale_pushes_.abandon_oldest_pushes(
+        request.submission, total_bytes - storage_.get_disk_capacity_bytes());
+  }
   return false;
 }
 

@@ -67,13 +67,21 @@ std::uint64_t StalePushes::count_stale_bytes(const Submission& submission) {
   return size_bytes;
 }
 
-void StalePushes::abandon_stale_pushes(const Submission& submission, std::uint64_t minimum_bytes) {
+void StalePushes::abandon_stale_pushes(const Submission& submission) {
+  for (CustodyEntry* entry : list_stale_pushes(submission)) abandon_push_(*entry, submission.token_name);
+}
+
+bool StalePushes::abandon_oldest_pushes(const Submission& submission, std::uint64_t required_bytes) {
+  std::vector<CustodyEntry*> entries;
   std::uint64_t freed_bytes = 0;
   for (CustodyEntry* entry : list_stale_pushes(submission)) {
-    if (freed_bytes >= minimum_bytes) return;
+    if (freed_bytes >= required_bytes || entry->id == get_queue(submission.stream).rbegin()->second) break;
     freed_bytes += ledger_.get_held_ranges(*entry).count_bytes();
-    abandon_push_(*entry, submission.token_name);
+    entries.push_back(entry);
   }
+  if (freed_bytes < required_bytes) return false;
+  for (CustodyEntry* entry : entries) abandon_push_(*entry, submission.token_name);
+  return true;
 }
 
 }  // namespace obt

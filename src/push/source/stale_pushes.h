@@ -17,8 +17,10 @@ class StalePushes {
 
   // The submission's own push is not registered yet, and counts as one of the newest keep_latest.
   std::uint64_t count_stale_bytes(const Submission& submission);
-  // Abandons the oldest first, until that has freed minimum_bytes.
-  void abandon_stale_pushes(const Submission& submission, std::uint64_t minimum_bytes = UINT64_MAX);
+  void abandon_stale_pushes(const Submission& submission);
+  // For an upload that may still fail, so it spares the stream's newest push. Abandons the oldest until that
+  // has freed required_bytes. If they do not suffice, it abandons none and returns false.
+  bool abandon_oldest_pushes(const Submission& submission, std::uint64_t required_bytes);
 
  private:
   using PushQueue = std::map<std::uint64_t, TransferId>;  // By submission index.
