@@ -99,7 +99,8 @@ ExitStatus simulate_one_case(SimulationCase simulation_case, const SimulateOptio
   std::ostream& log = use_json ? std::cerr : std::cout;
   History history = convert_to_history(simulation_case);
   if (options.minimizes) {
-    history = minimize_history(std::move(history), find_first_violation, options.job_count);
+    history = minimize_history(std::move(history), find_first_violation, options.job_count,
+                               std::chrono::seconds(options.timeout_seconds));
     simulation_case = convert_to_case(history);
   }
   if (!options.history_path.empty())
@@ -193,7 +194,7 @@ void register_lab_simulate_command(Command lab) {
       .show_default();
   command
       .add_option("--timeout", &options->timeout_seconds,
-                  "Seconds after which one run of --seeds counts as hung")
+                  "Seconds after which one run of --seeds counts as hung, and --minimize stops")
       .show_default();
   command.add_flag("--verbose", &options->is_verbose,
                    "Print the history and every event, with virtual times");

@@ -83,6 +83,7 @@ struct CustodyEntry {
   bool is_tentative = false;  // Its manifest is not yet durable, so no other node may learn of it.
   IntervalSet receiving;      // Passed to the store and not yet durable.
   IntervalSet revoked;        // Acknowledged once, then lost by the custodian.
+  IntervalSet freed;          // By this node. A read that fails for that reason is no sign of corruption.
   MonotonicTime activity_time;
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.

@@ -139,6 +139,7 @@ void Ledger::add_external_payload(const CustodyEntry& entry) {
 }
 
 void Ledger::release_ranges(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause) {
+  entry.freed |= ranges;
   record_release(entry, ranges, cause);
   context_.store.release_ranges(entry.id, ranges);
 }
@@ -155,6 +156,7 @@ void Ledger::record_release(CustodyEntry& entry, const IntervalSet& ranges, Trac
 }
 
 void Ledger::release_payload(CustodyEntry& entry) {
+  entry.freed |= get_held_ranges(entry);
   record_trace(TraceEventType::kReleased, entry, kNoNode, get_held_ranges(entry));
   drop_observers.notify_observers(entry, entry.get_payload_range(), TraceEventType::kReleased);
   context_.store.remove_payload(entry.id);

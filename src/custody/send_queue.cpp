@@ -159,11 +159,13 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
   const auto finish = std::bind_front(&SendQueue::finish_read, this, last_serial_number_, entry->id, range);
   if (policy.read_external_fragment(*entry, range, finish)) return true;
   const IntervalSet held = IntervalSet(range) & ledger_.get_held_ranges(*entry);
+  entry->freed -= held;
   context_.store.read_fragment(
       entry->id, range, [this, finish, held, id = entry->id](std::optional<Fragment> fragment) {
         CustodyEntry* failed_entry = fragment ? nullptr : ledger_.find_entry(id);
         if (failed_entry != nullptr) {
-          ledger_.record_release(*failed_entry, held - ledger_.get_held_ranges(*failed_entry),
+          ledger_.record_release(*failed_entry,
+                                 held - failed_entry->freed - ledger_.get_held_ranges(*failed_entry),
                                  TraceEventType::kDiscarded);
         }
         finish(std::move(fragment));

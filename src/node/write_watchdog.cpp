@@ -39,8 +39,9 @@ void WriteWatchdog::check_disk() {
     const Path& directory = context_.cluster.get_node(context_.self).data_directory;
     context_.problems.report_problem(
         kDiskUnwritable,
-        {.message = fmt::format("the disk of data_directory={} {}", directory.string(),
-                                is_full ? "is full" : "completes no commit"),
+        {.message =
+             fmt::format("the disk of data_directory={} {}", directory.string(),
+                         is_full ? "is full" : "completes no commit, or the store takes no spilled data"),
          .remedy = "Free space on that disk, or repair it. Other gateways take over meanwhile."});
   }
   writability_observers.notify_observers();

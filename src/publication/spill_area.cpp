@@ -36,28 +36,48 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
     add_payload(decode_stored_value<PayloadDescriptor>(value));
   });
-  restore_chunks();
+  // The name of a new chunk must differ from those of earlier processes, also if the store is not mounted
+  // now.
+  first_serial_number_ = next_serial_number_ =
+      std::max<std::int64_t>(loop.get_wall_time().time_since_epoch().count(), 1);
+  const std::vector<std::string> names = list_chunk_names();
+  may_have_unlisted_chunks_ = names.empty();
+  add_listed_chunks(names);
 }
 
 void SpillArea::add_payload(const PayloadDescriptor& descriptor) {
-  payloads_[descriptor.id].storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
+  Payload& payload = payloads_[descriptor.id];
+  payload.storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
+  const auto orphans = orphaned_chunks_.extract(descriptor.id);
+  for (const SpillChunk& chunk : orphans ? orphans.mapped() : std::vector<SpillChunk>()) {
+    if (chunk.descriptor == descriptor) payload.add_chunk(chunk);
+  }
 }
 
-void SpillArea::restore_chunks() {
-  const std::vector<std::string> names = object_store_.list_children(key_);
+std::vector<std::string> SpillArea::list_chunk_names() {
+  std::vector<std::string> names = object_store_.list_children(key_);
   if (!names.empty()) object_store_.sync_records(key_);
+  return names;
+}
+
+std::set<TransferId> SpillArea::add_listed_chunks(const std::vector<std::string>& names) {
+  const Range own_serial_numbers{first_serial_number_, next_serial_number_};
+  std::set<TransferId> ids;
   for (const std::string& name : names) {
     const std::optional<SpillChunk> chunk = parse_chunk_name(name);
-    if (!chunk) continue;
+    if (!chunk ||
+        (chunk->serial_number >= own_serial_numbers.begin && chunk->serial_number < own_serial_numbers.end))
+      continue;
     next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
     const auto entry = payloads_.find(chunk->descriptor.id);
-    // A chunk that this disk does not know stays in the store, because the right disk may only be unmounted.
-    if (entry != payloads_.end() && entry->second.storage->get_descriptor() == chunk->descriptor)
+    if (entry == payloads_.end()) {
+      orphaned_chunks_[chunk->descriptor.id].push_back(*chunk);
+    } else if (entry->second.storage->get_descriptor() == chunk->descriptor) {
       entry->second.add_chunk(*chunk);
+      ids.insert(entry->first);
+    }
   }
-  for (const auto& [id, payload] : payloads_) {
-    if (payload.durable_ranges.empty()) unlisted_ids_.insert(id);
-  }
+  return ids;
 }
 
 void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& observer) {
@@ -66,26 +86,13 @@ void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& ob
 }
 
 JobAttempt SpillArea::prepare_listing() {
-  if (unlisted_ids_.empty()) return {};
+  if (!may_have_unlisted_chunks_) return {};
   const auto names = std::make_shared<std::vector<std::string>>();
-  const auto list_chunks = [this, names] {
-    *names = object_store_.list_children(key_);
-    if (!names->empty()) object_store_.sync_records(key_);
-  };
-  const auto add_chunks = [this, names] {
-    const std::set<TransferId> ids = std::exchange(unlisted_ids_, {});
-    for (const std::string& name : *names) {
-      const std::optional<SpillChunk> chunk = parse_chunk_name(name);
-      if (!chunk || !ids.contains(chunk->descriptor.id) || !has_payload(chunk->descriptor.id)) continue;
-      next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
-      Payload& payload = payloads_.at(chunk->descriptor.id);
-      if (payload.storage->get_descriptor() == chunk->descriptor &&
-          !payload.durable_ranges.contains_range(chunk->get_range()))
-        payload.add_chunk(*chunk);
-    }
-    for (const TransferId& id : ids) listing_observer_(id, {});
-  };
-  return {list_chunks, add_chunks};
+  return {[this, names] { *names = list_chunk_names(); },
+          [this, names] {
+            may_have_unlisted_chunks_ = false;
+            for (const TransferId& id : add_listed_chunks(*names)) listing_observer_(id, {});
+          }};
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {

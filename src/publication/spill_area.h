@@ -66,7 +66,9 @@ class SpillArea {
   };
 
   void add_payload(const PayloadDescriptor& descriptor);
-  void restore_chunks();
+  std::vector<std::string> list_chunk_names();  // Blocks.
+  std::set<TransferId> add_listed_chunks(
+      const std::vector<std::string>& names);            // Returns the payloads that grew.
   Payload* find_payload(const SpilledPayload& storage);  // Null once it has been removed.
   void start_writes();
   void commit_write(const SharedWrite& write, const std::optional<Error>& error);
@@ -81,7 +83,10 @@ class SpillArea {
   ObjectStore& object_store_;
   const std::string key_;
   std::map<TransferId, Payload> payloads_;
-  std::set<TransferId> unlisted_ids_;
+  // Chunks that this disk does not know. They count again as soon as their payload is received again.
+  std::map<TransferId, std::vector<SpillChunk>> orphaned_chunks_;
+  bool may_have_unlisted_chunks_ = false;  // The store may have been unmounted at the start.
+  std::uint64_t first_serial_number_ = 0;  // Of this process.
   DiskIntegrity::ScrubObserver listing_observer_;
   std::vector<SharedWrite> queued_writes_;
   std::uint64_t next_serial_number_ = 0;

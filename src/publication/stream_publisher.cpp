@@ -232,9 +232,14 @@ bool StreamPublisher::is_to_be_abandoned(const TransferId& id) const {
 // A missing push whose id is known gets an outcome of its own. The cursor then skips those that have none.
 std::optional<Candidate> StreamPublisher::skip_missing_pushes() {
   const StreamEntry* first = released_ids_.empty() ? nullptr : order_.find_first();
-  if (first == nullptr || !(released_ids_.contains(first->id) || precedes_released_push(first->id)))
+  if (first == nullptr) return std::nullopt;
+  const bool is_released = released_ids_.contains(first->id) || precedes_released_push(first->id);
+  // No command can name an abandoned push, so the gap before it ends with the release of any later push.
+  const auto is_later = [&](const TransferId& id) { return order_.is_before(first->id, id); };
+  if (!is_released &&
+      !(logged_abandonments_.contains(first->id) && std::ranges::any_of(released_ids_, is_later)))
     return std::nullopt;
-  if (const std::optional<MissingPush> missing = find_missing_push()) {
+  if (const std::optional<MissingPush> missing = is_released ? find_missing_push() : std::nullopt) {
     add_manifest(missing->manifest);
     return skip_missing_pushes();
   }

@@ -102,6 +102,7 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
         copy.manifest_time = time;
       return;
     case TraceEventType::kStored:
+      last_store_time_ = time;
       return add_ranges(copy, event.ranges, time);
     case TraceEventType::kSignalled:
       if ((event.ranges - copy.held).empty()) return;

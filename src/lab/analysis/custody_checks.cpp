@@ -16,6 +16,11 @@ struct CopyCounter {
   IntervalSet with_two_copies;
 };
 
+struct ExemptEviction {
+  IntervalSet ranges;
+  const ObservedFault* fault = nullptr;
+};
+
 class EventChecker {
  public:
   EventChecker(const RunIndex& run, Findings& findings) : run_(run), findings_(findings) {}
@@ -71,20 +76,27 @@ class EventChecker {
       if (node != observed.node) counter.add_copy(copy.held & exposed);
     }
     exposed -= counter.with_two_copies;
-    const auto exempt_ranges = [&](const IntervalSet& ranges, Limit limit, const PayloadCopy& copy) {
-      if (!(exposed & ranges).empty() &&
-          findings_.add_exemption(Promise::kCustody, limit, transfer.row_index, copy.fault))
-        exposed -= ranges;
+    if (exposed.empty()) return std::nullopt;
+    std::map<NodeId, ExemptEviction>& exempt_evictions = exempt_evictions_[observed.event.id];
+    const auto exempt_ranges = [&](const IntervalSet& ranges, Limit limit, const ObservedFault* fault) {
+      if ((exposed & ranges).empty() ||
+          !findings_.add_exemption(Promise::kCustody, limit, transfer.row_index, fault))
+        return;
+      ExemptEviction& eviction = exempt_evictions[observed.node];
+      eviction = {eviction.ranges | (exposed & ranges), fault};
+      exposed -= ranges;
     };
     for (const auto& [node, copy] : transfer.copies) {
-      if (node == observed.node || exposed.empty()) continue;
-      counter.add_copy(get_unreported_losses(copy, observed));
-      exempt_ranges(counter.with_two_copies, Limit::kSilence, copy);
+      if (node == observed.node) continue;
+      // No node can expect an eviction that relied on a destroyed copy.
+      const ExemptEviction eviction = exempt_evictions[node];
+      counter.add_copy(get_unreported_losses(copy, observed) | (eviction.ranges - copy.held));
+      exempt_ranges(counter.with_two_copies, Limit::kSilence, eviction.fault ? eviction.fault : copy.fault);
     }
     // Only the lost disk of a ground node knew which ranges it had promised to keep.
     const PayloadCopy& own_copy = transfer.copies.at(observed.node);
     if (!run_.is_orbital(observed.node))
-      exempt_ranges(own_copy.lost_with_disk, Limit::kForgottenFact, own_copy);
+      exempt_ranges(own_copy.lost_with_disk, Limit::kForgottenFact, own_copy.fault);
     if (exposed.empty()) return std::nullopt;
     return fmt::format("evicted {}, which leaves fewer than two copies", exposed.to_string());
   }
@@ -106,6 +118,7 @@ class EventChecker {
   const RunIndex& run_;
   Findings& findings_;
   CopyTracker tracker_{run_};
+  std::map<TransferId, std::map<NodeId, ExemptEviction>> exempt_evictions_;
 };
 
 // Whether a station and a gateway have room for every range at `time`.
@@ -125,14 +138,13 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
   for (const Duration time : times) {
     if (!run.faults.has_converged({{}, time}, kNoNode) || !can_replicate_on_ground(run, time)) continue;
     tracker.advance_to(time);
+    const Duration change_time = tracker.get_last_store_time();  // A slow backhaul may still be busy.
     for (const auto& [id, transfer] : tracker.get_transfers()) {
       if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull ||
           run.is_decided(id, time))
         continue;
       CopyCounter counter;
-      Duration change_time{};
       for (const auto& [node, copy] : transfer.copies) {
-        change_time = std::max(change_time, copy.change_time);
         if (run.is_orbital(node)) continue;
         counter.add_copy(copy.held);
         // A station evicts only ranges that the orbital node keeps.

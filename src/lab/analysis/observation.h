@@ -57,6 +57,7 @@ enum class FaultType {
   kClockError,
   kDrain,  // The station takes no custody.
   kKeyChange,
+  kPacketLoss,  // On the node's ground links.
 };
 
 struct ObservedFault {

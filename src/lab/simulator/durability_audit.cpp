@@ -1,5 +1,6 @@
 #include "lab/simulator/durability_audit.h"
 
+#include "lab/scenario_cluster.h"
 #include "manifest/hash_chain.h"
 #include "object_store/directory/directory_store.h"
 #include "publication/gateway_store.h"
@@ -40,6 +41,16 @@ struct DurableCopy {
   std::unique_ptr<CustodyStore> store;
 };
 
+// Any gateway deletes the spilled ranges of a transfer that is final.
+bool is_spill_readable(const SimulationContext& context, const TransferId& id) {
+  const std::optional<std::size_t> row_index = context.find_row_index(id);
+  if (!context.is_store_mounted || !row_index) return context.is_store_mounted;
+  const ObservedTransfer& transfer = context.observation.transfers[*row_index];
+  return !transfer.abandon_request_time && !transfer.recovery_time &&
+         std::ranges::count(context.observation.files, format_transfer_name(*row_index),
+                            &ObservedFile::name) == 0;
+}
+
 }  // namespace
 
 DurableRanges list_durable_ranges(const SimulatedNode& node) {
@@ -74,8 +85,7 @@ void audit_durable_ranges(SimulationContext& context, const SimulatedNode& node,
   context.audited_bytes += node.get_disk().get_used_bytes();
   const IntervalSet lost = ranges - find_recoverable_ranges(node, id, ranges);
   const NodeConfig& config = node.get_config();
-  // The audit cannot read the spilled ranges of a gateway while the store is unmounted.
-  if (lost.empty() || (config.role == Role::kArchive && !context.is_store_mounted) ||
+  if (lost.empty() || (config.role == Role::kArchive && !is_spill_readable(context, id)) ||
       context.index_faults().find_corruption(config.id, id, context.get_time()))
     return;
   context.add_violation(Promise::kCustody, context.find_row_index(id),

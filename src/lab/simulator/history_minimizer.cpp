@@ -104,8 +104,9 @@ bool keeps_node_of_each_role(const Scenario& scenario) {
 
 class HistoryMinimizer {
  public:
-  HistoryMinimizer(History history, const FailureFinder& find_failure, std::uint32_t job_count)
-      : history_(std::move(history)), find_failure_(find_failure), job_count_(job_count) {
+  HistoryMinimizer(History history, const FailureFinder& find_failure, std::uint32_t job_count,
+                   std::chrono::seconds timeout)
+      : history_(std::move(history)), find_failure_(find_failure), job_count_(job_count), timeout_(timeout) {
     const std::vector<SeedFailure> failures = run_candidates({history_});
     if (failures.empty()) throw Error(ErrorCode::kInvalidArgument, "cannot minimize a history that passes");
     failure_kind_ = get_failure_kind(failures.front().message);
@@ -128,12 +129,13 @@ class HistoryMinimizer {
       const SimulationCase candidate = convert_to_case(candidates[index]);
       return keeps_node_of_each_role(candidate.scenario) ? find_failure_(candidate) : std::nullopt;
     };
-    return run_seed_sweep({{0, candidates.size()}, job_count_, find_failure}).failures;
+    return run_seed_sweep({{0, candidates.size()}, job_count_, find_failure, timeout_}).failures;
   }
 
   // Tries job_count_ edits in parallel, and continues after the first one that keeps the failure.
   void apply_edits(const std::vector<Edit>& edits) {
-    for (std::size_t next_index = 0; next_index < edits.size();) {
+    for (std::size_t next_index = 0;
+         next_index < edits.size() && std::chrono::steady_clock::now() < end_time_;) {
       std::vector<History> candidates;
       std::vector<std::size_t> edit_indexes;
       for (; next_index < edits.size() && candidates.size() < job_count_; ++next_index) {
@@ -155,13 +157,16 @@ class HistoryMinimizer {
   History history_;
   const FailureFinder& find_failure_;
   std::uint32_t job_count_;
+  std::chrono::seconds timeout_;
+  MonotonicTime end_time_ = std::chrono::steady_clock::now() + timeout_;
   std::string failure_kind_;
 };
 
 }  // namespace
 
-History minimize_history(History history, const FailureFinder& find_failure, std::uint32_t job_count) {
-  return HistoryMinimizer(std::move(history), find_failure, job_count).run_to_minimum();
+History minimize_history(History history, const FailureFinder& find_failure, std::uint32_t job_count,
+                         std::chrono::seconds timeout) {
+  return HistoryMinimizer(std::move(history), find_failure, job_count, timeout).run_to_minimum();
 }
 
 }  // namespace obt

@@ -84,6 +84,7 @@ void PublicationMonitor::delete_files_if(const std::function<bool(const Observed
 
 void PublicationMonitor::expect_deletion(const std::string& path) {
   deleted_paths_.insert(path);
+  std::erase_if(unaudited_pushes_, [&](const auto& entry) { return entry.second.path == path; });
   std::erase_if(present_files_, [&](const PresentFile& present) {
     return context_.observation.files[present.file_index].path == path;
   });

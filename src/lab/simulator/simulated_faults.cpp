@@ -18,6 +18,10 @@ constexpr Duration kSlowStoreDelay = 3s;
 }  // namespace
 
 void SimulatedFaults::schedule_faults() {
+  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
+    if (context_.settings.ground_loss_fraction > 0)
+      context_.record_fault(FaultType::kPacketLoss, gateway, std::nullopt);
+  }
   if (context_.settings.station_addition) schedule_station_addition(*context_.settings.station_addition);
   for (const ScenarioEvent& event : context_.scenario.events) {
     if (event.action != EventAction::kRollback) continue;

@@ -54,6 +54,7 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
 
 void StoreFaults::restore_backup(const StoreFault& fault) {
   const Backup& backup = backups_[&fault];
+  ++removal_count_;
   std::map<NodeId, DurableRanges> previous_ranges;  // A gateway keeps part of its custody in the store.
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive))
     previous_ranges[gateway] = list_durable_ranges(nodes_.at(gateway));
@@ -72,6 +73,7 @@ void StoreFaults::restore_backup(const StoreFault& fault) {
 
 // Like a lifecycle rule, it removes the publication records that existed at the backup's time.
 void StoreFaults::expire_records(const StoreFault& fault) {
+  ++removal_count_;
   SimulatedFileSystem old_store;
   old_store.restore_snapshot(backups_[&fault].snapshot);
   std::size_t expired_count = 0;
@@ -134,10 +136,9 @@ void StoreFaults::damage_record(Duration duration) {
   const auto repair = [=, this, damaged_sha256 = hash_path(disk_, path)] {
     if (hash_path(disk_, path) == damaged_sha256) disk_.restore_snapshot(intact_record, path);
   };
-  schedule_step(start + duration, [=, this] {
+  schedule_step(start + duration, [=, this, removal_count = removal_count_] {
     completed_repairs_.emplace_back(repair)();
-    if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 &&
-        !context_.index_faults().find_fault(kObjectStore, {FaultType::kDiskLoss}, {start}))
+    if (hash_path(disk_, path).value_or(*intact_sha256) != intact_sha256 && removal_count == removal_count_)
       context_.add_violation(Promise::kIntegrity, std::nullopt,
                              "a gateway has rewritten the damaged record " + path.string());
   });

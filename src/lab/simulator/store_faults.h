@@ -39,6 +39,7 @@ class StoreFaults {
   // The operator's repairs. Each is repeated after a restore, whose backup may have the damage.
   std::vector<std::function<void()>> completed_repairs_;
   std::set<Path> damaged_paths_;
+  std::size_t removal_count_ = 0;  // Of restores and expiries, after which a key can get another record.
   Duration mount_time_{};
   std::size_t pending_count_ = 0;
 };

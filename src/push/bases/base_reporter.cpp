@@ -45,8 +45,8 @@ std::optional<UnknownDeltaScope> BaseReporter::release_base(const ObsoleteBase& 
   if (base.is_stream_complete) bases_.mark_archived(base.key);
   if (bases_.may_use_base(base.key)) return std::nullopt;
   if (own_chains_.contains(base.chain)) return UnknownDeltaScope::kNone;
-  return catalog_.has_final_status(base.push_id) ? UnknownDeltaScope::kNodesInService
-                                                 : UnknownDeltaScope::kAllNodes;
+  return catalog_.find_status(base.push_id) ? UnknownDeltaScope::kNodesInService
+                                            : UnknownDeltaScope::kAllNodes;
 }
 
 }  // namespace obt
