@@ -46,10 +46,15 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
 }
 
 void SpillArea::add_payload(const PayloadDescriptor& descriptor) {
-  Payload& payload = payloads_[descriptor.id];
-  payload.storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
+  payloads_[descriptor.id].storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
+}
+
+// Requires that the payload's record is durable, because a restart finds the chunks by it.
+void SpillArea::adopt_orphaned_chunks(Payload& payload) {
+  const PayloadDescriptor& descriptor = payload.storage->get_descriptor();
   const auto orphans = orphaned_chunks_.extract(descriptor.id);
-  for (const SpillChunk& chunk : orphans ? orphans.mapped() : std::vector<SpillChunk>()) {
+  if (!orphans) return;
+  for (const SpillChunk& chunk : orphans.mapped()) {
     if (chunk.descriptor == descriptor) payload.add_chunk(chunk);
   }
 }
@@ -161,6 +166,7 @@ void SpillArea::finish_write(ChunkWrite& write) {
   if (write.outcome == WriteOutcome::kDurable) {
     if (Payload* payload = find_payload(*write.storage)) {
       payload->add_chunk(write.chunk);
+      adopt_orphaned_chunks(*payload);
     } else {
       remove_chunks({write.chunk});
       write.outcome = WriteOutcome::kFailed;

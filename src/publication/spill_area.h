@@ -66,6 +66,7 @@ class SpillArea {
   };
 
   void add_payload(const PayloadDescriptor& descriptor);
+  void adopt_orphaned_chunks(Payload& payload);
   std::vector<std::string> list_chunk_names();  // Blocks.
   std::set<TransferId> add_listed_chunks(
       const std::vector<std::string>& names);            // Returns the payloads that grew.

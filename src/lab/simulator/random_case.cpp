@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kLargeCaseProbability = 0.03;
 constexpr std::uint64_t kLargeCaseScale = 12;
+constexpr std::uint64_t kMultipartSeedPeriod = 500;
 constexpr double kLongGapProbability = 0.25;
 constexpr double kDirectoryProbability = 0.1;
 constexpr double kDatagramGroundProbability = 0.4;
@@ -46,7 +47,9 @@ class CaseGenerator {
           random_.draw_bool(kDirectoryProbability))
         result_.directory_rows.push_back({index});
     }
-    if (random_.draw_bool(kLargeCaseProbability)) {
+    if (scenario_.seed % kMultipartSeedPeriod == kMultipartSeedPeriod - 1) {
+      convert_to_multipart_checkpoints();
+    } else if (random_.draw_bool(kLargeCaseProbability)) {
       scale_sizes(kLargeCaseScale);
       scale_rates(kLargeCaseScale);
     } else if (random_.draw_bool(kFastLinkProbability)) {
@@ -185,6 +188,20 @@ class CaseGenerator {
       const Duration other_time = draw_choice(scenario_.transfers).time;
       if (!transfer.deadline && random_.draw_bool(0.5)) transfer.time = other_time;
     }
+  }
+
+  // Reaches the staging of files whose parts are decoded separately, and resumed after a restart.
+  void convert_to_multipart_checkpoints() {
+    constexpr std::uint64_t kScale = 40;
+    const std::uint64_t size_bytes = random_.draw_integer(9 * kMebibyte, 26 * kMebibyte) / kScale;
+    for (int checkpoint_count = 0; ScenarioTransfer & transfer : scenario_.transfers) {
+      transfer.size_bytes /= kScale;
+      if (transfer.direction == Direction::kPull || ++checkpoint_count > 3) continue;
+      transfer.size_bytes = size_bytes;
+      transfer.content = ContentKind::kCheckpoint;
+    }
+    scale_sizes(kScale);
+    scale_rates(kScale);
   }
 
   // Reaches the code for fragments of many segments and payloads of several parts.
