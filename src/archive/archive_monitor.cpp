@@ -30,8 +30,16 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
   Probe probe = create_probe();
-  run_probe(probe);
+  std::optional<Error> write_error;
+  try {
+    run_probe(probe);
+  } catch (const Error& error) {
+    // A gateway must start on a full store, because `rm` and `prune` need it.
+    if (error.get_code() != ErrorCode::kStorageExhausted || !probe.epoch) throw;
+    write_error = error;
+  }
   handle_probe_result(std::move(probe));
+  if (write_error) report_unavailability(write_error->what());
   probe_timer_.arm_after(kProbeInterval);
 }
 

@@ -42,7 +42,11 @@ void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
 void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
   remove_objects(store, record.keys);
   record.is_finished = true;
-  store.replace_record(key, encode_record(record));
+  try {
+    store.replace_record(key, encode_record(record));
+  } catch (const Error& error) {  // An unfinished record only makes a gateway repeat the removals.
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+  }
 }
 
 }  // namespace

@@ -85,6 +85,19 @@ TEST_F(RestoreClaimsTest, DeletionPreventsTheTicketOfAnInterruptedRestore) {
   EXPECT_FALSE(append_ticket());
 }
 
+TEST_F(RestoreClaimsTest, FullStoreDeletesAndRecordsOnlyAnUnclaimedFile) {
+  create_restore_claim(*store, claim);
+  disk.set_capacity(disk.get_used_bytes());
+  EXPECT_THROW(deleting.files.delete_files({&file, 1}), Error);
+  EXPECT_TRUE(has_file());
+
+  disk.remove_path("/store/restores");
+  disk.set_capacity(disk.get_used_bytes());
+  deleting.files.delete_files({&file, 1});
+  EXPECT_FALSE(has_file());
+  EXPECT_THAT(list_deleted_keys(*store), testing::ElementsAre(format_file_key(file)));
+}
+
 TEST_F(RestoreClaimsTest, FenceRevealsAnEarlierDeletion) {
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(restoring.catalog.read_status(file.id)->is_deleted);

@@ -282,6 +282,25 @@ def test_downloads_support_ranges(cluster, tmp_path):
             )
 
 
+@on_directory_store
+def test_inbox_is_pruned_while_the_orbital_node_cannot_write(cluster, tmp_path):
+    cluster.kill_nodes("sat-01")
+    # The node inherits Python's ignored SIGXFSZ, so a write beyond RLIMIT_FSIZE fails as on a full disk.
+    node = cluster.start_command("sat-01", "serve", stdout=None, restore_signals=False)
+    cluster.processes["sat-01"] = node
+    wait_until(lambda: cluster.is_serving("sat-01"))
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    for _ in range(3):
+        cluster.run_command("sat-01", "pull", "shard", "--stream", "s", "--timeout", 60)
+    assert cluster.list_files("s/latest", node="sat-01") == {3: "shard"}
+
+    resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (0, 0))
+    cluster.run_command("sat-01", "prune", "--keep", 2)
+    cluster.run_command("sat-01", "rm", "s/2")
+    assert cluster.list_files(node="sat-01") == {3: "shard"}
+    assert len(list(cluster.get_data_directory("sat-01").glob("inbox/s/*/shard"))) == 1
+
+
 def test_get_resumes_after_a_failed_run_and_after_a_restart_of_the_gateway(cluster, tmp_path):
     source = write_random_file(tmp_path / "model", 40_000_000)
     transfer = push_path(cluster, source, "--wait")
