@@ -232,6 +232,7 @@ def test_every_truncation_of_a_legacy_torch_file_is_noticed(training):
     header = b"".join(pickle.dumps(value, 2) for value in (0x1950A86A20F9469CFC6C, 1001, {}))
     content = header + storage + pickle.dumps(["k"], 2) + struct.pack("<Q2f", 2, 0.5, 1.5)
     training.write_files("", {f"{size}.pt": content[:size] for size in range(len(content) + 1)})
+    training.write_files("", {"unwritten.pt": bytes(len(content))})
     for path in training.path.iterdir():
         os.utime(path, (1000, 1000))
     assert training.watch_once("--pattern", "*.pt") == [f"{len(content)}.pt"]

@@ -108,6 +108,10 @@ Completeness check_file_completeness(const Path& path) {
     return check_legacy_torch_file(path, size_bytes);
   if (!has_tensor_extension(path)) return kUnknown;
   if (kZipStartSignature.starts_with(start)) return kTruncated;
+  // A power loss can leave a file that has its size but not its data.
+  const bool is_torch_file =
+      path.extension() == ".pt" || path.extension() == ".pth" || path.extension() == ".ckpt";
+  if (is_torch_file && start.find_first_not_of('\0') == start.npos) return kTruncated;
   const bool is_whole_pickle = is_pickle && (path.extension() == ".pkl" || size_bytes < kSignatureBytes);
   return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated
                                                                                        : kUnknown;
