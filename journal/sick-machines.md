@@ -45,6 +45,18 @@ signalled are now overdue from the end of their pass.
 once. In one of 40 seeds its link then became slow without falling silent, and 138 kB held a stream for 104 s against 8.8 s.
 Acknowledged ranges may not cross twice, so any backlog is now provisional. After that change the real run had a p99 of 7.23 s.
 
+**A third:** that a faster path is always worth a resend. In 42 simulated fleets with healthy backhauls, of which at least one is
+slower than the downlink, 23e9e9e repaired nothing. The bypass resent up to 20%, and 37% after an outage of the archive; a busy
+link then left 5 of 23 files undelivered. A slow link that has always been slow cannot be told from a thin one by measurement, so
+the station's signal now also states the delay that its `backhaul_mbps` explains.
+
+| Rule | Most resent, no fault | After an outage |
+|---|---|---|
+| No bypass within twice that delay (chosen; 42 fleets) | 0 | 0 |
+| No `backhaul_mbps`, the first rule (15 of the fleets) | 24% | 38% |
+| The same, but the resend counts as behind all unsent data (chosen) | 5% | 21% |
+| The same, but behind at most twice its size | 5% | 25% |
+
 ## Gateways
 
 A station cannot route around a gateway alone, because every other gateway forwards to the owner. So the owner must give up

@@ -144,8 +144,10 @@ struct CustodySignal {
   // From a station to an orbital node, if it may not pass its backlog on promptly: the expected time for
   // that. The ranges that such a signal adds to a claim are provisional.
   std::optional<Duration> forwarding_delay;
+  std::optional<Duration> nominal_delay;  // The same time at the station's backhaul_mbps, if that is set.
 
-  OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, forwarding_delay)
+  OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, forwarding_delay,
+             nominal_delay)
 };
 
 struct CustodyQuery {

@@ -108,6 +108,7 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
 
 void StationRole::complete_signal(NodeId recipient, CustodySignal& signal) const {
   if (agent_.context.is_orbital(recipient)) signal.forwarding_delay = forwarder_.estimate_forwarding_delay();
+  if (signal.forwarding_delay) signal.nominal_delay = forwarder_.compute_nominal_delay();
 }
 
 void StationRole::complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const {

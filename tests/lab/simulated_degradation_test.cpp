@@ -155,6 +155,26 @@ TEST_P(SimulatedDegradationTest, OutageOfTheWholeArchiveCausesNoResend) {
   }
 }
 
+TEST_P(SimulatedDegradationTest, ThinBackhaulsAtTheirConfiguredRatesCauseNoResend) {
+  scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(2);
+  scenario.nodes.at(kOtherStation - 1).backhaul = BitRate::from_mbps(6);
+  for (int index = 0; index < 8; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
+  for (Duration time = 0s; time < 36s; time += 2s) add_push(5 * kBytesPerSecond / 4, time);
+  scenario.duration = kRunDuration;
+  EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
+  scenario.events = {{3s, EventAction::kKill, kArchive, 20s}};
+  EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
+}
+
+TEST_P(SimulatedDegradationTest, BusyLinkResendsNothingAroundAThinBackhaul) {
+  for (int index = 0; index < 4; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
+  for (int index = 0; index < 20; ++index) add_push(2 * kBytesPerSecond);
+  options.inspect_nodes = [](const SimulationContext&, SimulatedNodes& nodes) {
+    nodes.at(kStation).set_tcp_backhaul(BitRate::from_mbps(3));
+  };
+  EXPECT_EQ(run_fleet().metrics.downlink.repair_bytes, 0);
+}
+
 TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
   add_pass(kStation, 2s, 40s);
@@ -171,6 +191,11 @@ TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
 
 // The backhaul degrades just before the station signals a file, and is never silent.
 TEST_P(SimulatedDegradationTest, BacklogFromBeforeASlowdownIsBypassed) {
+  compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
+}
+
+TEST_P(SimulatedDegradationTest, StationFarBelowItsConfiguredRateIsBypassed) {
+  scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(10);
   compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
 }
 

@@ -91,6 +91,12 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
   return std::max(delay, meter_.get_stall_time(now));
 }
 
+std::optional<Duration> PushForwarder::compute_nominal_delay() const {
+  const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
+  if (!backhaul) return std::nullopt;
+  return compute_transmission_time(get_backlog_bytes() + context_.store.get_pending_bytes(), *backhaul);
+}
+
 void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();

@@ -15,6 +15,11 @@ constexpr Duration kReplyTimeout = 750ms;   // For a late station to signal that
 // To save link time, a file waits for a station for this fraction of its age at most.
 constexpr double kWaitPerAge = 0.15;
 constexpr Duration kPassEndMargin = 1s;
+constexpr int kMaximumNominalSlowdown = 2;  // Relative to backhaul_mbps.
+
+Duration clamp_delay(std::optional<Duration> delay) {
+  return std::clamp<Duration>(delay.value_or(0s), 0s, kMaximumForwardingDelay);
+}
 
 }  // namespace
 
@@ -85,10 +90,10 @@ bool StationBypass::is_cut_off(NodeId station, Duration ground_silence) const {
 
 void StationBypass::handle_station_signal(NodeId station, const CustodySignal& signal) {
   Custodian& state = custodians_[station];
-  state.forwarding_time = context_.get_time() + std::clamp<Duration>(signal.forwarding_delay.value_or(0s), 0s,
-                                                                     kMaximumForwardingDelay);
+  state.forwarding_time = context_.get_time() + clamp_delay(signal.forwarding_delay);
+  state.nominal_deadline = context_.get_time() + kMaximumNominalSlowdown * clamp_delay(signal.nominal_delay);
   // A reply from a station that is not in contact proves a path from it to the other ground nodes.
-  if (!state.is_bypassed || signal.query_nonce == 0 || peers_.is_open(station) || is_late(station, state))
+  if (!state.is_bypassed || signal.query_nonce == 0 || peers_.is_open(station) || is_degraded(station, state))
     return;
   end_bypass(state);
   for (const auto& [id, size_bytes] : state.unacknowledged_bytes.get_parts())
@@ -137,15 +142,29 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
   if (!newest_entry.get_progress(station).unconfirmed.empty())
     remaining_time = std::max(remaining_time, peers_.get_silence(station));
   const Duration tolerance = from_seconds(kWaitPerAge * to_seconds(get_oldest_age(state)));
-  return remaining_time > estimate_resend_time(alternative, size_bytes) + std::max(kReplyTimeout, tolerance);
+  // A resend delays the unsent data, so it pays only if the link finishes both before the station would.
+  const std::uint64_t unsent_bytes = schedule_.get_backlog_bytes(Direction::kPush);
+  return remaining_time >
+         estimate_resend_time(alternative, size_bytes + unsent_bytes) + std::max(kReplyTimeout, tolerance);
+}
+
+// A thin backhaul that carries its configured rate is part of the fleet's capacity, which a bypass would
+// waste.
+bool StationBypass::is_degraded(NodeId station, const Custodian& state) const {
+  return std::max(state.forwarding_time, context_.get_time()) >= state.nominal_deadline &&
+         is_late(station, state);
 }
 
 // Returns how long after late_time the bypass starts, or nullopt if the station is not to be bypassed.
 std::optional<Duration> StationBypass::compute_grace_time(NodeId station, const Custodian& state,
                                                           const CustodySignal& reply) const {
   const auto silence = reply.silent_nodes.find(station);
-  if (silence == reply.silent_nodes.end())
-    return is_late(station, state) ? std::optional(kReplyTimeout) : std::nullopt;
+  if (silence == reply.silent_nodes.end()) {
+    if (!is_degraded(station, state)) return std::nullopt;
+    const Duration nominal_delay = (state.nominal_deadline - context_.get_time()) / kMaximumNominalSlowdown;
+    // A station needs time to reconnect and to measure its rate again, as after an outage of the archive.
+    return std::clamp(nominal_delay, kReplyTimeout, kReconnectionTime);
+  }
   // A station that nobody hears may be restarting, which ClaimRevoker waits for.
   const NodeId alternative = find_alternative(station);
   if (alternative == kNoNode || !is_cut_off(station, silence->second)) return std::nullopt;

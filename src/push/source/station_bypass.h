@@ -34,6 +34,7 @@ class StationBypass {
     ByteTotal unacknowledged_bytes;
     ByteTotal bypassable_bytes;              // Unacknowledged, and not yet bypassed.
     MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
+    MonotonicTime nominal_deadline;          // Until then, its backhaul_mbps explains that backlog.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
     bool is_bypassed = false;
   };
@@ -44,6 +45,7 @@ class StationBypass {
   Duration get_oldest_age(const Custodian& state) const;
   Duration estimate_resend_time(NodeId alternative, std::uint64_t size_bytes) const;
   bool is_late(NodeId station, const Custodian& state) const;
+  bool is_degraded(NodeId station, const Custodian& state) const;
   std::optional<Duration> compute_grace_time(NodeId station, const Custodian& state,
                                              const CustodySignal& reply) const;
   void bypass_entries(NodeId station, NodeId gateway, const CustodySignal& reply);
