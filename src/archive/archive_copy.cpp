@@ -9,6 +9,7 @@
 #include "manifest/hash_chain.h"
 #include "publication/publication_log.h"
 #include "shards/shard_records.h"
+#include "shards/shard_store.h"
 
 namespace obt {
 namespace {
@@ -17,6 +18,7 @@ constexpr int kRecordThreadCount = 32;  // A record's time is the latency of the
 constexpr int kObjectThreadCount = 8;
 // Parts grow, so that an object of unknown size reaches 4 TB within kMaximumPartCount.
 constexpr std::size_t kPartsPerSizeStep = 100;
+constexpr const char* kFirstCopyKey = "probes/first-copy";  // Exists until the destination has an identity.
 
 using KeyList = std::vector<std::string>;
 
@@ -42,6 +44,20 @@ KeyList list_mutable_records(ObjectStore& store) {
   return keys;
 }
 
+KeyList list_sorted_children(ObjectStore& store, const std::string& key) {
+  KeyList keys = list_keys(store, key, 1);
+  std::ranges::sort(keys);
+  return keys;
+}
+
+// The objects that the record at `key` names, if it is a shard's location.
+KeyList list_located_keys(ObjectStore& store, const std::string& key) {
+  if (!key.starts_with(kShardLocationsKey)) return {};
+  const auto location = load_intact_record<LocationRecord>(store, key);
+  if (!location || location->payload_key.empty()) return {};
+  return {location->payload_key, location->chain_key};
+}
+
 void visit_in_parallel(const KeyList& keys, int thread_count,
                        const std::function<void(const std::string&)>& visitor) {
   run_parallel_jobs(
@@ -54,6 +70,7 @@ class ArchiveCopier {
 
   ArchiveCopyResult copy_all() && {
     check_destination();
+    claim_destination();
     KeyList log_records = list_keys(source_, kEpochsKey, 1);
     for (const std::string& log_key : list_log_keys(source_)) {
       const KeyList keys = list_keys(source_, log_key, 1);
@@ -73,6 +90,7 @@ class ArchiveCopier {
     // The identity is last, so that no gateway uses a first copy that is incomplete.
     for (const std::string& key : list_keys(source_, kIdCopiesKey, 1)) copy_record(key);
     copy_record(kIdentityKey);
+    destination_.remove_record(kFirstCopyKey);
     return std::move(result_);
   }
 
@@ -102,6 +120,19 @@ class ArchiveCopier {
     }
   }
 
+  // A copy removes the records that the source lacks, so these must not be somebody's own files.
+  void claim_destination() const {
+    if (destination_.read_record(kIdentityKey) || destination_.read_record(kFirstCopyKey)) return;
+    for (const KeyList& keys :
+         {list_mutable_records(destination_), list_keys(destination_, kShardDataKey, 1)}) {
+      if (keys.empty()) continue;
+      throw Error(ErrorCode::kAlreadyExists,
+                  "{} exists, but the destination is no archive: copy to an empty store",
+                  destination_.format_location(keys.front()));
+    }
+    destination_.create_record(kFirstCopyKey, as_bytes("incomplete"));
+  }
+
   void copy_files(const KeyList& log_records) {
     std::map<std::string, ObjectDescriptor> files;
     visit_in_parallel(log_records, kRecordThreadCount, [&](const std::string& key) {
@@ -126,7 +157,7 @@ class ArchiveCopier {
     KeyList keys;
     std::ranges::set_difference(new_keys, list_deleted_keys(source_), std::back_inserter(keys));
     visit_in_parallel(keys, kObjectThreadCount, [&](const std::string& key) {
-      const std::optional<Error> error = try_copy_object(files.at(key));
+      const std::optional<Error> error = try_copy_object(files.at(key), format_hex(files.at(key).sha256));
       const std::scoped_lock lock(mutex_);
       if (error) errors[key] = error->what();
     });
@@ -139,32 +170,83 @@ class ArchiveCopier {
   void mirror_shards_and_records() {
     const KeyList record_keys = list_mutable_records(source_);
     std::map<std::string, Bytes> changed_records;
+    std::map<std::string, std::string> location_keys;  // By the key of a payload or chain.
     visit_in_parallel(record_keys, kRecordThreadCount, [&](const std::string& key) {
       std::optional<Bytes> bytes = source_.read_record(key);
-      if (!bytes || bytes == destination_.read_record(key)) return;
-      if (!key.starts_with("shards/")) return destination_.replace_record(key, *bytes);
+      if (!bytes) return;
+      const KeyList data_keys = list_located_keys(source_, key);
+      const bool is_changed = bytes != destination_.read_record(key);
+      if (is_changed && !key.starts_with("shards/")) return destination_.replace_record(key, *bytes);
       const std::scoped_lock lock(mutex_);
-      changed_records[key] = *std::move(bytes);
+      for (const std::string& data_key : data_keys) location_keys[data_key] = key;
+      if (is_changed) changed_records[key] = *std::move(bytes);
     });
-    const auto list_data = [](ObjectStore& store) {
-      KeyList keys = list_keys(store, kShardDataKey, 1);
-      std::ranges::sort(keys);
-      return keys;
-    };
-    const KeyList source_data = list_data(source_);
-    const KeyList copied_data = list_data(destination_);
-    visit_in_parallel(subtract_keys(source_data, copied_data), kObjectThreadCount,
-                      [&](const std::string& parent_key) {
-                        for (const std::string& key : list_keys(source_, parent_key, 1))
-                          try_copy_object({key});  // Or it was just collected.
-                      });
+    for (const auto& [key, error] : copy_shard_data(location_keys)) {
+      changed_records.erase(location_keys.at(key));
+      // Otherwise it was just collected or replaced.
+      if (std::ranges::count(list_located_keys(source_, location_keys.at(key)), key) > 0)
+        result_.errors.push_back(error);
+    }
     const auto changed_keys = std::views::keys(changed_records);
     visit_in_parallel(
         {changed_keys.begin(), changed_keys.end()}, kRecordThreadCount,
         [&](const std::string& key) { destination_.replace_record(key, changed_records.at(key)); });
-    for (const std::string& key : subtract_keys(list_mutable_records(destination_), record_keys))
-      destination_.remove_record(key);
-    for (const std::string& parent_key : subtract_keys(copied_data, source_data)) {
+    remove_unused_records(subtract_keys(list_mutable_records(destination_), record_keys));
+    remove_unused_data(subtract_keys(list_sorted_children(destination_, kShardDataKey),
+                                     list_sorted_children(source_, kShardDataKey)));
+  }
+
+  // Returns an error for each key of location_keys that is absent or damaged in the source.
+  std::map<std::string, std::string> copy_shard_data(
+      const std::map<std::string, std::string>& location_keys) {
+    const KeyList source_data = list_sorted_children(source_, kShardDataKey);
+    std::map<std::string, std::string> errors;
+    for (const auto& [key, location_key] : location_keys) {
+      if (!std::ranges::binary_search(source_data, Path(key).parent_path().native()))
+        errors[key] = source_.format_location(key) + " does not exist";
+    }
+    const auto copy_children = [&](const std::string& parent_key) {
+      for (const std::string& key : list_keys(source_, parent_key, 1)) {
+        const bool is_located = location_keys.contains(key);
+        // A location is named after its payload's SHA-256.
+        const Path location_key = is_located && key.ends_with("/payload") ? location_keys.at(key) : "";
+        const std::optional<Error> error = try_copy_object({key}, location_key.filename());
+        const std::scoped_lock lock(mutex_);
+        if (error && is_located) errors[key] = error->what();
+      }
+    };
+    visit_in_parallel(subtract_keys(source_data, list_sorted_children(destination_, kShardDataKey)),
+                      kObjectThreadCount, copy_children);
+    return errors;
+  }
+
+  // A location that a name still needs has vanished from the source, so it stays in the destination.
+  void remove_unused_records(const KeyList& keys) {
+    std::set<std::string> unused_keys(keys.begin(), keys.end());
+    if (std::ranges::any_of(keys,
+                            [](const std::string& key) { return key.starts_with(kShardLocationsKey); })) {
+      visit_in_parallel(subtract_keys(list_sorted_children(destination_, kShardNamesKey), keys),
+                        kRecordThreadCount, [&](const std::string& key) {
+                          const auto entry = load_intact_record<ShardEntry>(destination_, key);
+                          const std::scoped_lock lock(mutex_);
+                          if (entry) unused_keys.erase(format_location_key(entry->content.payload_sha256));
+                        });
+    }
+    for (const std::string& key : unused_keys) destination_.remove_record(key);
+  }
+
+  // So does data that a location still names.
+  void remove_unused_data(const KeyList& parent_keys) {
+    if (parent_keys.empty()) return;
+    std::set<std::string> unused_keys(parent_keys.begin(), parent_keys.end());
+    visit_in_parallel(list_keys(destination_, kShardLocationsKey, 1), kRecordThreadCount,
+                      [&](const std::string& key) {
+                        const KeyList data_keys = list_located_keys(destination_, key);
+                        const std::scoped_lock lock(mutex_);
+                        for (const std::string& data_key : data_keys)
+                          unused_keys.erase(Path(data_key).parent_path());
+                      });
+    for (const std::string& parent_key : unused_keys) {
       for (const std::string& key : list_keys(destination_, parent_key, 1)) destination_.remove_object(key);
     }
   }
@@ -189,12 +271,13 @@ class ArchiveCopier {
     if (const std::optional<Bytes> bytes = source_.read_record(key)) destination_.replace_record(key, *bytes);
   }
 
-  // Returns the error if the source's object is absent or damaged.
-  std::optional<Error> try_copy_object(const ObjectDescriptor& descriptor) {
+  // Returns the error if the source's object is absent or damaged. expected_sha256 is empty if it is unknown.
+  std::optional<Error> try_copy_object(const ObjectDescriptor& descriptor,
+                                       const std::string& expected_sha256) {
     const std::string staging_name = destination_.create_staging_name();
     try {
       const std::unique_ptr<ObjectWriter> writer = destination_.begin_object(staging_name, descriptor);
-      const std::uint64_t size_bytes = write_parts(descriptor, *writer);
+      const std::uint64_t size_bytes = write_parts(descriptor, expected_sha256, *writer);
       destination_.run_jobs(writer->begin_unpacking());
       if (!destination_.expose_object(writer->finish_object(), StagingOrigin::kThisProcess))
         throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
@@ -212,7 +295,8 @@ class ArchiveCopier {
     }
   }
 
-  std::uint64_t write_parts(const ObjectDescriptor& descriptor, ObjectWriter& writer) const {
+  std::uint64_t write_parts(const ObjectDescriptor& descriptor, const std::string& expected_sha256,
+                            ObjectWriter& writer) const {
     Sha256Hasher hasher;
     Bytes part;
     std::size_t part_index = 0;
@@ -233,10 +317,9 @@ class ArchiveCopier {
       }
     });
     if (!part.empty() || part_index == 0) flush_part();
-    if (descriptor.sha256 == Sha256Digest{} || descriptor.sha256 == hasher.get_digest()) return offset;
+    if (expected_sha256.empty() || expected_sha256 == format_hex(hasher.get_digest())) return offset;
     throw Error(ErrorCode::kMalformedData, "{} is corrupt: sha256={}, expected {}",
-                source_.format_location(descriptor.key), format_hex(hasher.get_digest()),
-                format_hex(descriptor.sha256));
+                source_.format_location(descriptor.key), format_hex(hasher.get_digest()), expected_sha256);
   }
 
   ObjectStore& source_;

@@ -76,6 +76,33 @@ def test_corrupt_file_is_not_backed_up(cluster, tmp_path):
 
 
 @on_directory_store
+def test_damage_to_a_shard_is_reported_and_spares_its_backup(cluster, tmp_path):
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard", 3_000_000), "shard")
+    cluster.kill_nodes("archive-1")
+    copy_archive(cluster, tmp_path / "backup")
+    expected_tree = read_tree(tmp_path / "backup/shards")
+    (payload,) = cluster.store.glob("shards/data/*/payload")
+    payload.write_text("x")
+    assert "corrupt" in copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"][0]
+    shutil.rmtree(payload.parent)
+    assert "does not exist" in copy_archive(cluster, tmp_path / "backup", expected_status=1)["errors"][0]
+    shutil.rmtree(cluster.store / "shards/locations")
+    copy_archive(cluster, tmp_path / "backup")
+    assert read_tree(tmp_path / "backup/shards") == expected_tree
+
+    shutil.rmtree(cluster.store / "shards")  # As after `obt rm` and a collection.
+    copy_archive(cluster, tmp_path / "backup")
+    assert not list(tmp_path.glob("backup/shards/data/*/*"))
+
+
+@on_directory_store
+def test_destination_with_unrelated_files_is_refused(cluster, tmp_path):
+    plan = write_random_file(tmp_path / "home/plans/plan.csv")
+    copy_archive(cluster, tmp_path / "home", expected_status=1)
+    assert plan.exists()
+
+
+@on_directory_store
 def test_prune_removes_files_that_a_plain_copy_brought_back(cluster, tmp_path):
     for name in "ab":
         cluster.publish_file(name)
