@@ -10,6 +10,7 @@ from pathlib import Path
 
 from node_processes import OBT
 from plan_scorer import (
+    DAY_S,
     FAILURE_PROBABILITY,
     PUSH_BYTES,
     PUSH_JITTER_S,
@@ -29,6 +30,9 @@ PUSH_PERIOD_S = 12 * 3600
 RUN_PERIOD_S = 17 * 3600
 DRIFT_PROBABILITY = 0.3
 DELAY_MS = 5
+GATEWAY_COUNT = 3
+SHARD_BYTES = 4_000_000
+OFFERED_BYTES_PER_DAY = 260e9  # For each node. It exceeds what the uplink carries.
 
 
 def format_rows(contact: Contact, start: float, end: float) -> list[str]:
@@ -54,20 +58,39 @@ def format_actual_rows(contact: Contact, seed: int) -> list[str]:
     return [f"{row},{loss_percent:.1f},{DELAY_MS}" for row in format_rows(contact, start, end)]
 
 
-def write_scenario(directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int) -> None:
+def write_shards(directory: Path, corpus: bytes, nodes: list[str], seed: int) -> list[str]:
+    """Writes a different excerpt of `corpus` for each pull, and returns the pulls' rows."""
+    node_bytes = OFFERED_BYTES_PER_DAY * PUSH_PERIOD_S / DAY_S * BANDWIDTH_SCALE / TIME_SCALE
+    shard_count = round(node_bytes / SHARD_BYTES) * len(nodes)
+    rows = []
+    for index, offset in enumerate(random.Random(seed).sample(range(len(corpus) - SHARD_BYTES), shard_count)):
+        (directory / f"shard-{index}").write_bytes(corpus[offset : offset + SHARD_BYTES])
+        node_index = index % len(nodes)
+        rows.append(
+            f"0,{nodes[node_index]},pull,shards,,archive-{node_index % GATEWAY_COUNT + 1},shard-{index}"
+        )
+    return rows
+
+
+def write_scenario(
+    directory: Path, plan: list[Contact], pushes: list[tuple[float, str]], seed: int, corpus: bytes = b""
+) -> None:
     directory.mkdir()
     nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
     nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
-    nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(3)]
-    settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {RUN_PERIOD_S / TIME_SCALE}"]
+    nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(GATEWAY_COUNT)]
+    period_s = PUSH_PERIOD_S if corpus else RUN_PERIOD_S
+    settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / TIME_SCALE}"]
     write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
     planned_rows = [row for contact in plan for row in format_rows(contact, contact.start, contact.end)]
     write_lines(directory / "plan.csv", [PLAN_HEADER, *planned_rows])
     actual_rows = [row for contact in plan for row in format_actual_rows(contact, seed)]
     write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *actual_rows])
     size_bytes = round(PUSH_BYTES * BANDWIDTH_SCALE / TIME_SCALE)
-    transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes}" for time, node in pushes]
-    write_lines(directory / "transfers.csv", [TRANSFER_HEADER, *transfers])
+    transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes},," for time, node in pushes]
+    if corpus:
+        transfers += write_shards(directory, corpus, sorted({contact.node for contact in plan}), seed)
+    write_lines(directory / "transfers.csv", [f"{TRANSFER_HEADER},ordered_by,file", *transfers])
 
 
 def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> float:
@@ -89,10 +112,32 @@ def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> fl
     return statistics.fmean(waits)
 
 
+def summarize_pulls(scenario_directory: Path, output_directory: Path, push_count: int) -> None:
+    """Prints the true-scale GB a day that became visible on each node within PUSH_PERIOD_S."""
+    report = json.loads((output_directory / "report.json").read_text())
+    shard_gigabytes_per_day = SHARD_BYTES * TIME_SCALE / BANDWIDTH_SCALE * DAY_S / PUSH_PERIOD_S / 1e9
+    rates: dict[str, float] = {}
+    pulls = read_rows(scenario_directory / "transfers.csv")[push_count:]
+    for pull, row in zip(pulls, report["rows"][push_count:], strict=True):
+        is_delivered = row["state"] == "visible" and row["visible_s"] * TIME_SCALE <= PUSH_PERIOD_S
+        rates[pull["node"]] = rates.get(pull["node"], 0) + is_delivered * shard_gigabytes_per_day
+    visible_push_count = sum(row["state"] == "visible" for row in report["rows"][:push_count])
+    print(
+        f"gigabytes_per_node_day={statistics.fmean(rates.values()):.0f} "
+        f"minimum={min(rates.values()):.0f} maximum={max(rates.values()):.0f} "
+        f"uplink_efficiency={report['uplink_efficiency']:.3f} "
+        f"visible_pushes={visible_push_count}/{push_count} "
+        f"overruns={report['emulator_overrun_count']} violations={len(report['violations'])}"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument(
+        "--prose", type=Path, help="Run only the scheduled plan, and pull excerpts of this text"
+    )
     arguments = parser.parse_args()
     root, seed = arguments.output_directory, arguments.seed
     generator = random.Random(seed)
@@ -108,13 +153,20 @@ def main() -> None:
         "first_come": book_first_come(passes, read_rows(root / "stations.csv")),
         "scheduled": read_contacts(root / "plan.csv", ORIGIN),
     }
+    corpus = arguments.prose.read_bytes() if arguments.prose else b""
+    if corpus:
+        del plans["first_come"]
+        pushes = [push for push in pushes if push[0] < PUSH_PERIOD_S]
     processes = []
     for name, plan in plans.items():
         match_passes(plan, passes)
-        write_scenario(root / name, plan, pushes, seed)
+        write_scenario(root / name, plan, pushes, seed, corpus)
         command = [OBT, "lab", "run", root / name, "--output", root / f"{name}_run"]
         processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
     exit_statuses = [process.wait() for process in processes]
+    if corpus:
+        summarize_pulls(root / "scheduled", root / "scheduled_run", len(pushes))
+        raise SystemExit(any(exit_statuses))
     first_come_wait, scheduled_wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
     print(f"seed={seed} ratio={scheduled_wait / first_come_wait:.3f}")
     raise SystemExit(any(exit_statuses))

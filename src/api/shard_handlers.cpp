@@ -2,8 +2,10 @@
 #include <thread>
 
 #include "api/handlers.h"
+#include "api/upload_permit.h"
 #include "manifest/restore_path.h"
 #include "pull/source/shard_collector.h"
+#include "shards/shard_recompression.h"
 
 namespace obt {
 namespace {
@@ -38,6 +40,20 @@ HttpResponse make_shard_listing(JsonWriter document, std::vector<ShardEntry> sha
 
 ObjectStore& get_store(const ApiCall& call) { return *call.node.get_archive().get_object_store(); }
 
+std::vector<ShardEntry> list_prefixed_shards(const ApiCall& call, const std::string& prefix) {
+  return list_shards(get_store(call), prefix, call.node.read_cluster(list_gateway_names));
+}
+
+// Gives each shard the payload that a pull would get.
+std::vector<ShardEntry> select_payloads(ObjectStore& store, std::vector<ShardEntry> shards) {
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(shards.size());
+  for (ShardEntry& shard : shards)
+    jobs.emplace_back([&] { shard.content = select_recompressed_content(store, shard.content); });
+  store.run_jobs(jobs);
+  return shards;
+}
+
 ShardEntry get_named_shard(const ApiCall& call) {
   const std::string object = get_required_parameter(call.query, "name");
   validate_object_name(object);
@@ -65,8 +81,6 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
 HttpResponse put_shard(const ApiCall& call) {
   ShardUpload upload{.object = get_required_parameter(call.query, "name"),
                      .is_directory = get_boolean_parameter(call.query, "directory"),
-                     .source = call.request.read_body,
-                     .thread_count = count_encoder_threads(),
                      .time = std::chrono::system_clock::now()};
   upload.wait_for_lock = [&call, elapsed = Duration()]() mutable {
     std::this_thread::sleep_for(kCancellationCheckInterval);
@@ -77,20 +91,33 @@ HttpResponse put_shard(const ApiCall& call) {
   if (upload.object.starts_with(kRestorePrefix))
     throw Error(ErrorCode::kInvalidArgument, "name='{}' is invalid: names below {} are reserved for restores",
                 upload.object, kRestorePrefix);
+  if (call.request.body_bytes > kMaximumPayloadBytes) {
+    throw Error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {} bytes for a shard",
+                *call.request.body_bytes, kMaximumPayloadBytes);
+  }
+  upload.may_inline =
+      call.node.get_archive().are_gateways_upgraded(call.node.read_cluster(list_gateway_names));
+  UploadPermit permit(call.request);
+  upload.source = std::bind_front(&UploadPermit::read_body, &permit);
+  upload.thread_count = permit.get_thread_count();
   return make_json_response(
       describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));
 }
 
 HttpResponse show_shards(const ApiCall& call) {
   if (get_boolean_parameter(call.query, "deleted")) return list_deleted_shards(call);
-  if (call.query.contains("name")) return make_shard_listing({}, {get_named_shard(call)});
-  return make_shard_listing({}, list_shards(get_store(call), get_parameter(call.query, "prefix")));
+  std::vector<ShardEntry> shards = call.query.contains("name")
+                                       ? std::vector{get_named_shard(call)}
+                                       : list_prefixed_shards(call, get_parameter(call.query, "prefix"));
+  return make_shard_listing({}, select_payloads(get_store(call), std::move(shards)));
 }
 
 HttpResponse download_shard(const ApiCall& call) {
-  const Content content = get_named_shard(call).content;
-  return make_content_response(call.request, content,
-                               std::bind_front(read_shard_file, std::ref(get_store(call)), content));
+  const ShardEntry shard = get_named_shard(call);
+  return make_content_response(call.request, shard.content,
+                               [&store = get_store(call), shard](Range range, const ByteSink& sink) {
+                                 read_shard_file(store, shard.content, range, sink, shard.object);
+                               });
 }
 
 HttpResponse delete_shard(const ApiCall& call) {
@@ -118,7 +145,7 @@ HttpResponse prune_shards(const ApiCall& call) {
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
 
   call.wait_until_caught_up();
-  std::vector<ShardEntry> shards = select_expired_shards(list_shards(get_store(call), prefix + '/'), rule);
+  std::vector<ShardEntry> shards = select_expired_shards(list_prefixed_shards(call, prefix + '/'), rule);
   const auto pulls = list_unresolved_pulls(call.node.get_catalog());
   std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
   for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {

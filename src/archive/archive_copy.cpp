@@ -31,11 +31,13 @@ KeyList list_keys(ObjectStore& store, const std::string& key, int depth) {
   return keys;
 }
 
-// The records that can be replaced or removed. Bases are omitted, because gateways rebuild them.
+// The records that can be replaced or removed. Bases and the shard index are omitted, because gateways
+// rebuild them.
 KeyList list_mutable_records(ObjectStore& store) {
   std::map<std::string, int> depths = {{"plans", 1}, {"decommissioned", 1}, {"restores", 1}, {"spill", 2}};
   for (const std::string& key : list_keys(store, "shards", 1)) depths[key] = 1;
-  for (const Path& key : {Path(kShardDataKey), Path(kShardWritersKey), Path(kShardLockKey).parent_path()})
+  for (const Path& key : {Path(kShardDataKey), Path(kShardWritersKey), Path(kShardIndexKey),
+                          Path(kShardIndexersKey), Path(kShardLockKey).parent_path()})
     depths.erase(key);
   KeyList keys;
   for (const auto& [key, depth] : depths)
@@ -168,6 +170,8 @@ class ArchiveCopier {
 
   // A shard's records are read before its data is listed, and written after that is copied.
   void mirror_shards_and_records() {
+    for (const std::string& key : list_keys(destination_, kShardIndexersKey, 1))
+      destination_.remove_record(key);
     const KeyList record_keys = list_mutable_records(source_);
     std::map<std::string, Bytes> changed_records;
     std::map<std::string, std::string> location_keys;  // By the key of a payload or chain.

@@ -11,6 +11,7 @@ class BundleReceiver {
 
   void handle_bundle(NodeId peer, const Buffer& bundle);
   void handle_partial_bundle(NodeId peer, const PartialBundle& bundle);
+  void handle_fragment(NodeId peer, Fragment fragment);
   // Verifies the signatures on a worker, merges the valid manifests into the ledger, then calls back.
   void receive_manifests(NodeId peer, std::vector<Manifest> manifests, std::function<void()> callback);
 
@@ -28,7 +29,6 @@ class BundleReceiver {
   bool has_room_for_entry(NodeId orbital_node) const;
   bool is_valid_hop(NodeId peer, NodeId orbital_node, bool is_toward_orbit) const;
   void handle_document(NodeId peer, const Document& document);
-  void handle_fragment(NodeId peer, Fragment fragment);
   void handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, Range range,
                             WriteOutcome outcome);
   void reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range);

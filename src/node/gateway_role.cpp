@@ -1,5 +1,6 @@
 #include "node/gateway_role.h"
 
+#include "content/payload/byte_codecs.h"
 #include "push/relay/survey_responder.h"
 
 namespace obt {
@@ -34,6 +35,9 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                return chains_.is_history_known(node, boot_id) ? std::nullopt
                                                               : std::optional(chains_.explain_wait(node));
              }),
+      recompressor_(agent_.context, agent_.peers, *archive.get_object_store(),
+                    services.encoder_thread_count > 0 ? count_bzip3_threads() : 0,
+                    std::bind_front(&GatewayRole::is_catalog_current, this)),
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
                 std::bind_front(&FailureDetector::find_failure, &failures_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
@@ -125,6 +129,7 @@ void GatewayRole::connect_pulls() {
     publication_.handle_final_notice(origin, notice);
   });
   archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
+  archive_monitor_.epoch_observers.add_observer([this] { shard_indexer_.repeat_indexing(); });
   archive_monitor_.obstacle_observers.add_observer([this] { statuses_.schedule_updates(); });
 }
 
@@ -181,7 +186,7 @@ const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId p
   if (entry.direction == Direction::kPush && agent_.context.is_station(peer))
     return replicator_.select_manifest(entry, peer);
   if (peer != get_gateway(entry.orbital_node))
-    return pulls_.may_serve_pulls(entry.orbital_node) ? demands_.select_reply(entry, peer) : nullptr;
+    return may_serve_pull(entry) ? demands_.select_reply(entry, peer) : nullptr;
   // The owner reads ground requests from the log. Only those of release 0.2.0 are signed, and may lack a
   // ticket.
   if (!entry.manifest || entry.manifest->signature == Signature{}) return nullptr;
@@ -192,7 +197,7 @@ const Manifest* GatewayRole::select_manifest(const CustodyEntry& entry, NodeId p
 IntervalSet GatewayRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
   if (entry.direction == Direction::kPull) {
     const bool is_served = entry.find_content() != nullptr && !entry.is_abandonment_requested &&
-                           !shards_.find_read_failure(entry.id) && pulls_.may_serve_pulls(entry.orbital_node);
+                           !shards_.find_read_failure(entry.id) && may_serve_pull(entry);
     return is_served ? demands_.get_demanded_ranges(entry, peer) - entry.get_progress(peer).claim.ranges
                      : IntervalSet();
   }

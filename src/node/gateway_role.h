@@ -5,8 +5,10 @@
 #include "archive/vanished_file_monitor.h"
 #include "node/node_role.h"
 #include "pull/demand_table.h"
+#include "pull/source/provisional_pulls.h"
 #include "pull/source/pull_source.h"
 #include "pull/source/shard_collector.h"
+#include "pull/source/shard_indexer.h"
 #include "push/bases/gateway_bases.h"
 #include "push/relay/copy_rebuilder.h"
 #include "push/sink/chain_service.h"
@@ -66,6 +68,9 @@ class GatewayRole final : public TransferEndpoint {
   bool is_catalog_current() const {
     return agent_.peers.can_publish(agent_.context.self) && !is_catching_up();
   }
+  bool may_serve_pull(const CustodyEntry& entry) const {
+    return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
+  }
   void offer_to_owner(const CustodyEntry& entry);
   void connect_pushes();
   void connect_pulls();
@@ -116,6 +121,12 @@ class GatewayRole final : public TransferEndpoint {
   GatewayBases bases_;
   SpillCleaner spill_cleaner_;
   PullSource pulls_;
+  ShardRecompressor recompressor_;
+  ProvisionalPulls provisional_pulls_{
+      agent_.context, agent_.ledger, sources_,
+      shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
+  ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
+                              std::bind_front(&GatewayRole::is_catalog_current, this)};
   ShardCollector shard_collector_{
       agent_.context, agent_.peers, agent_.ledger, catalog_, shards_.get_object_store(), [this] {
         return is_catching_up();

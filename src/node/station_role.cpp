@@ -133,8 +133,8 @@ IntervalSet StationRole::select_ranges(const CustodyEntry& entry, NodeId peer) c
 void StationRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
   if (entry == nullptr || !agent_.context.is_gateway(origin.node)) return;
-  if (entry->direction == Direction::kPush && released_ids_.insert(notice.id).second)
-    release_order_.emplace_back(agent_.get_time(), notice.id);
+  if (entry->direction == Direction::kPull) return deduplicator_.release_pull(*entry);
+  if (released_ids_.insert(notice.id).second) release_order_.emplace_back(agent_.get_time(), notice.id);
   while (
       release_order_.size() > kMaximumReleasedIds ||
       (!release_order_.empty() && agent_.get_time() - release_order_.front().first > kReleasedIdLifetime)) {

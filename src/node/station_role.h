@@ -60,8 +60,9 @@ class StationRole final : public NodeRole {
   DrainReporter drain_{agent_.context, agent_.peers,   agent_.ledger,
                        agent_.storage, agent_.signals, forwarder_.is_draining()};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
-  ShardCache shard_cache_{agent_.context, agent_.peers,   agent_.router, agent_.ledger,
-                          agent_.storage, agent_.signals, replies_,      demands_};
+  PayloadDeduplicator deduplicator_{agent_.context, agent_.ledger, agent_.storage, agent_.receiver};
+  ShardCache shard_cache_{agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage,
+                          agent_.signals, replies_,     demands_,      deduplicator_};
   BaseReferences base_references_{agent_.context, agent_.router, agent_.ledger};
   SignalMerger merger_{agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver};
   // Recently released pushes, so that their source does not take the release for a loss.

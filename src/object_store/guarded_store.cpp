@@ -81,6 +81,12 @@ bool GuardedStore::create_record(const std::string& key, ByteView bytes) {
   return is_created;
 }
 
+bool GuardedStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
+  bool is_created = false;
+  write_record([&] { is_created = store_->create_records(records); });
+  return is_created;
+}
+
 void GuardedStore::replace_record(const std::string& key, ByteView bytes) {
   write_record([&] { store_->replace_record(key, bytes); });
 }
@@ -107,6 +113,11 @@ std::vector<std::string> GuardedStore::list_children(const std::string& key) {
     if (names.empty()) confirm_absence();
     return names;
   });
+}
+
+std::vector<std::string> GuardedStore::list_prefixed_children(const std::string& key,
+                                                              const std::string& name_prefix) {
+  return run_operation([&] { return store_->list_prefixed_children(key, name_prefix); });
 }
 
 std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,

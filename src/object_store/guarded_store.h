@@ -24,11 +24,14 @@ class GuardedStore final : public ObjectStore {
   std::uint64_t get_failed_write_count() const { return failed_write_count_; }
 
   bool create_record(const std::string& key, ByteView bytes) override;
+  bool create_records(const std::vector<std::pair<std::string, Bytes>>& records) override;
   void replace_record(const std::string& key, ByteView bytes) override;
   std::optional<Bytes> read_record(const std::string& key) override;
   void sync_records(const std::string& key) override;
   void remove_record(const std::string& key) override;
   std::vector<std::string> list_children(const std::string& key) override;
+  std::vector<std::string> list_prefixed_children(const std::string& key,
+                                                  const std::string& name_prefix) override;
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
   void check_key_is_usable(const ObjectDescriptor& descriptor) override;

@@ -8,6 +8,19 @@ ObjectStore::ObjectStore(const std::string& owner_name, RandomSource& random)
     : owner_prefix_(owner_name + "+"),
       process_prefix_(fmt::format("{}{:016x}-", owner_prefix_, random.draw_value<std::uint64_t>())) {}
 
+std::vector<std::string> ObjectStore::list_prefixed_children(const std::string& key,
+                                                             const std::string& name_prefix) {
+  std::vector<std::string> names = list_children(key);
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
+  return names;
+}
+
+bool ObjectStore::create_records(const std::vector<std::pair<std::string, Bytes>>& records) {
+  bool is_created = false;
+  for (const auto& [key, bytes] : records) is_created = create_record(key, bytes);
+  return is_created;
+}
+
 void ObjectStore::run_jobs(std::span<const BlockingJob> jobs) {
   for (const BlockingJob& job : jobs) job();
 }

@@ -74,6 +74,10 @@ class ObjectStore {
   virtual void sync_records(const std::string& key) = 0;
   virtual void remove_record(const std::string& key) = 0;
   virtual std::vector<std::string> list_children(const std::string& key) = 0;  // Sorted last components.
+  virtual std::vector<std::string> list_prefixed_children(const std::string& key,
+                                                          const std::string& name_prefix);
+  // Calls create_record() for each key and value in order, and returns the last result.
+  virtual bool create_records(const std::vector<std::pair<std::string, Bytes>>& records);
 
   // Throws kAlreadyExists if other content is known to occupy the key.
   virtual void check_key_is_usable(const ObjectDescriptor& descriptor) = 0;

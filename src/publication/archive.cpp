@@ -22,18 +22,37 @@ class ObjectStoreArchive final : public Archive {
     return obt::select_delta(*store_, content, base, thread_count);
   }
 
-  Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
-                               Range range) override {
-    return obt::read_shard_fragment(*store_, content, descriptor, range);
+  Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor, Range range,
+                               const std::string& object) override {
+    return obt::read_shard_fragment(*store_, content, descriptor, range, object);
+  }
+
+  bool are_gateways_upgraded(const GatewayNames& gateways) override {
+    std::unique_lock lock(mutex_);
+    if (upgraded_gateways_ == gateways) return true;
+    lock.unlock();
+    if (!is_shard_index_complete(*store_, gateways)) return false;
+    lock.lock();
+    upgraded_gateways_ = gateways;
+    return true;
   }
 
   std::shared_ptr<GuardedStore> get_object_store() override { return store_; }
 
  private:
   std::shared_ptr<GuardedStore> store_;
+  std::mutex mutex_;
+  GatewayNames upgraded_gateways_;
 };
 
 }  // namespace
+
+GatewayNames list_gateway_names(const ClusterConfig& cluster) {
+  GatewayNames names;
+  for (const NodeId gateway : cluster.list_nodes(Role::kArchive))
+    names.insert(cluster.get_node(gateway).name);
+  return names;
+}
 
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,
                                       FileSystem& file_system, RandomSource& random) {

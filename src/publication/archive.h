@@ -21,9 +21,13 @@ class Archive {
   virtual Content select_delta(const Content& content, const BaseFile& base, int thread_count) = 0;
   // Supports every valid descriptor.segment_bytes, whatever find_shard() returned.
   virtual Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
-                                       Range range) = 0;
+                                       Range range, const std::string& object) = 0;
+  // Whether is_shard_index_complete() is true, or has been for the same gateways.
+  virtual bool are_gateways_upgraded(const GatewayNames& gateways) = 0;
   virtual std::shared_ptr<GuardedStore> get_object_store() = 0;
 };
+
+GatewayNames list_gateway_names(const ClusterConfig& cluster);
 
 // It sends no request to the store. Throws Error if `config` is invalid.
 std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::string& gateway_name,

@@ -18,6 +18,7 @@ struct Inventory {
   std::vector<std::string> location_names;
   std::vector<std::string> checkpoint_names;
   std::vector<std::string> delta_names;
+  std::vector<std::string> recompressed_names;
 };
 
 // A checkpoint is needed as a file or as a base. A delta is kept while both of its checkpoints are.
@@ -42,13 +43,25 @@ void mark_used_records(ObjectStore& store, const Inventory& inventory, const Sha
     used_keys.insert({join_key(kShardDeltasKey, name), format_location_key(delta.payload_sha256)});
 }
 
+void mark_recompressed_payloads(ObjectStore& store, const Inventory& inventory, const ShardUsage& usage,
+                                std::set<std::string>& used_keys) {
+  std::vector<std::string> names;
+  for (const Sha256Digest& digest : usage.file_digests) {
+    if (std::ranges::binary_search(inventory.recompressed_names, format_hex(digest)))
+      names.push_back(format_hex(digest));
+  }
+  for (const auto& [name, content] : load_records<Content>(store, kShardRecompressedKey, names))
+    used_keys.insert({join_key(kShardRecompressedKey, name), format_location_key(content.payload_sha256)});
+}
+
 // An interrupted put, or two concurrent puts of equal content, leave objects that no location names.
 void add_orphaned_objects(ObjectStore& store, const Inventory& inventory,
-                          const std::set<std::string>& used_keys, std::set<std::string>& unused_keys) {
+                          const std::set<std::string>& used_keys, const std::set<std::string>& inline_keys,
+                          std::set<std::string>& unused_keys) {
   if (inventory.data_names.size() <= 2 * inventory.location_names.size()) return;
   // If a location record is lost, its objects are the only copy of a shard.
   for (const std::string& key : used_keys) {
-    if (key.starts_with(kShardLocationsKey) &&
+    if (key.starts_with(kShardLocationsKey) && !inline_keys.contains(key) &&
         !std::ranges::binary_search(inventory.location_names, Path(key).filename().native()) &&
         !store.read_record(key))
       return;
@@ -70,7 +83,8 @@ void add_orphaned_objects(ObjectStore& store, const Inventory& inventory,
 void remove_key(ObjectStore& store, const std::string& key) {
   if (key.starts_with(kShardDataKey)) return store.remove_object(key);
   if (key.starts_with(kShardLocationsKey)) {
-    if (const auto location = load_intact_record<LocationRecord>(store, key)) {
+    if (const auto location = load_intact_record<LocationRecord>(store, key);
+        location && !location->is_inline()) {
       store.remove_object(location->payload_key);
       store.remove_object(location->chain_key);
     }
@@ -137,7 +151,11 @@ void ShardCollection::run_pass(const std::function<ShardUsage()>& get_usage) {
 
   Scan scan = scan_store(get_usage);
   std::erase_if(keys, [&](const std::string& key) { return scan.unused_keys.erase(key) == 0; });
-  remove_keys(keys);
+  // After an interruption, a later put of the same file must not find a record without its payload.
+  const auto later_keys = std::ranges::stable_partition(
+      keys, [](const std::string& key) { return key.starts_with(kShardRecompressedKey); });
+  remove_keys({keys.begin(), later_keys.begin()});
+  remove_keys({later_keys.begin(), later_keys.end()});
   release_lock();
   if (!keys.empty()) spdlog::info("event=shard_content_collected key_count={}", keys.size());
   candidate_keys_ = std::move(scan.unused_keys);
@@ -175,8 +193,8 @@ void ShardCollection::add_unresolved_contents(ShardUsage& usage) const {
 // Each source of references is read after the one that hands over to it: writers, then names, then pulls.
 ShardCollection::Scan ShardCollection::scan_store(const std::function<ShardUsage()>& get_usage) {
   const Inventory inventory{store_.list_children(kShardDataKey), store_.list_children(kShardLocationsKey),
-                            store_.list_children(kShardCheckpointsKey),
-                            store_.list_children(kShardDeltasKey)};
+                            store_.list_children(kShardCheckpointsKey), store_.list_children(kShardDeltasKey),
+                            store_.list_children(kShardRecompressedKey)};
   std::set<std::string> used_keys;
   for (const auto& [name, writer] : load_children<WriterRecord>(store_, kShardWritersKey))
     used_keys.insert(writer.keys.begin(), writer.keys.end());
@@ -195,11 +213,14 @@ ShardCollection::Scan ShardCollection::scan_store(const std::function<ShardUsage
     scan.base_objects.insert(object);
   }
   scan.retained_digests = usage.file_digests;
+  std::set<std::string> inline_keys;  // Locations that need not exist.
   for (const auto& [object, entry] : entries) {
+    if (entry.is_inline) inline_keys.insert(format_location_key(entry.content.payload_sha256));
     usage.add_content(entry.content);
     scan.retained_digests.erase(entry.content.sha256);
   }
   mark_used_records(store_, inventory, usage, used_keys);
+  mark_recompressed_payloads(store_, inventory, usage, used_keys);
   const auto add_unused_keys = [&](const char* parent_key, const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       if (!used_keys.contains(join_key(parent_key, name)))
@@ -208,8 +229,9 @@ ShardCollection::Scan ShardCollection::scan_store(const std::function<ShardUsage
   };
   add_unused_keys(kShardCheckpointsKey, inventory.checkpoint_names);
   add_unused_keys(kShardDeltasKey, inventory.delta_names);
+  add_unused_keys(kShardRecompressedKey, inventory.recompressed_names);
   add_unused_keys(kShardLocationsKey, inventory.location_names);
-  add_orphaned_objects(store_, inventory, used_keys, scan.unused_keys);
+  add_orphaned_objects(store_, inventory, used_keys, inline_keys, scan.unused_keys);
   classify_retirements(entries, scan);
   return scan;
 }

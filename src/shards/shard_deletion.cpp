@@ -28,9 +28,7 @@ void finish_shard_deletion(ObjectStore& store, const std::string& name, const Re
   std::vector<BlockingJob> jobs;
   jobs.reserve(deletion.entries.size());
   for (const ShardEntry& entry : deletion.entries) {
-    jobs.emplace_back([&] {
-      if (find_shard_entry(store, entry.object) == entry) store.remove_record(format_name_key(entry.object));
-    });
+    jobs.emplace_back([&] { remove_shard_name(store, entry); });
   }
   store.run_jobs(jobs);
   store.sync_records(kShardNamesKey);

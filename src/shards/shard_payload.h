@@ -2,7 +2,7 @@
 // each.
 #pragma once
 
-#include "content/payload/payload_encoder.h"
+#include "shards/shard_encoding.h"
 #include "shards/shard_write_guard.h"
 
 namespace obt {
@@ -10,10 +10,15 @@ namespace obt {
 // Encodes and stores the file, and completes `content`. Storing an equal payload again repairs it.
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
                                 Content& content, ShardWriteGuard& guard);
+EncodedShard store_encoded_shard(ObjectStore& store, const ShardEncoder& encoder, Content& content,
+                                 ShardWriteGuard& guard);
 
-// Both throw kNotFound if the store lacks the payload. Only the first verifies what it reads.
+// These throw kNotFound if the store lacks the payload. Only the first verifies what it reads. `object` is
+// the shard's name, whose record may contain the payload. Checkpoints and deltas need none.
 Fragment read_payload_fragment(ObjectStore& store, const Content& content,
-                               const PayloadDescriptor& descriptor, Range range);
-RangeReader open_shard_payload(ObjectStore& store, const Content& content);
+                               const PayloadDescriptor& descriptor, Range range,
+                               const std::string& object = "");
+RangeReader open_shard_payload(ObjectStore& store, const Content& content, const std::string& object = "");
+ByteSource open_shard_file(ObjectStore& store, const Content& content, const std::string& object = "");
 
 }  // namespace obt

@@ -15,6 +15,10 @@ inline constexpr const char* kShardLocationsKey = "shards/locations";
 inline constexpr const char* kShardDataKey = "shards/data";
 inline constexpr const char* kShardCheckpointsKey = "shards/checkpoints";
 inline constexpr const char* kShardDeltasKey = "shards/deltas";
+inline constexpr const char* kShardIndexKey = "shards/index";
+inline constexpr const char* kShardIndexersKey = "shards/indexers";
+inline constexpr const char* kShardJobsKey = "shards/jobs";
+inline constexpr const char* kShardRecompressedKey = "shards/recompressed";
 inline constexpr const char* kShardLockKey = "shards/collector/lock";
 // The children of these three are staging names, which identify the process that wrote them.
 inline constexpr const char* kShardWritersKey = "shards/writers";
@@ -24,8 +28,11 @@ inline constexpr const char* kShardDeletionsKey = "shards/deletions";
 struct LocationRecord {
   std::string payload_key;
   std::string chain_key;  // Holds the chain state at each multiple of kMinimumSegmentBytes in the payload.
+  Bytes inline_payload;
 
-  OBT_FIELDS(payload_key, chain_key)
+  bool is_inline() const { return payload_key.empty(); }
+  OBT_FIELDS(payload_key, chain_key, inline_payload)
+  OBT_VERSION_1_FIELDS(payload_key, chain_key)
 };
 
 struct CheckpointRecord {
@@ -39,6 +46,12 @@ inline std::string join_key(const std::string& parent_key, const std::string& na
   return parent_key + '/' + name;
 }
 
+inline bool is_data_lost(const Error& error) {
+  using enum ErrorCode;
+  return error.get_code() == kNotFound || error.get_code() == kMalformedData ||
+         error.get_code() == kInvalidArgument;
+}
+
 // The name is hashed, so that "a" and "a/b" can both be objects in a directory store.
 inline std::string format_name_key(const std::string& object) {
   return join_key(kShardNamesKey, format_hex(compute_sha256(as_bytes(object))));
@@ -46,6 +59,10 @@ inline std::string format_name_key(const std::string& object) {
 
 inline std::string format_location_key(const Sha256Digest& payload_sha256) {
   return join_key(kShardLocationsKey, format_hex(payload_sha256));
+}
+
+inline std::string format_recompressed_key(const Sha256Digest& sha256) {
+  return join_key(kShardRecompressedKey, format_hex(sha256));
 }
 
 inline std::string format_checkpoint_key(const Sha256Digest& sha256) {

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstring>
 #include <mutex>
 
+#include "content/containers/input_stream.h"
 #include "content/payload/payload_decoder.h"
-#include "content/zstd_stream.h"
 #include "shards/shard_deletion.h"
 #include "shards/shard_payload.h"
+#include "shards/shard_recompression.h"
 #include "shards/shard_records.h"
 
 namespace obt {
@@ -16,17 +16,12 @@ namespace {
 
 // A smaller gain is not worth the node's copy of the base.
 constexpr double kMaximumDeltaFraction = 0.97;
+constexpr double kMinimumRecompressibleFraction = 0.05;  // Of a payload of blocks.
 
 std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
 
 std::string format_delta_key(const Content& content, const BaseFile& base) {
   return fmt::format("{}/{}-{}", kShardDeltasKey, format_hex(content.sha256), format_hex(base.sha256));
-}
-
-bool is_data_lost(const Error& error) {
-  using enum ErrorCode;
-  return error.get_code() == kNotFound || error.get_code() == kMalformedData ||
-         error.get_code() == kInvalidArgument;
 }
 
 CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
@@ -58,7 +53,7 @@ Content store_delta(ObjectStore& store, const Sha256Digest& sha256, const BaseFi
   const ByteSource source = create_decoding_source(delta.verbatim_bytes, open_sources(store, delta));
   delta.base = base_file;
   ShardWriteGuard guard(store);
-  store_shard_payload(store, source, {BlockMethod::kBzip3, thread_count, open_base(store, base)}, delta,
+  store_shard_payload(store, source, {BlockMethod::kZstd, thread_count, open_base(store, base)}, delta,
                       guard);
   if (delta.sha256 != sha256)
     throw Error(ErrorCode::kMalformedData, "the shard with sha256={} is corrupt", format_hex(sha256));
@@ -87,68 +82,100 @@ Content load_or_store_delta(ObjectStore& store, const Content& content, const Ba
   return load_record<Content>(store, key).value_or(content);
 }
 
+// Returns the entry that it has replaced.
+std::optional<ShardEntry> commit_shard(ObjectStore& store, ShardEntry& entry, EncodedShard encoded) {
+  Content& content = entry.content;
+  content.can_be_base = !encoded.file.index.empty();
+  if (content.can_be_base) {
+    store.replace_record(format_checkpoint_key(content.sha256),
+                         encode_record(CheckpointRecord{content, std::move(encoded.file.index)}));
+  }
+  if (encoded.is_zstd_stream ||
+      encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
+    request_recompression(store, content);
+  return replace_shard_name(store, entry);
+}
+
+Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder) {
+  ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time};
+  std::optional<ShardWriteGuard> guard(std::in_place, store, upload.wait_for_lock);
+  std::optional<ShardWriteGuard> checkpoint_guard;
+  EncodedShard encoded = store_encoded_shard(store, encoder, entry.content, *guard);
+  const bool is_encoded_twice = encoded.has_uncoded_floats;  // The tensors begin after the sample.
+  if (is_encoded_twice) {
+    Content checkpoint = entry.content;
+    EncodedFile file =
+        store_shard_payload(store, open_shard_file(store, entry.content),
+                            {BlockMethod::kZstd, std::min(upload.thread_count, count_encoder_threads())},
+                            checkpoint, checkpoint_guard.emplace(store, upload.wait_for_lock));
+    entry.content = checkpoint;
+    encoded = {std::move(file)};
+  }
+  const std::optional<ShardEntry> previous_entry = commit_shard(store, entry, std::move(encoded));
+  guard.reset();
+  if (previous_entry && previous_entry->content.payload_sha256 != entry.content.payload_sha256) {
+    request_collection(store, {*previous_entry});
+  } else if (is_encoded_twice) {
+    request_collection(store, {});
+  }
+  return entry.content;
+}
+
+Content store_small_shard(ObjectStore& store, const ShardUpload& upload, ByteView bytes) {
+  const BufferedShard shard = encode_small_shard(bytes);
+  if (upload.may_inline && shard.encoded.file.index.empty()) {
+    ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time, /*is_inline=*/true};
+    describe_shard_payload(entry.content, shard.encoded, shard.payload.size(), compute_sha256(shard.payload));
+    if (create_shard_name(store, entry, shard.payload)) return entry.content;
+  }
+  return store_shard(store, upload, [&](const PayloadSink& sink) {
+    sink.append_bytes(shard.payload);
+    return shard.encoded;
+  });
+}
+
 }  // namespace
 
 Content put_shard(ObjectStore& store, const ShardUpload& upload) {
   validate_object_name(upload.object);
   reject_reserved_name(upload.object);
-  Content content{.is_directory = upload.is_directory};
-  ShardWriteGuard guard(store, upload.wait_for_lock);
-  EncodedFile file =
-      store_shard_payload(store, upload.source, {BlockMethod::kBzip3, upload.thread_count}, content, guard);
-  content.can_be_base = !file.index.empty();
-  if (content.can_be_base) {
-    store.replace_record(format_checkpoint_key(content.sha256),
-                         encode_record(CheckpointRecord{content, std::move(file.index)}));
-  }
-  const std::string name_key = format_name_key(upload.object);
-  const auto previous_entry = load_intact_record<ShardEntry>(store, name_key, ShardEntry{upload.object});
-  store.replace_record(name_key, encode_record(ShardEntry{upload.object, content, upload.time}));
-  if (previous_entry && previous_entry->content.payload_sha256 != content.payload_sha256)
-    request_collection(store, {*previous_entry});
-  return content;
+  InputStream input(std::cref(upload.source));
+  const ByteView sample = input.peek_bytes(kShardSampleBytes);
+  if (sample.size() <= kMaximumSmallShardBytes) return store_small_shard(store, upload, sample);
+  return store_shard(
+      store, upload,
+      select_fast_encoder(sample, std::bind_front(&InputStream::read_bytes, &input), upload.thread_count));
 }
 
-std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string& object) {
-  return load_record<ShardEntry>(store, format_name_key(object));
-}
-
-void read_shard_file(ObjectStore& store, const Content& content, Range range, const ByteSink& sink) {
-  const DecodingSources sources = open_sources(store, content);
-  const auto read_payload = [&](Range payload_range, const ByteSink& payload_sink) {
-    for (Bytes chunk; !payload_range.empty(); payload_range.begin += chunk.size()) {
-      chunk.resize(std::min(payload_range.size(), kMinimumPartBytes));
-      sources.read_payload(payload_range.begin, chunk);
-      payload_sink(chunk);
+void read_shard_file(ObjectStore& store, const Content& content, Range range, const ByteSink& sink,
+                     const std::string& object) {
+  Bytes chunk(std::min(kMinimumPartBytes, range.end));
+  if (content.compression == Compression::kNone) {
+    for (const RangeReader read_payload = open_shard_payload(store, content, object); !range.empty();
+         range.begin += chunk.size()) {
+      chunk.resize(std::min(range.size(), chunk.size()));
+      read_payload(range.begin, chunk);
+      sink(chunk);
     }
-  };
-  if (content.compression == Compression::kNone) return read_payload(range, sink);
-  std::uint64_t offset = 0;
-  const auto select_range = [&](ByteView bytes) {
-    const std::uint64_t begin = std::max(offset, range.begin);
-    const std::uint64_t end = std::min(offset + bytes.size(), range.end);
-    if (begin < end) sink(bytes.subspan(begin - offset, end - begin));
-    offset += bytes.size();
-  };
-  if (content.compression == Compression::kZstd) {
-    Decompressor decompressor(select_range);
-    return read_payload({0, content.payload_bytes},
-                        [&](ByteView bytes) { decompressor.append_bytes(bytes); });
+    return;
   }
-  const ByteSource source = create_decoding_source(content.verbatim_bytes, sources);
-  for (Bytes chunk(std::min<std::size_t>(kMaximumBlockBytes, content.size_bytes)); offset < range.end;) {
+  const ByteSource source = open_shard_file(store, content, object);
+  for (std::uint64_t offset = 0; offset < range.end;) {
     const std::size_t count = source(chunk);
     if (count == 0)
       throw Error(ErrorCode::kMalformedData, "the shard with sha256={} ends at offset {}",
                   format_hex(content.sha256), offset);
-    select_range({chunk.data(), count});
+    const std::uint64_t begin = std::max(offset, range.begin);
+    const std::uint64_t end = std::min(offset + count, range.end);
+    if (begin < end) sink(ByteView(chunk).subspan(begin - offset, end - begin));
+    offset += count;
   }
 }
 
 std::optional<Content> find_shard(ObjectStore& store, const std::string& object) {
   if (!is_supply_stream(object)) {
     const auto record = find_shard_entry(store, object);
-    return record ? std::optional(record->content) : std::nullopt;
+    return record ? std::optional(select_recompressed_content(store, record->content)) : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
   auto record = load_record<CheckpointRecord>(
@@ -169,21 +196,10 @@ Content select_delta(ObjectStore& store, const Content& content, const BaseFile&
   return delta;
 }
 
-std::vector<ShardEntry> list_shards(ObjectStore& store, std::string_view prefix) {
-  std::vector<ShardEntry> shards;
-  for (auto& [name, shard] : load_children<ShardEntry>(store, kShardNamesKey)) {
-    if (shard.object.starts_with(prefix)) shards.push_back(std::move(shard));
-  }
-  std::ranges::sort(shards, [](const ShardEntry& left, const ShardEntry& right) {
-    return strverscmp(left.object.c_str(), right.object.c_str()) < 0;
-  });
-  return shards;
-}
-
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
-                             Range range) {
+                             Range range, const std::string& object) {
   try {
-    return read_payload_fragment(store, content, descriptor, range);
+    return read_payload_fragment(store, content, descriptor, range, object);
   } catch (const Error& error) {
     if (!content.base || !is_data_lost(error)) throw;
   }

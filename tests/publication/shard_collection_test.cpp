@@ -2,6 +2,7 @@
 
 #include "content/memory_codec.h"
 #include "publication/backend_test.h"
+#include "shards/shard_recompression.h"
 #include "shards/shard_records.h"
 
 namespace obt {
@@ -192,9 +193,50 @@ TEST_P(ShardCollectionTest, ReadsARangeOfACompressedShard) {
   std::string text;
   while (text.size() < 300'000) text += fmt::format("line {}\n", text.size());
   const Content content = put_bytes("text", as_bytes(text));
-  ASSERT_EQ(content.compression, Compression::kBlocks);
+  ASSERT_EQ(content.compression, Compression::kZstd);
   EXPECT_TRUE(read_text(content) == text);
   EXPECT_EQ(read_text(content, Range{200'000, 200'020}), text.substr(200'000, 20));
+}
+
+TEST_P(ShardCollectionTest, KeepsARecompressedPayloadAsLongAsItsShard) {
+  std::string text;
+  while (text.size() < 100'000) text += fmt::format("token {}\n", random.draw_integer(0, 50'000));
+  const Content content = put_bytes("text", as_bytes(text));
+  run_recompression_job(*store, {content.sha256, content.size_bytes}, /*thread_count=*/0);
+  request_collection(*store, {});
+  run_passes();
+  EXPECT_EQ(count_payloads(), 2);
+  EXPECT_TRUE(read_text(find_shard(*store, "text").value()) == text);
+  delete_shard("text");
+  run_passes();
+  for (const char* key : {kShardDataKey, kShardRecompressedKey, kShardIndexKey})
+    EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
+}
+
+TEST_P(ShardCollectionTest, PullKeepsAnInlinePayloadWhoseNameIsReplacedOrDeleted) {
+  const auto put_inline = [this](const std::string& object, ByteView bytes) {
+    return put_shard(*store, {.object = object, .source = create_memory_source(bytes), .may_inline = true});
+  };
+  for (const bool is_replaced : {false, true}) {
+    const Bytes bytes = random.draw_bytes(20'000);
+    const Content content = put_inline("a", bytes);
+    const auto read_second_segment = [&] {
+      const PayloadDescriptor descriptor{{1, 1}, 1, Direction::kPull, bytes.size(), kMinimumSegmentBytes};
+      const Fragment fragment =
+          read_shard_fragment(*store, content, descriptor, {kMinimumSegmentBytes, bytes.size()}, "a");
+      return std::string(as_text(fragment.data.get_view()));
+    };
+    EXPECT_THAT(store->list_children(kShardLocationsKey), IsEmpty());
+    EXPECT_TRUE(read_second_segment() == as_text(bytes).substr(kMinimumSegmentBytes));
+    usage.add_content(content);
+    if (is_replaced) put_inline("a", as_bytes("new"));
+    delete_shard("a");
+    run_passes();
+    EXPECT_TRUE(read_second_segment() == as_text(bytes).substr(kMinimumSegmentBytes));
+    usage = {};
+    run_passes();
+    EXPECT_THAT(store->list_children(kShardLocationsKey), IsEmpty());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Backends, ShardCollectionTest, testing::Values(Backend::kDirectory, Backend::kS3),

@@ -1,6 +1,10 @@
 #include "content/memory_codec.h"
+#include "content/payload/byte_codecs.h"
+#include "content/zstd_stream.h"
 #include "manifest/hash_chain.h"
 #include "publication/backend_test.h"
+#include "shards/shard_recompression.h"
+#include "shards/shard_records.h"
 
 namespace obt {
 namespace {
@@ -19,7 +23,7 @@ class ShardStoreTest : public BackendTest {
     ChainState state = kInitialChainState;
     while (payload.size() < content.payload_bytes) {
       const Range range{payload.size(), std::min(payload.size() + 31 * segment_bytes, content.payload_bytes)};
-      Fragment fragment = archive.read_shard_fragment(content, descriptor, range);
+      Fragment fragment = archive.read_shard_fragment(content, descriptor, range, /*object=*/"");
       EXPECT_TRUE(verify_fragment(fragment));
       EXPECT_EQ(fragment.begin_state, std::exchange(state, fragment.end_state));
       append_to(payload)(fragment.data.get_view());
@@ -50,11 +54,78 @@ TEST_P(ShardStoreTest, CompressesText) {
   while (text.size() < 5 * kMebibyte)
     text += fmt::format("{{\"token\": {}}}\n", random.draw_integer(0, 50'000));
   const Content content = put_shard(*archive, "text", as_bytes(text));
-  EXPECT_EQ(content.compression, Compression::kBlocks);
+  EXPECT_EQ(content.compression, Compression::kZstd);
   EXPECT_LT(content.payload_bytes, text.size() / 3);
   EXPECT_EQ(content.size_bytes, text.size());
   EXPECT_EQ(content.sha256, compute_sha256(as_bytes(text)));
-  EXPECT_TRUE(as_text(decode_in_memory({read_payload(*archive, content), {text.size()}})) == text);
+  Bytes decoded;
+  Decompressor(append_to(decoded)).append_bytes(read_payload(*archive, content));
+  EXPECT_TRUE(as_text(decoded) == text);
+
+  const auto store = open_gateway("b")->get_object_store();
+  ASSERT_TRUE(has_recompression_job(*store, content));
+  run_recompression_job(*store, *list_recompression_jobs(*store).begin(), /*thread_count=*/2);
+  EXPECT_THAT(list_recompression_jobs(*store), testing::IsEmpty());
+  const Content recompressed = archive->find_shard("text").value();
+  EXPECT_EQ(recompressed.sha256, content.sha256);
+  EXPECT_LT(recompressed.payload_bytes, 0.9 * content.payload_bytes);
+  EXPECT_TRUE(as_text(decode_in_memory({read_payload(*archive, recompressed), {text.size()}})) == text);
+}
+
+TEST_P(ShardStoreTest, CompressesRunsThatAnOldBzip3Rejects) {
+  const auto archive = open_gateway("a");
+  for (const std::size_t run_bytes : {200, 500, 30'000}) {
+    Bytes labels;
+    for (std::uint8_t label = 0; label < 100; ++label) labels.insert(labels.end(), run_bytes, label);
+    EXPECT_EQ(compress_bzip3(labels).has_value(), run_bytes > 500);
+    Bytes stream;
+    Compressor compressor(append_to(stream), /*thread_count=*/4);
+    compressor.append_bytes(labels);
+    compressor.finish_stream();
+    EXPECT_LE(put_shard(*archive, "labels", labels).payload_bytes, stream.size());
+  }
+}
+
+TEST_P(ShardStoreTest, FindsTensorsThatFollowMuchText) {
+  const auto archive = open_gateway("a");
+  const std::string header = R"({"ids":{"dtype":"U8","shape":[5000000],"data_offsets":[0,5000000]},)"
+                             R"("w":{"dtype":"F32","shape":[65536],"data_offsets":[5000000,5262144]}})";
+  Bytes bytes{static_cast<std::uint8_t>(header.size()), 0, 0, 0, 0, 0, 0, 0};
+  append_to(bytes)(as_bytes(header + std::string(5'000'000, 'a')));
+  append_to(bytes)(random.draw_bytes(262'144));
+  const Content content = put_shard(*archive, "model", bytes);
+  EXPECT_TRUE(content.can_be_base);
+  EXPECT_TRUE(decode_in_memory({read_payload(*archive, content), {bytes.size()}}) == bytes);
+}
+
+TEST_P(ShardStoreTest, ListsAPrefixWithoutReadingOtherNames) {
+  const auto archive = open_gateway("a");
+  const auto store = archive->get_object_store();
+  const std::string long_name = std::string(250, 'x') + "/" + std::string(250, 'y');
+  const std::vector<std::string> names{"a", "a &<b>", "a/b", "a/b/c", "ab", long_name + "1", long_name + "2"};
+  for (const std::string& name : names) put_shard(*archive, name, as_bytes(name));
+  put_shard(*archive, "other", {});
+  store->replace_record(format_name_key("other"), as_bytes("damaged"));
+  for (const std::string& prefix :
+       std::vector<std::string>{"a", "a/", "a/b/", "a &", "b", "x", long_name + "2"}) {
+    std::vector<std::string> expected_names = names;
+    std::erase_if(expected_names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    std::vector<std::string> listed_names;
+    for (const ShardEntry& shard : list_shards(*store, prefix)) listed_names.push_back(shard.object);
+    EXPECT_EQ(listed_names, expected_names) << prefix;
+  }
+}
+
+TEST_P(ShardStoreTest, ListsTheShardsOfAGatewayThatWritesNoIndex) {
+  const auto archive = open_gateway("a");
+  const auto store = archive->get_object_store();
+  index_shards(*store, "a");
+  store->create_record(format_name_key("set/1"), encode_record(ShardEntry{"set/1"}));
+  EXPECT_FALSE(archive->are_gateways_upgraded({"a", "b"}));
+  EXPECT_THAT(list_shards(*store, "set/", {"a", "b"}), testing::SizeIs(1));
+  index_shards(*store, "b");
+  EXPECT_TRUE(archive->are_gateways_upgraded({"a", "b"}));
+  EXPECT_THAT(list_shards(*store, "set/", {"a", "b"}), testing::SizeIs(1));
 }
 
 TEST_P(ShardStoreTest, KeepsReplacedContentForPullsUnderWay) {

@@ -101,8 +101,11 @@ std::optional<Candidate> select_candidate(const InputBlock& block, const BlockRe
     return select_smaller(std::move(candidate), {BlockMethod::kZstd, compress_zstd(bytes)});
   }
   if (!is_compressible(bytes)) return std::nullopt;
-  if (other_method == BlockMethod::kBzip3 && !block.is_tensor)
-    return Candidate{BlockMethod::kBzip3, compress_bzip3(bytes)};
+  if (other_method == BlockMethod::kBzip3 && !block.is_tensor) {
+    if (std::optional<Bytes> body = compress_bzip3(bytes))
+      return Candidate{BlockMethod::kBzip3, *std::move(body)};
+    if (bytes.size() > kMaximumBlockBytes) return std::nullopt;
+  }
   return Candidate{BlockMethod::kZstd, compress_zstd(bytes)};
 }
 

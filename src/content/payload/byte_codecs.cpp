@@ -3,13 +3,16 @@
 extern "C" {
 #include <libbz3.h>
 }
+#include <unistd.h>
 #include <zstd.h>
 
 #include <algorithm>
 #include <condition_variable>
+#include <cstring>
 #include <mutex>
 
 #include "core/error.h"
+#include "core/parallel_jobs.h"
 #include "core/units.h"
 
 namespace obt {
@@ -22,8 +25,8 @@ constexpr double kMaximumCompressedFraction = 0.97;
 constexpr int kSampleLevel = 1;
 constexpr int kZstdLevel = 3;
 constexpr std::size_t kMinimumBzip3StateBytes = 65 * kKibibyte;
-// A state takes 6 times its block's size, so this bounds the memory of the process.
-constexpr int kMaximumBzip3StateCount = 2;
+constexpr std::uint64_t kBzip3ThreadMemoryBytes = 256 * kMebibyte;  // 8 times the largest block.
+constexpr std::size_t kMaximumSmallBzip3BlockBytes = kMebibyte;     // Such a block needs no Bzip3Permit.
 
 std::size_t compress_into(MutableByteView output, ByteView bytes, int level) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -34,12 +37,12 @@ std::size_t compress_into(MutableByteView output, ByteView bytes, int level) {
   return size;
 }
 
-// Waits while kMaximumBzip3StateCount others exist.
+// Waits while count_bzip3_threads() others exist.
 class Bzip3Permit {
  public:
   Bzip3Permit() {
     std::unique_lock lock(mutex);
-    release_condition.wait(lock, [] { return count < kMaximumBzip3StateCount; });
+    release_condition.wait(lock, [] { return count < count_bzip3_threads(); });
     ++count;
   }
   Bzip3Permit(const Bzip3Permit&) = delete;
@@ -58,16 +61,38 @@ class Bzip3Permit {
 // bzip3 transforms a block in place.
 struct Bzip3Workspace {
   Bzip3Workspace(ByteView input, std::size_t block_bytes)
-      : buffer(bz3_bound(std::max({input.size(), block_bytes, kMinimumBzip3StateBytes}))),
+      : permit(block_bytes > kMaximumSmallBzip3BlockBytes ? std::make_unique<Bzip3Permit>() : nullptr),
+        buffer(bz3_bound(std::max({input.size(), block_bytes, kMinimumBzip3StateBytes}))),
         state(bz3_new(std::max(block_bytes, kMinimumBzip3StateBytes)), bz3_free) {
     if (!state) throw Error(ErrorCode::kUnavailable, "no memory for a bzip3 block of {} bytes", block_bytes);
     std::ranges::copy(input, buffer.begin());
   }
 
-  Bzip3Permit permit;
+  std::unique_ptr<Bzip3Permit> permit;
   Bytes buffer;
   std::unique_ptr<bz3_state, decltype(&bz3_free)> state;
 };
+
+// bzip3 1.2.2 rejects a valid block whose Burrows-Wheeler index equals the size of the transformed data. An
+// orbital node may have that version, whichever this process has.
+bool has_maximum_bwt_index(ByteView block, std::uint32_t transformed_bytes) {
+  constexpr std::size_t kIndexOffset = 4;
+  constexpr std::size_t kFilterFlagsOffset = 8;  // If any flag is set, the filtered size follows.
+  std::uint32_t index = 0;
+  std::memcpy(&index, &block[kIndexOffset], sizeof index);
+  if (block[kFilterFlagsOffset] != 0)
+    std::memcpy(&transformed_bytes, &block[kFilterFlagsOffset + 1], sizeof transformed_bytes);
+  return index == transformed_bytes;
+}
+
+// bzip3 1.5 added the buffer's size as a parameter.
+std::int32_t decode_in_place(auto* state, Bytes& buffer, std::int32_t body_bytes, std::int32_t size_bytes) {
+  if constexpr (requires { bz3_decode_block(state, buffer.data(), body_bytes, size_bytes); }) {
+    return bz3_decode_block(state, buffer.data(), body_bytes, size_bytes);
+  } else {
+    return bz3_decode_block(state, buffer.data(), buffer.size(), body_bytes, size_bytes);
+  }
+}
 
 }  // namespace
 
@@ -98,17 +123,23 @@ void decompress_zstd(ByteView body, MutableByteView output) {
     throw Error(ErrorCode::kMalformedData, "a zstd frame does not decode to {} bytes", output.size());
 }
 
-Bytes compress_bzip3(ByteView bytes) {
+int count_bzip3_threads() {
+  const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::clamp(static_cast<int>(memory_bytes / 4 / kBzip3ThreadMemoryBytes), 1, count_usable_cores());
+}
+
+std::optional<Bytes> compress_bzip3(ByteView bytes) {
   Bzip3Workspace workspace(bytes, bytes.size());
   const std::int32_t size = bz3_encode_block(workspace.state.get(), workspace.buffer.data(), bytes.size());
   if (size < 0) throw Error(ErrorCode::kUnavailable, "bzip3: {}", bz3_strerror(workspace.state.get()));
   workspace.state.reset();
-  return {workspace.buffer.begin(), workspace.buffer.begin() + size};
+  if (has_maximum_bwt_index(workspace.buffer, bytes.size())) return std::nullopt;
+  return Bytes(workspace.buffer.begin(), workspace.buffer.begin() + size);
 }
 
 void decompress_bzip3(ByteView body, MutableByteView output) {
   Bzip3Workspace workspace(body, output.size());
-  if (bz3_decode_block(workspace.state.get(), workspace.buffer.data(), body.size(), output.size()) !=
+  if (decode_in_place(workspace.state.get(), workspace.buffer, body.size(), output.size()) !=
       std::ssize(output)) {
     throw Error(ErrorCode::kMalformedData, "a bzip3 block does not decode to {} bytes", output.size());
   }

@@ -46,7 +46,8 @@ class PayloadEncoder {
       }
       if (!hasher_) end_verbatim_prefix();
       submit_block(block);
-      while (pending_bytes_ >= kMaximumPendingBytes || pending_blocks_.size() >= kMaximumPendingBlockCount)
+      while (pending_bytes_ >= get_pending_limit_bytes() ||
+             pending_blocks_.size() >= kMaximumPendingBlockCount)
         emit_oldest_block();
     }
     while (!pending_blocks_.empty()) emit_oldest_block();
@@ -117,11 +118,17 @@ class PayloadEncoder {
     if (is_indexed_ && file_.index.size() < kMaximumIndexedBlockCount) file_.index.push_back(pending.entry);
     pending_bytes_ -= pending.entry.size_bytes;
     pending_blocks_.pop_front();
+    if (block.header.method == BlockMethod::kZstd) file_.zstd_body_bytes += block.body.size();
     file_.uses_base |= uses_base(block.header.method);
     const std::uint64_t payload_offset = payload_bytes_;
     append_payload(encode_block_header(block.header));
     append_payload(block.body);
     part_index_.add_block(block.header, {payload_offset, payload_bytes_}, std::move(states));
+  }
+
+  std::size_t get_pending_limit_bytes() const {
+    const int bzip3_block_count = options_.other_method == BlockMethod::kBzip3 ? options_.thread_count : 0;
+    return std::max(kMaximumPendingBytes, bzip3_block_count * kMaximumBzip3BlockBytes);
   }
 
   void append_payload(ByteView bytes) {

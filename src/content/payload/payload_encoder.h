@@ -50,6 +50,7 @@ struct EncodedFile {
   std::uint64_t verbatim_bytes = 0;    // The payload starts with this much of the file, and then has blocks.
   std::optional<Sha256Digest> sha256;  // Absent if the payload is the file.
   bool uses_base = false;
+  std::uint64_t zstd_body_bytes = 0;
   std::vector<IndexedBlock> index;  // Empty unless the file has float tensors and no verbatim prefix.
 };
 

@@ -63,12 +63,12 @@ void S3Records::remove_record(const std::string& key) {
   delete_object(key);
 }
 
-std::vector<std::string> S3Records::list_children(const std::string& key) {
-  std::vector<std::string> names = list_objects(key);
+std::vector<std::string> S3Records::list_children(const std::string& key, const std::string& name_prefix) {
+  std::vector<std::string> names = list_objects(key, name_prefix);
   if (!may_be_recreated(key)) return names;
   finish_recreations();
   std::vector<std::string> all_names;
-  std::ranges::set_union(names, list_objects(key), std::back_inserter(all_names));
+  std::ranges::set_union(names, list_objects(key, name_prefix), std::back_inserter(all_names));
   return all_names;
 }
 
@@ -94,9 +94,10 @@ void S3Records::delete_object(const std::string& key) {
   remove_noncurrent_versions(key, response);
 }
 
-std::vector<std::string> S3Records::list_objects(const std::string& key) {
+std::vector<std::string> S3Records::list_objects(const std::string& key, const std::string& name_prefix) {
   const std::string prefix = client_.get_prefix() + key + "/";
-  S3Request request{.method = "GET", .query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
+  S3Request request{.method = "GET",
+                    .query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix + name_prefix}}};
   std::vector<std::string> names;
   for (bool is_truncated = true; is_truncated;) {
     const pugi::xml_document document = parse_result(client_.send_request(request), "ListBucketResult");

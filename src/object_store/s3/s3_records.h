@@ -19,14 +19,14 @@ class S3Records {
   void replace_record(const std::string& key, ByteView bytes);
   std::optional<Bytes> read_record(const std::string& key);
   void remove_record(const std::string& key);
-  std::vector<std::string> list_children(const std::string& key);
+  std::vector<std::string> list_children(const std::string& key, const std::string& name_prefix);
 
  private:
   // Requires that the key has expected_etag or, if that is empty, does not exist.
   S3Response put_object(const std::string& key, ByteView bytes, const std::string& expected_etag);
   std::optional<Bytes> get_object(const std::string& key);
   void delete_object(const std::string& key);
-  std::vector<std::string> list_objects(const std::string& key);
+  std::vector<std::string> list_objects(const std::string& key, const std::string& name_prefix = "");
   std::string read_etag(const std::string& key);
   std::string take_cached_etag(const std::string& key);
   void remove_noncurrent_versions(const std::string& key, const S3Response& write_response);

@@ -171,7 +171,11 @@ class S3Store final : public ObjectStore {
   void sync_records(const std::string& /*key*/) override {}  // S3 shows an object only once it is durable.
   void remove_record(const std::string& key) override { records_.remove_record(key); }
   std::vector<std::string> list_children(const std::string& key) override {
-    return records_.list_children(key);
+    return records_.list_children(key, "");
+  }
+  std::vector<std::string> list_prefixed_children(const std::string& key,
+                                                  const std::string& name_prefix) override {
+    return records_.list_children(key, name_prefix);
   }
 
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {

@@ -17,7 +17,7 @@ bool has_same_start(const DemandItem& first, const DemandItem& second) {
 
 ShardCache::ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        StorageBudget& storage, SignalSender& signals, const ReplyTable& replies,
-                       DemandTable& demands)
+                       DemandTable& demands, PayloadDeduplicator& deduplicator)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -25,7 +25,10 @@ ShardCache::ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& ro
       storage_(storage),
       signals_(signals),
       replies_(replies),
-      demands_(demands) {
+      demands_(demands),
+      deduplicator_(deduplicator) {
+  deduplicator_.update_observers.add_observer(
+      [this](NodeId orbital_node) { schedule_update(orbital_node, 0s); });
   router_.add_handler<Demand>(std::bind_front(&ShardCache::handle_demand, this));
   router_.add_handler<PrefetchList>(std::bind_front(&ShardCache::handle_prefetch_list, this));
   peers_.contact_observers.add_observer(std::bind_front(&ShardCache::handle_contact_state, this));
@@ -163,6 +166,7 @@ Demand ShardCache::compute_demand(NodeId orbital_node) {
   add_prefetched_items(
       demand, horizon,
       subtract_saturating(std::min(kPrefetchWindowBytes, storage_.get_free_bytes() / 2), demanded_bytes));
+  deduplicator_.record_demand(demand);
   rank_demand(demand);
   return demand;
 }
@@ -199,27 +203,31 @@ IntervalSet ShardCache::clip_ranges(const DemandItem& item) const {
                                                : item.ranges & Range{0, kMaximumPayloadBytes};
 }
 
-// Demands up to limit_bytes of what this station lacks of `item`, and returns their number. The node takes
+// Obtains up to limit_bytes of what this station lacks of `item`, and returns their number. The node takes
 // preceding_bytes before the item.
 std::uint64_t ShardCache::add_missing_ranges(Demand& demand, const DemandItem& item,
                                              const PrefetchHorizon& horizon, std::uint64_t preceding_bytes,
-                                             std::uint64_t limit_bytes) const {
+                                             std::uint64_t limit_bytes) {
   IntervalSet missing = item.ranges;
-  if (const CustodyEntry* entry = ledger_.find_entry(item.id))
-    missing -= ledger_.get_held_ranges(*entry) | entry->receiving;
+  const CustodyEntry* entry = ledger_.find_entry(item.id);
+  if (entry != nullptr) missing -= ledger_.get_held_ranges(*entry) | entry->receiving;
+  const bool lacks_content = !missing.empty() && (entry == nullptr || entry->find_content() == nullptr);
   missing = missing.get_prefix(limit_bytes);
+  const std::uint64_t missing_bytes = missing.count_bytes();
+  if (!missing.empty()) preceding_bytes += (item.ranges & Range{0, missing.front().begin}).count_bytes();
+  const std::uint64_t lead_class = classify_lead_time(horizon, preceding_bytes);
+  missing = deduplicator_.select_fetched_ranges(demand.orbital_node, item.id, std::move(missing), lead_class);
   const Manifest* reply = replies_.find_reply(item.id);
-  const bool lacks_reply =
-      item.is_reply_demanded && (reply == nullptr || !reply->content || awaits_ticket(*reply));
-  if (!lacks_reply && missing.empty()) return 0;
+  const bool lacks_reply = lacks_content || (item.is_reply_demanded &&
+                                             (reply == nullptr || !reply->content || awaits_ticket(*reply)));
+  if (!lacks_reply && missing.empty()) return missing_bytes;
   if (const auto known = std::ranges::find(demand.items, item.id, &DemandItem::id);
       known != demand.items.end()) {
     known->ranges |= missing;
   } else if (demand.items.size() < kMaximumDemandItems) {
-    if (!missing.empty()) preceding_bytes += (item.ranges & Range{0, missing.front().begin}).count_bytes();
-    demand.items.push_back({item.id, lacks_reply, missing, classify_lead_time(horizon, preceding_bytes)});
+    demand.items.push_back({item.id, lacks_reply, missing, lead_class});
   }
-  return missing.count_bytes();
+  return missing_bytes;
 }
 
 // Each item's rank is its lead time class so far. A node that has been served goes behind the others.

@@ -3,6 +3,7 @@
 
 #include "custody/ledger_scan.h"
 #include "custody/storage_budget.h"
+#include "pull/cache/payload_deduplicator.h"
 #include "pull/cache/prefetch_horizon.h"
 #include "pull/demand_table.h"
 
@@ -11,7 +12,8 @@ namespace obt {
 class ShardCache {
  public:
   ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-             StorageBudget& storage, SignalSender& signals, const ReplyTable& replies, DemandTable& demands);
+             StorageBudget& storage, SignalSender& signals, const ReplyTable& replies, DemandTable& demands,
+             PayloadDeduplicator& deduplicator);
 
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
   void release_unknown_pulls(NodeId peer, const CustodySignal& signal);
@@ -40,7 +42,7 @@ class ShardCache {
   void add_prefetched_items(Demand& demand, const PrefetchHorizon& horizon, std::uint64_t window_bytes);
   IntervalSet clip_ranges(const DemandItem& item) const;
   std::uint64_t add_missing_ranges(Demand& demand, const DemandItem& item, const PrefetchHorizon& horizon,
-                                   std::uint64_t preceding_bytes, std::uint64_t limit_bytes) const;
+                                   std::uint64_t preceding_bytes, std::uint64_t limit_bytes);
   void rank_demand(Demand& demand);
   void send_demand(NodeId orbital_node, Demand demand);
 
@@ -52,6 +54,7 @@ class ShardCache {
   SignalSender& signals_;
   const ReplyTable& replies_;
   DemandTable& demands_;
+  PayloadDeduplicator& deduplicator_;
   std::map<NodeId, NodeState> nodes_;
   std::uint64_t last_turn_ = 0;
   std::set<NodeId> stale_nodes_;

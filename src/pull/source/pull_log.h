@@ -12,8 +12,10 @@ struct IssuedTicket {
   std::uint64_t number = 0;
   std::optional<Content> content;  // Absent if the object did not exist.
   std::string idempotency_key;
+  // The shard is being recompressed. No gateway sends `content` until the log has the final ticket.
+  bool is_provisional = false;
 
-  OBT_FIELDS(request, number, content, idempotency_key)
+  OBT_FIELDS(request, number, content, idempotency_key, is_provisional)
 };
 
 struct PullOutcome {
@@ -28,10 +30,13 @@ struct PullRecord {
   std::vector<IssuedTicket> tickets;
   std::map<std::string, TransferId> last_requests;  // By stream.
   std::vector<PullOutcome> outcomes;
-  std::vector<TransferId> lost_ids;  // Visible pulls that the node has lost with its disk.
+  std::vector<TransferId> lost_ids;         // Visible pulls that the node has lost with its disk.
+  std::vector<IssuedTicket> final_tickets;  // Of provisional pulls.
 
-  bool empty() const { return tickets.empty() && outcomes.empty() && lost_ids.empty(); }
-  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids)
+  bool empty() const {
+    return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty();
+  }
+  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets)
 };
 
 }  // namespace obt

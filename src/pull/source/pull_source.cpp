@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 5s;
 constexpr std::uint64_t kPollsPerFullPoll = 12;  // A full poll also covers idle nodes.
+constexpr Duration kReplyVerificationTime = 100ms;
 
 }  // namespace
 
@@ -242,12 +243,31 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
   }
   CustodyEntry* entry = ledger_.find_entry(request.id);
   if (entry == nullptr) return;
-  for (const auto& [peer, progress] : entry->peers) {
-    if (peers_.is_open(peer) && context_.is_station(peer)) statuses_.send_final_notice(peer, request.id);
-  }
+  notify_stations(*entry);
   // Without peers, the entry comes from the log alone, as all do while a new gateway reads it.
   if (!entry->peers.empty()) statuses_.send_final_notice(request.orbital_node, request.id);
   ledger_.release_entry(*entry);
+}
+
+// A station that learns of another pull of the payload keeps its copy for that pull. The newest one is likely
+// to end last.
+void PullSource::notify_stations(const CustodyEntry& entry) {
+  std::vector<CustodyEntry*> successors = payloads_.list_matches(entry);
+  std::erase_if(successors, [this](const CustodyEntry* other) {
+    return other->is_closed() || shards_.find_final_reply(other->id) == nullptr ||
+           !may_serve_pulls(other->orbital_node);
+  });
+  for (const auto& [peer, progress] : entry.peers) {
+    if (!peers_.is_open(peer) || !context_.is_station(peer)) continue;
+    if (successors.empty() || !successors.back()->peers.try_emplace(peer).second) {
+      statuses_.send_final_notice(peer, entry.id);
+      continue;
+    }
+    router_.send_message(peer, ManifestList{{*shards_.find_final_reply(successors.back()->id)}});
+    context_.loop.schedule_callback(
+        context_.get_time() + kReplyVerificationTime,
+        [this, station = peer, id = entry.id] { statuses_.send_final_notice(station, id); });
+  }
 }
 
 void PullSource::handle_lost_pull(const TransferId& id) {
@@ -282,7 +302,7 @@ void PullSource::update_offer(const CustodyEntry& entry) {
   const std::optional<Ticket> ticket = find_ticket(entry);
   const bool is_unknown_to_node =
       entry.manifest->signer != entry.orbital_node || sources_.get_knowledge(entry.id).is_orphaned;
-  if (ticket && is_unknown_to_node && !entry.is_closed()) {
+  if (ticket && is_unknown_to_node && !entry.is_closed() && !shards_.is_provisional(entry.id)) {
     offers_.add_offer(entry, ticket->number);
   } else {
     offers_.remove_offer(entry);
@@ -326,7 +346,8 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
 
 // A node that lacks a ticket demands the reply from its station.
 bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
-  if (pull.obstacle == PullObstacle::kContent) return entry.find_content() != nullptr;
+  if (pull.obstacle == PullObstacle::kContent)
+    return entry.find_content() != nullptr && !shards_.is_provisional(entry.id);
   return pull.obstacle == PullObstacle::kReadableShard && !shards_.find_read_failure(entry.id);
 }
 
@@ -336,7 +357,8 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   offer.request.signature = {};
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
   offer.request.priority = entry.requested_priority.value_or(offer.request.priority);
-  if (const Content* content = entry.find_content()) offer.request.content = *content;
+  if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
+    offer.request.content = *content;
   return offer;
 }
 

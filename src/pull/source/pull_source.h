@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/claim_tracker.h"
+#include "pull/pull_index.h"
 #include "pull/source/booking_estimator.h"
 #include "pull/source/inbox_loss_detector.h"
 #include "pull/source/offer_sender.h"
@@ -26,6 +27,9 @@ class PullSource final : private TicketListener {
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
   void read_logs();
+  void finalize_content(const CustodyEntry& entry) {
+    get_node(entry.orbital_node).issuer.finalize_content(entry.id);
+  }
   void handle_demand(const Demand& demand);
   void update_pull(CustodyEntry& entry);      // Its request has changed, or whether its node knows it.
   void resume_requests(NodeId orbital_node);  // The history gate has opened, or the node has a new owner.
@@ -62,6 +66,7 @@ class PullSource final : private TicketListener {
   void submit_request(const CustodyEntry& entry);
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void apply_decommission(const CustodyEntry& entry);
+  void notify_stations(const CustodyEntry& entry);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
   void handle_stalled_pulls(const MessageOrigin& origin, const StalledPullList& list);
@@ -88,6 +93,7 @@ class PullSource final : private TicketListener {
                       std::bind_front(&PullSource::describe_offer, this),
                       std::bind_front(&PullSource::may_serve_pulls, this)};
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
+  PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   std::uint64_t poll_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shards/shard_recompression.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -13,10 +14,10 @@ constexpr std::size_t kPullsPerRetry = 16;
 constexpr Duration kClaimCollectionDelay = 5s;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
-// A reply replaces those with a lower ticket number. For one number, its content is first unknown, then
-// missing or known.
-std::uint64_t compute_reply_revision(const Manifest& reply) {
-  if (reply.content) return 3 * reply.ticket->number + 3;
+// A reply replaces those with a lower ticket number. For one number, its content is first unknown or
+// provisional, then missing or known.
+std::uint64_t compute_reply_revision(const Manifest& reply, bool is_provisional) {
+  if (reply.content && !is_provisional) return 3 * reply.ticket->number + 3;
   return 3 * reply.ticket->number + (reply.state == TransferState::kFailed ? 2 : 1);
 }
 
@@ -51,6 +52,23 @@ void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
   for (IssuedTicket& ticket : tickets) {
     if (!ticket.content && !ticket.request.offered_base)
       jobs.emplace_back([this, &ticket] { ticket.content = find_content(ticket.request); });
+  }
+  get_object_store().run_jobs(jobs);
+}
+
+// A gateway of an earlier version would send the provisional content.
+void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> tickets,
+                                           const GatewayNames& gateways) const {
+  std::vector<BlockingJob> jobs;
+  for (IssuedTicket* ticket : tickets) {
+    if (!ticket->content) continue;
+    jobs.emplace_back([this, ticket, &gateways] {
+      ticket->is_provisional = has_recompression_job(get_object_store(), *ticket->content) &&
+                               archive_.are_gateways_upgraded(gateways);
+      // The job may have ended since the lookup.
+      if (!ticket->is_provisional && ticket->content->compression == Compression::kZstd)
+        ticket->content = select_recompressed_content(get_object_store(), *ticket->content);
+    });
   }
   get_object_store().run_jobs(jobs);
 }
@@ -98,6 +116,20 @@ void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
     start_lookup(entry);
 }
 
+void ShardServer::issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket,
+                                          const IssuedTicket& issued) {
+  if (ticket.number < get_ticket_number(entry.id) || !issued.content) return;  // The log is being read again.
+  if (!issued.is_provisional) ledger_.announce_content(entry, std::nullopt);
+  sign_reply(entry, ticket, issued.content,
+             issued.is_provisional ? LookupState::kProvisional : LookupState::kComplete);
+}
+
+bool ShardServer::is_provisional(const TransferId& id) const {
+  const Manifest* reply = replies_.find_reply(id);
+  return reply != nullptr && reply->content && reply->ticket &&
+         reply->revision == compute_reply_revision(*reply, /*is_provisional=*/true);
+}
+
 // A pull keeps the content that it has, so that every gateway serves the same version of the object.
 void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                              LookupState lookup_state) {
@@ -112,7 +144,7 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
                                                                        : TransferState::kFailed;
   reply.is_unknown_push = !reply.content && lookup_state == LookupState::kUnknownPush;
-  reply.revision = compute_reply_revision(reply);
+  reply.revision = compute_reply_revision(reply, lookup_state == LookupState::kProvisional);
   sign_manifest(reply, context_.self, context_.keys);
   replies_.merge_reply(entry, reply);
 }
@@ -126,9 +158,9 @@ void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const Re
   context_.loop.submit_work(
       WorkLane::kRequest,
       [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor, range,
-       reader = find_push_reader(entry)] {
+       reader = find_push_reader(entry), object = entry.manifest ? entry.manifest->name : ""] {
         *fragment = reader ? reader->read_fragment(descriptor, range)
-                           : archive.read_shard_fragment(content, descriptor, range);
+                           : archive.read_shard_fragment(content, descriptor, range, object);
       },
       [this, fragment, callback, range, id = entry.id](const std::optional<Error>& error) {
         if (CustodyEntry* read_entry = ledger_.find_entry(id)) handle_read_result(*read_entry, range, error);
@@ -246,7 +278,7 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
         CustodyEntry* found_entry = ledger_.find_entry(id);
         if (found_entry == nullptr) return;
         record_store_result(*found_entry, error);
-        if (error) return;
+        if (error || is_provisional(id)) return;
         // The ticket was logged meanwhile, perhaps without the content and so without a claim.
         if (!has_ticket && get_ticket_number(id) > 0 && found_entry->find_content() == nullptr)
           return start_lookup(*found_entry);

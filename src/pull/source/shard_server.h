@@ -22,10 +22,14 @@ class ShardServer {
   // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
   // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
   void look_up_contents(std::span<IssuedTicket> tickets) const;
+  // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
+  void mark_provisional_tickets(std::span<IssuedTicket* const> tickets, const GatewayNames& gateways) const;
   // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
   // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
   void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
   void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
+  // For a provisional ticket, or for any later ticket of a provisional pull.
+  void issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& issued);
   // Replies with the content alone, so that data flows while the request waits for its ticket.
   void reply_without_ticket(const CustodyEntry& entry);
   void read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback);
@@ -33,13 +37,17 @@ class ShardServer {
   std::optional<Reason> find_read_failure(const TransferId& id) const;
   std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // That, or a missing object.
   std::uint64_t get_ticket_number(const TransferId& id) const;          // In its reply, or 0.
+  bool is_provisional(const TransferId& id) const;
+  const Manifest* find_final_reply(const TransferId& id) const {
+    return is_provisional(id) ? nullptr : replies_.find_reply(id);
+  }
   ObjectStore& get_object_store() const { return *archive_.get_object_store(); }
 
   // A missing object was put, or a shard has become unreadable or readable.
   ObserverList<CustodyEntry&> availability_observers;
 
  private:
-  enum class LookupState { kPending, kComplete, kUnknownPush };
+  enum class LookupState { kPending, kProvisional, kComplete, kUnknownPush };
 
   PublishedFiles get_published_files() const { return {catalog_, archive_.get_object_store()}; }
   struct ReadFailure {

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "shards/shard_recompression.h"
+
 namespace obt {
 namespace {
 
@@ -85,6 +87,11 @@ void TicketIssuer::add_lost_pull(const TransferId& id) {
   follower_.schedule_proposal();
 }
 
+void TicketIssuer::finalize_content(const TransferId& id) {
+  finalized_ids_.insert(id);
+  follower_.schedule_proposal();
+}
+
 bool TicketIssuer::confirm_previous_request(const CustodyEntry& entry,
                                             const std::optional<TransferId>& previous_request) {
   if (previous_request != book_.find_last_request(entry.manifest->stream)) return false;
@@ -125,6 +132,12 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
   std::ranges::copy(outcomes_ | std::views::values | std::views::take(kBatchSize),
                     std::back_inserter(record.outcomes));
   std::ranges::copy(lost_ids_ | std::views::take(kBatchSize), std::back_inserter(record.lost_ids));
+  std::erase_if(finalized_ids_, [this](const TransferId& id) {
+    return !shards_.is_provisional(id) || !book_.find_ticket(id);
+  });
+  for (const TransferId& id : finalized_ids_ | std::views::take(kBatchSize))
+    record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
+  if (!record.tickets.empty()) gateway_names_ = list_gateway_names(context_.cluster);
   return record.empty() ? std::nullopt : std::optional(std::move(record));
 }
 
@@ -133,7 +146,7 @@ IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t n
   OBT_CHECK(entry != nullptr && entry->manifest);
   const Content* content = entry->find_content();
   return {*entry->manifest, number, content != nullptr ? std::optional(*content) : std::nullopt,
-          entry->idempotency_key};
+          entry->idempotency_key, shards_.is_provisional(id)};
 }
 
 // All tickets of a stream move in one record, which keeps their order. In a new epoch, this also logs the
@@ -176,7 +189,19 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
 }
 
 void TicketIssuer::complete_record(PullRecord& record) const {
+  std::vector<IssuedTicket*> new_tickets;  // No gateway has sent their content.
+  for (IssuedTicket& ticket : record.tickets) {
+    if (!ticket.content) new_tickets.push_back(&ticket);
+  }
   shards_.look_up_contents(record.tickets);
+  shards_.mark_provisional_tickets(new_tickets, gateway_names_);
+  std::vector<BlockingJob> jobs;
+  for (IssuedTicket& ticket : record.final_tickets) {
+    if (!ticket.request.content)
+      jobs.emplace_back(
+          [&] { ticket.content = select_recompressed_content(shards_.get_object_store(), *ticket.content); });
+  }
+  shards_.get_object_store().run_jobs(jobs);
   shards_.claim_restored_files(record.tickets, {.ticket_index = follower_.get_position().next_index,
                                                 .log_key = follower_.get_log().get_key()});
   ground_requests_.begin_append();
@@ -198,13 +223,8 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   for (const PullRecord& record : segment.records) {
     for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
     // A reply names the stream's previous ticket, which is final only once the whole record is applied.
-    for (const IssuedTicket& ticket : record.tickets) {
-      const std::optional<Ticket> issued = book_.find_ticket(ticket.request.id);
-      if (!issued) continue;
-      CustodyEntry& entry = *ledger_.find_entry(ticket.request.id);
-      shards_.issue_reply(entry, *issued, ticket.content);
-      listener_.handle_ticket(entry);
-    }
+    for (const IssuedTicket& ticket : record.tickets) issue_reply(ticket);
+    for (const IssuedTicket& ticket : record.final_tickets) issue_reply(ticket);
     for (const auto& [stream, id] : record.last_requests) {
       book_.set_last_request(stream, id);
       put_record(stream, id);
@@ -241,6 +261,18 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
   ledger_.merge_manifest(*entry, request);
   restore_ticket(*entry, ticket.number);
+}
+
+void TicketIssuer::issue_reply(const IssuedTicket& ticket) {
+  const std::optional<Ticket> issued = book_.find_ticket(ticket.request.id);
+  if (!issued) return;
+  CustodyEntry& entry = *ledger_.find_entry(ticket.request.id);
+  if (ticket.is_provisional || shards_.is_provisional(entry.id)) {
+    shards_.issue_provisional_reply(entry, *issued, ticket);
+  } else {
+    shards_.issue_reply(entry, *issued, ticket.content);
+  }
+  listener_.handle_ticket(entry);
 }
 
 void TicketIssuer::apply_outcome(PullOutcome outcome) {

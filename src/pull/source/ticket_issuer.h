@@ -44,6 +44,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
   void add_lost_pull(const TransferId& id);
+  void finalize_content(const TransferId& id);  // Of a provisional pull.
   // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
   bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
   // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
@@ -67,6 +68,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
   void apply_ticket(const IssuedTicket& ticket);
+  void issue_reply(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome);
   void forget_proposals(const TransferId& id);
 
@@ -88,6 +90,8 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, PullOutcome> outcomes_;
   std::set<TransferId> lost_ids_;
+  std::set<TransferId> finalized_ids_;
+  GatewayNames gateway_names_;  // For complete_record(), which cannot read the cluster on its thread.
 };
 
 }  // namespace obt

@@ -1,0 +1,29 @@
+// Indexes the shards that gateways of earlier versions have put, at start-up and when the gateways change.
+#pragma once
+
+#include "core/retried_job.h"
+#include "messaging/node_context.h"
+#include "publication/archive.h"
+
+namespace obt {
+
+class ShardIndexer {
+ public:
+  ShardIndexer(NodeContext& context, ObjectStore& store, std::function<bool()> is_store_ready);
+
+  void repeat_indexing() { indexed_gateways_.clear(); }  // A restored store may lack the index.
+
+ private:
+  JobAttempt prepare_indexing();
+
+  NodeContext& context_;
+  ObjectStore& store_;
+  const std::function<bool()> is_store_ready_;
+  GatewayNames indexed_gateways_;  // The cluster's gateways at the last success.
+  RetriedJob job_{
+      context_.loop, context_.problems, {.subject = "shard index", .action = "index the shards"}, [this] {
+        return prepare_indexing();
+      }};
+};
+
+}  // namespace obt
