@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Pushes series of synthetic checkpoints, and prints what each step costs the gateway, as one JSON line.
 
-Bytes and CPU time are relative to the size of the files. Every published file is compared by SHA-256. It needs
-the target synthetic_checkpoint, and minio for --store s3.
+Bytes and CPU time are relative to the size of the files. Every published file is compared by SHA-256.
+It needs the target synthetic_checkpoint, and minio for --store s3.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import hashlib
 import json
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -90,7 +91,9 @@ class Fleet(ExitStack):
         os.sched_setaffinity(0, cores[: -arguments.cores] or cores)
 
     def create_directory(self, parent: Path) -> Path:
-        return Path(self.enter_context(tempfile.TemporaryDirectory(prefix="benchmark-", dir=parent))).resolve()
+        return Path(
+            self.enter_context(tempfile.TemporaryDirectory(prefix="benchmark-", dir=parent))
+        ).resolve()
 
     def start_process(self, name: str, command: list[str]) -> None:
         process = subprocess.Popen(command, stdout=subprocess.DEVNULL, env=self.environment)
@@ -105,7 +108,9 @@ class Fleet(ExitStack):
         self.environment |= dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off")
         (self.directory / "minio" / "bucket").mkdir(parents=True)
         address = find_free_address(socket.SOCK_STREAM)
-        self.start_process("minio", ["minio", "server", "--quiet", "--address", address, f"{self.directory}/minio"])
+        self.start_process(
+            "minio", ["minio", "server", "--quiet", "--address", address, f"{self.directory}/minio"]
+        )
         health_check = ["curl", "--fail", "--noproxy", "*", f"http://{address}/minio/health/cluster"]
         wait_until(lambda: subprocess.run(health_check, capture_output=True).returncode == 0)
         port = int(address.partition(":")[2])
@@ -141,7 +146,12 @@ class Fleet(ExitStack):
             self.dashboard_urls[name] = self.run_command(name, "dashboard")
 
     def get_command(self, node: str, *arguments: str) -> list[str]:
-        return [str(self.arguments.binary), *arguments, f"--cluster={self.directory}/cluster.toml", f"--node={node}"]
+        return [
+            str(self.arguments.binary),
+            *arguments,
+            f"--cluster={self.directory}/cluster.toml",
+            f"--node={node}",
+        ]
 
     def run_command(self, node: str, *arguments: str) -> str:
         return subprocess.check_output(self.get_command(node, *arguments), env=self.environment, text=True)
@@ -149,7 +159,9 @@ class Fleet(ExitStack):
     def start_node(self, name: str) -> None:
         prefix = ["taskset", "--cpu-list", self.gateway_cores] if name == "gateway" else []
         self.start_process(name, prefix + self.get_command(name, "serve", "--log-level=error"))
-        wait_until(lambda: subprocess.run(self.get_command(name, "status"), capture_output=True).returncode == 0)
+        wait_until(
+            lambda: subprocess.run(self.get_command(name, "status"), capture_output=True).returncode == 0
+        )
 
     def kill_gateway(self) -> None:
         self.previous_usage = self.read_gateway_usage()
@@ -165,7 +177,9 @@ class Fleet(ExitStack):
             "disk_reads": int(counters["rchar"]),
         }
         usage = {name: value + self.previous_usage.get(name, 0) for name, value in usage.items()}
-        return usage | {f"s3_{name}": count for name, count in (self.relay.byte_counts if self.relay else {}).items()}
+        return usage | {
+            f"s3_{name}": count for name, count in (self.relay.byte_counts if self.relay else {}).items()
+        }
 
     def push_checkpoint(self, node: str, step: int) -> Push:
         layer_count = max(1, round(self.arguments.gigabytes * 1e9 / LAYER_BYTES[self.arguments.kind]))
@@ -211,11 +225,16 @@ class Fleet(ExitStack):
     def verify_push(self, push: Push) -> None:
         transfer_id = push.transfer["id"]
         if self.relay:
-            with subprocess.Popen(self.get_command("gateway", "get", transfer_id, "-"), stdout=subprocess.PIPE) as client:
+            with subprocess.Popen(
+                self.get_command("gateway", "get", transfer_id, "-"), stdout=subprocess.PIPE
+            ) as client:
                 digests = [hash_stream(client.stdout)]
             expected = [push.transfer["sha256"]] if self.arguments.as_directory else push.digests
         else:
-            digests = hash_files(Path(json.loads(self.run_command("gateway", "wait", transfer_id, "--json"))["path"]))
+            path = Path(json.loads(self.run_command("gateway", "wait", transfer_id, "--json"))["path"])
+            digests = hash_files(path)
+            for step_directory in sorted(path.parents[1].iterdir())[:-1]:
+                shutil.rmtree(step_directory)
             expected = push.digests
         if digests != expected:
             raise RuntimeError(f"transfer {transfer_id} has sha256={digests}; expected {expected}")
@@ -237,10 +256,15 @@ class Fleet(ExitStack):
             start_time = crossing_time = time.monotonic()
         end_time = self.wait_for_pushes(pushes)
         size_bytes = sum(push.transfer["size_bytes"] for push in pushes)
-        payload_bytes = sum(push.transfer.get("payload_bytes", push.transfer["size_bytes"]) for push in pushes)
+        payload_bytes = sum(
+            push.transfer.get("payload_bytes", push.transfer["size_bytes"]) for push in pushes
+        )
         process_id = self.processes["gateway"].pid
         result = {"step": step, "gigabytes": size_bytes / 1e9, "ratio": size_bytes / payload_bytes}
-        result |= {name: (value - start_usage[name]) / size_bytes for name, value in self.read_gateway_usage().items()}
+        result |= {
+            name: (value - start_usage[name]) / size_bytes
+            for name, value in self.read_gateway_usage().items()
+        }
         result |= {
             "file_gbps": size_bytes * 8e-9 / (end_time - start_time),
             "last_byte_to_visible_s": end_time - crossing_time,

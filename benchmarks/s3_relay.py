@@ -15,7 +15,9 @@ class RelayHandler(socketserver.BaseRequestHandler):
 
     def handle(self) -> None:
         with socket.create_connection(("127.0.0.1", self.server.upstream_port)) as upstream:
-            download = threading.Thread(target=self.relay_bytes, args=(upstream, self.request, "down"), daemon=True)
+            download = threading.Thread(
+                target=self.relay_bytes, args=(upstream, self.request, "down"), daemon=True
+            )
             download.start()
             self.relay_bytes(self.request, upstream, "up")
             download.join()

@@ -42,7 +42,8 @@ void add_noise(std::span<float> values, float deviation, std::seed_seq seed) {
 
 std::vector<Tensor> list_tensors(const std::string& kind, std::uint32_t layer_count) {
   std::vector<Tensor> tensors;
-  for (std::uint32_t layer = 0; layer < layer_count && kind != "optimizer"; ++layer) tensors.push_back({"weight", layer});
+  for (std::uint32_t layer = 0; layer < layer_count && kind != "optimizer"; ++layer)
+    tensors.push_back({"weight", layer});
   for (std::uint32_t layer = 0; layer < layer_count && (kind == "optimizer" || kind == "full"); ++layer) {
     for (const char* role : {"master", "exp_avg", "exp_avg_sq"}) tensors.push_back({role, layer});
   }
@@ -58,7 +59,8 @@ void write_header(const std::vector<Tensor>& tensors) {
   std::string header = R"({"__metadata__":{})";
   std::size_t offset = 0;
   for (const auto& [role, layer] : tensors) {
-    header += ",\"layers." + std::to_string(layer) + "." + role + R"(":{"dtype":")" + (role == "weight" ? "BF16" : "F32");
+    header += ",\"layers." + std::to_string(layer) + "." + role + R"(":{"dtype":")" +
+              (role == "weight" ? "BF16" : "F32");
     header += R"(","shape":[2048,2048],"data_offsets":[)" + std::to_string(offset) + ",";
     offset += kElementCount * (role == "weight" ? 2 : 4);
     header += std::to_string(offset) + "]}";

@@ -40,7 +40,7 @@ Buffer Buffer::allocate_aligned(std::size_t size) {
 
 Buffer Buffer::copy_from(ByteView bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());  // g++ 12 compiles ranges::copy to a byte loop.
   return buffer;
 }
 

@@ -290,7 +290,7 @@ PartPipeline::DecodedPart PartPipeline::decode_part(const std::shared_ptr<Payloa
   DecodedPart decoded{allocate_file_buffer(buffer_begin, range.end - buffer_begin),
                       continues_prefix ? fragment.begin_state : kInitialChainState};
   const MutableByteView output = decoded.bytes.get_view().last(range.size());
-  std::ranges::copy(input.first(verbatim_bytes), output.begin());
+  std::copy_n(input.data(), verbatim_bytes, output.data());
   const IntervalSet base_ranges = decode_block_sequence(
       input.subspan(verbatim_bytes), part.payload_range.begin + verbatim_bytes,
       {content_.payload_bytes, create_payload_range_reader(reader, content_.payload_bytes),

@@ -16,8 +16,8 @@ struct ChunkRecord {
 
   OBT_FIELDS(begin_state, inner_states, end_state, data)
 
-  void append_fragment(const Fragment& fragment) {
-    if (data.empty()) {
+  void append_states(const Fragment& fragment, bool is_first) {
+    if (is_first) {
       begin_state = fragment.begin_state;
     } else if (fragment.begin_state == end_state) {
       inner_states.push_back(end_state);
@@ -27,11 +27,10 @@ struct ChunkRecord {
     }
     inner_states.insert(inner_states.end(), fragment.inner_states.begin(), fragment.inner_states.end());
     end_state = fragment.end_state;
-    data.insert(data.end(), fragment.data.data(), fragment.data.data() + fragment.data.size());
   }
 
-  Fragment make_fragment(const PayloadDescriptor& descriptor, std::uint64_t offset) const {
-    return {descriptor, offset, Buffer::copy_from(data), begin_state, end_state, inner_states};
+  Fragment make_fragment(const PayloadDescriptor& descriptor, std::uint64_t offset, Buffer bytes) const {
+    return {descriptor, offset, std::move(bytes), begin_state, end_state, inner_states};
   }
 };
 
@@ -56,7 +55,8 @@ bool SpilledPayload::write_chunk(const SpillChunk& chunk, std::span<Fragment> fr
   record.data.reserve(chunk.size_bytes);
   for (Fragment& fragment : fragments) {
     if (!verify_fragment(fragment)) return false;
-    record.append_fragment(fragment);
+    record.append_states(fragment, fragment.offset == chunk.offset);
+    record.data.insert(record.data.end(), fragment.data.data(), fragment.data.data() + fragment.data.size());
   }
   store_.replace_record(chunk.format_key(parent_key_), encode_record(record));
   return true;
@@ -81,9 +81,12 @@ std::vector<SpillChunk> SpilledPayload::list_chunks(Range range) const {
 
 Fragment SpilledPayload::read_fragment(Range range) {
   ChunkRecord record;
-  record.data.reserve(range.size());
-  for (const auto& [offset, slice] : read_slices(range)) record.append_fragment(slice);
-  return record.make_fragment(descriptor_, range.begin);
+  const Buffer bytes = Buffer::allocate_aligned(range.size());
+  for (const auto& [offset, slice] : read_slices(range)) {
+    record.append_states(slice, offset == range.begin);
+    std::copy_n(slice.data.data(), slice.data.size(), bytes.data() + (offset - range.begin));
+  }
+  return record.make_fragment(descriptor_, range.begin, bytes);
 }
 
 Fragment SpilledPayload::read_chunk(const SpillChunk& chunk) const {
@@ -94,7 +97,7 @@ Fragment SpilledPayload::read_chunk(const SpillChunk& chunk) const {
     throw Error(ErrorCode::kMalformedData, "record {} is missing or does not have size_bytes={}", key,
                 chunk.size_bytes);
   }
-  return record->make_fragment(descriptor_, chunk.offset);
+  return record->make_fragment(descriptor_, chunk.offset, Buffer::copy_from(record->data));
 }
 
 std::map<std::uint64_t, Fragment> SpilledPayload::read_slices(Range range) const {

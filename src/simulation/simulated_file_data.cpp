@@ -85,7 +85,7 @@ void SparseBytes::patch_page(std::uint64_t offset, ByteView bytes) {
   std::shared_ptr<const Page>& page = pages_[offset / kPageBytes];
   std::shared_ptr<Page> new_page = std::make_shared_for_overwrite<Page>();
   if (bytes.size() < kPageBytes) *new_page = page ? *page : Page{};
-  std::ranges::copy(bytes, new_page->begin() + offset % kPageBytes);
+  std::copy_n(bytes.data(), bytes.size(), new_page->begin() + offset % kPageBytes);
   page = std::move(new_page);
   ++modification_count_;
 }

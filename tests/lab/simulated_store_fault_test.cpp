@@ -20,6 +20,24 @@ TEST_P(SimulatedStoreFaultTest, RunningGatewayDetectsARestoreJustAfterAPublicati
   }
 }
 
+TEST_P(SimulatedStoreFaultTest, NodeShowsThatItsCheckpointDoesNotFitIntoTheStore) {
+  add_pass(kStation, 1s, 40s);
+  add_push(400'000, 5s);
+  scenario.transfers.back().content = ContentKind::kCheckpoint;
+  std::string reason;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    SimulatedFileSystem& disk = nodes.at(kArchive).get_store_disk();
+    if (context.get_time() == 4s) disk.set_capacity(disk.get_used_bytes() + 200'000);
+    if (context.get_time() != 12s) return;
+    nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+      reason = status.reason.text;
+    });
+  };
+  simulation_case.store_faults = {{.type = StoreFaultType::kFull, .time = 3900ms, .duration = 9s}};
+  expect_all_visible();
+  EXPECT_THAT(reason, testing::HasSubstr("No space left on device for size_bytes="));
+}
+
 TEST_P(SimulatedStoreFaultTest, NodeLearnsThatARestoredArchiveAbandonedItsPublishedPush) {
   add_pass(kStation, 1s, 10s);
   add_pass(kStation, 30s, 60s);

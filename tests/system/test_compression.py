@@ -206,6 +206,45 @@ def test_archived_base_does_not_block_its_stream(fleet, tmp_path, archived_prefi
     assert any(stream.startswith(".obt-base-") for stream in streams) == ("objects" in archived_prefixes)
 
 
+class CopyCountingHandler(FaultyHandler):
+    """Counts the bytes of uploaded parts and of reads of the second base. May refuse UploadPartCopy."""
+
+    def do_PUT(self):
+        if "x-amz-copy-source" in self.headers and self.server.refuses_copies:
+            return self.send_error_document(501, "NotImplemented")
+        if "partNumber" in self.path:
+            self.server.uploaded_sizes.append(int(self.headers["content-length"]))
+        return self.relay_request()
+
+    def do_GET(self):
+        if "/bases/sat-01/checkpoints/00000002" in self.path and "range" in self.headers:
+            first, last = self.headers["range"].removeprefix("bytes=").split("-")
+            self.server.downloaded_sizes.append(int(last) + 1 - int(first))
+        self.relay_request()
+
+
+@pytest.mark.parametrize("archive_cluster", ["s3"], indirect=True)
+@pytest.mark.parametrize("refuses_copies", [False, True])
+def test_checkpoint_is_uploaded_once_and_its_base_is_cached(fleet, tmp_path, refuses_copies):
+    fleet.kill_nodes("archive-1")
+    with FaultyProxy(fleet.minio.port, [None]) as proxy:
+        proxy.RequestHandlerClass = CopyCountingHandler
+        proxy.refuses_copies = refuses_copies
+        proxy.uploaded_sizes = []
+        text = fleet.cluster_file.read_text()
+        fleet.cluster_file.write_text(text.replace(f':{fleet.minio.port}"', f':{proxy.server_port}"'))
+        fleet.start_nodes("archive-1")
+        for step in (1, 2, 3):
+            proxy.uploaded_sizes, proxy.downloaded_sizes = [], []
+            path = write_checkpoint(tmp_path, step)
+            transfer = push_path(fleet, path, "--wait")
+            wait_until((fleet.get_data_directory("sat-01") / f"bases/pushes/{transfer['id']}.index").exists)
+        assert transfer["base_sequence"] == 2
+        assert sum(proxy.uploaded_sizes) == path.stat().st_size * (2 if refuses_copies else 1)
+        assert sum(proxy.downloaded_sizes) < 100
+        assert_archive_has(fleet, transfer, path)
+
+
 def test_delta_on_a_decommissioned_station_is_recovered_after_its_base_was_removed(fleet, tmp_path):
     fleet.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
     plan = (tmp_path / "plan.csv").read_text()

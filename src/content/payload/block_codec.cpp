@@ -113,7 +113,7 @@ void copy_whole_block(ByteView source, MutableByteView output) {
   if (source.size() != output.size())
     throw Error(ErrorCode::kMalformedData, "a block of {} bytes cannot copy {}", output.size(),
                 source.size());
-  std::ranges::copy(source, output.begin());
+  std::copy_n(source.data(), source.size(), output.begin());
 }
 
 void decode_body(BlockMethod method, ByteView body, ByteView base, ByteView twin, MutableByteView output) {

@@ -137,7 +137,7 @@ PartialBundle SymbolAssembler::assemble_partial_bundle(std::uint64_t first_index
   }
   PartialBundle bundle{Buffer::allocate(pieces.back().first + pieces.back().second.size())};
   for (const auto& [begin, piece] : pieces) {
-    std::ranges::copy(piece, bundle.bytes.data() + begin);
+    std::copy_n(piece.data(), piece.size(), bundle.bytes.data() + begin);
     bundle.received_ranges.add_range({begin, begin + piece.size()});
   }
   return bundle;

@@ -53,7 +53,7 @@ bool BlockReceiver::store_data(Session& session, const Segment& segment) {
     const std::size_t estimate = std::max(recent_block_bytes_ + kKibibyte, 2 * end);
     resize_buffer(session, std::min(estimate, kMaximumBundleBytes));
   }
-  std::ranges::copy(segment.data, session.buffer.data() + segment.range.begin);
+  std::copy_n(segment.data.data(), segment.data.size(), session.buffer.data() + segment.range.begin);
   session.received.add_range(segment.range);
   return session.received.size() <= 2 + session.buffer.size() / kMinimumBytesPerRange;
 }

@@ -62,7 +62,7 @@ void RecordStream::append_record(RecordHeader header,
 
 void RecordStream::append_record(RecordType type, ByteView content) {
   append_record({type, content.size()},
-                [&](MutableByteView output) { std::ranges::copy(content, output.begin()); });
+                [&](MutableByteView output) { std::copy_n(content.data(), content.size(), output.begin()); });
 }
 
 bool RecordStream::flush_output() {

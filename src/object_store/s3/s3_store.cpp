@@ -276,7 +276,7 @@ class S3Store final : public ObjectStore {
       throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
                   offset + bytes.size());
     }
-    std::ranges::copy(as_bytes(chunk), bytes.begin());
+    std::copy_n(as_bytes(chunk).data(), bytes.size(), bytes.data());
   }
 
   void remove_object(const std::string& key) override { remove_record(key); }

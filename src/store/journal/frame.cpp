@@ -120,7 +120,7 @@ Buffer encode_frame(LogPosition position, std::uint64_t sequence, ByteView entri
   const MutableByteView frame = buffer.get_view();
   std::memset(&frame[header.get_blob_range().end], 0, frame.size() - header.get_blob_range().end);
   write_header(header, FramePart::kPrimary, position, frame);
-  std::ranges::copy(blobs, &frame[header.get_blob_range().begin]);
+  std::copy_n(blobs.data(), blobs.size(), &frame[header.get_blob_range().begin]);
   position.offset += header.get_primary_bytes();
   write_header(header, FramePart::kBackup, position, frame.subspan(header.get_primary_bytes()));
   for (const Range range : header.get_entry_ranges()) std::ranges::copy(entries, frame.data() + range.begin);

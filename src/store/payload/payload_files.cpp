@@ -73,7 +73,8 @@ void PayloadFiles::write_data(std::uint64_t offset, std::vector<ByteView> parts)
   for (ByteView& part : parts) {
     size_bytes += part.size();
     if (reinterpret_cast<std::uintptr_t>(part.data()) % kDirectIoAlignment == 0) continue;
-    std::ranges::copy(part, aligned_copies.emplace_back(Buffer::allocate_aligned(part.size())).data());
+    std::copy_n(part.data(), part.size(),
+                aligned_copies.emplace_back(Buffer::allocate_aligned(part.size())).data());
     part = aligned_copies.back().get_view();
   }
   require_space(size_bytes);
