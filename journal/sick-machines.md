@@ -57,6 +57,9 @@ the station's signal now also states the delay that its `backhaul_mbps` explains
 | The same, but the resend counts as behind all unsent data (chosen) | 5% | 21% |
 | The same, but behind at most twice its size | 5% | 25% |
 
+A station without `backhaul_mbps` now also declares the backlog of an outage as nominal, which removes the last column in
+`ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul`. The 15 fleets were not run again.
+
 ## Gateways
 
 A station cannot route around a gateway alone, because every other gateway forwards to the owner. So the owner must give up

@@ -195,6 +195,10 @@ class ArchiveCopier {
     visit_in_parallel(
         {changed_keys.begin(), changed_keys.end()}, kRecordThreadCount,
         [&](const std::string& key) { destination_.replace_record(key, changed_records.at(key)); });
+    if (source_.list_children(kShardNamesKey).empty() && !location_keys.empty() &&
+        !destination_.list_children(kShardNamesKey).empty())
+      return result_.errors.push_back(source_.format_location(kShardNamesKey) +
+                                      " is empty, although shard data remains");
     remove_unused_records(subtract_keys(list_mutable_records(destination_), record_keys));
     remove_unused_data(subtract_keys(list_sorted_children(destination_, kShardDataKey),
                                      list_sorted_children(source_, kShardDataKey)));

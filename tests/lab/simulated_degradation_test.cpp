@@ -166,6 +166,17 @@ TEST_P(SimulatedDegradationTest, ThinBackhaulsAtTheirConfiguredRatesCauseNoResen
   EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
 }
 
+TEST_P(SimulatedDegradationTest, ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul) {
+  for (int index = 0; index < 8; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
+  for (Duration time = 0s; time < 20s; time += 2s) add_push(5 * kBytesPerSecond / 4, time);
+  options.inspect_nodes = [](const SimulationContext&, SimulatedNodes& nodes) {
+    nodes.at(kStation).set_tcp_backhaul(BitRate::from_mbps(2));
+  };
+  scenario.duration = kRunDuration;
+  scenario.events = {{3s, EventAction::kKill, kArchive, 20s}};
+  EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
+}
+
 TEST_P(SimulatedDegradationTest, BusyLinkResendsNothingAroundAThinBackhaul) {
   for (int index = 0; index < 4; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
   for (int index = 0; index < 20; ++index) add_push(2 * kBytesPerSecond);

@@ -93,7 +93,8 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
 
 std::optional<Duration> PushForwarder::compute_nominal_delay() const {
   const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
-  if (!backhaul) return std::nullopt;
+  if (!backhaul)
+    return has_outage_backlog_ && has_gateway() ? std::optional(kMaximumForwardingDelay) : std::nullopt;
   return compute_transmission_time(get_backlog_bytes() + context_.store.get_pending_bytes(), *backhaul);
 }
 
@@ -101,8 +102,11 @@ void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
     pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
-    if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0)
+    if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0) {
       meter_.record_backlog_start(context_.get_time());
+      has_outage_backlog_ = false;
+    }
+    has_outage_backlog_ |= !has_gateway();
     unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
     update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
     replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());

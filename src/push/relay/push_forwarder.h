@@ -31,7 +31,8 @@ class PushForwarder {
   void record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges);
   // The expected time to pass the backlog on, or nullopt if there is none.
   std::optional<Duration> estimate_forwarding_delay() const;
-  // The time to forward the backlog at this station's backhaul_mbps, or nullopt if that is not set.
+  // The time to forward the backlog at this station's backhaul_mbps. Without that, the maximum if an outage
+  // explains the backlog, and otherwise nullopt.
   std::optional<Duration> compute_nominal_delay() const;
 
   std::uint64_t get_pinnable_bytes() const;
@@ -75,6 +76,7 @@ class PushForwarder {
   const GroundTopology& topology_;
   Replicator& replicator_;
   StoredEntryTable<Pins> pins_{ledger_, RecordSection::kPins};
+  bool has_outage_backlog_ = false;  // No gateway was reachable at some time since the backlog began.
   bool is_draining_;
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;

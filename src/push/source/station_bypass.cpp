@@ -48,6 +48,7 @@ StationBypass::StationBypass(NodeContext& context, const LinkLayer& link, PeerTa
     if (state == ContactState::kOpen) end_bypass(custodians_[station]);
   });
   peers.status_observers.add_observer([this](NodeId station, const PeerStatus& status) {
+    custodians_[station].had_gateway = status.gateway != kNoNode;
     if (status.gateway == kNoNode) return;
     if (status.backlog_units == 0 && is_bypassed(station)) end_bypass(custodians_[station]);
     if (!audit_timer_.is_armed()) audit_timer_.arm_after(0s);
@@ -163,6 +164,8 @@ std::optional<Duration> StationBypass::compute_grace_time(NodeId station, const 
     if (!is_degraded(station, state)) return std::nullopt;
     const Duration nominal_delay = (state.nominal_deadline - context_.get_time()) / kMaximumNominalSlowdown;
     // A station needs time to reconnect and to measure its rate again, as after an outage of the archive.
+    // Its replies then queue behind its backlog.
+    if (!state.had_gateway) return kTransientPartitionTime;
     return std::clamp(nominal_delay, kReplyTimeout, kReconnectionTime);
   }
   // A station that nobody hears may be restarting, which ClaimRevoker waits for.

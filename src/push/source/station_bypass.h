@@ -36,6 +36,7 @@ class StationBypass {
     MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
     MonotonicTime nominal_deadline;          // Until then, its backhaul_mbps explains that backlog.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
+    bool had_gateway = true;                 // In its last status.
     bool is_bypassed = false;
   };
 
