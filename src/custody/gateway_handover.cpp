@@ -9,6 +9,7 @@ constexpr ProblemKind kGatewaySlow{"gateway_slow", Severity::kWarning};
 constexpr Duration kFlowCheckInterval = 100ms;
 constexpr Duration kTrafficSampleTime = 250ms;
 constexpr Duration kMinimumCongestionTime = 700ms;
+constexpr int kRequiredSendingCheckCount = 3;
 constexpr int kCongestionRoundTrips = 4;
 constexpr Duration kProbeLinkTime = 500ms;  // At the congested rate.
 constexpr std::uint64_t kMinimumProbeBytes = 64 * kKibibyte;
@@ -87,15 +88,18 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
   if (!state.busy_start_time || now < state.next_probe_time || alternative == kNoNode) {
     state.busy_start_time = now;
     state.delivered_bytes = flow.get_delivered_bytes();
+    state.sending_check_count = 0;
     return;
   }
+  // One check can coincide with the arrival of a fragment, also on a link that has spare capacity.
+  state.sending_check_count = flow.is_sending() ? state.sending_check_count + 1 : 0;
   const Duration busy_time = now - *state.busy_start_time;
   if (busy_time <
       kMinimumCongestionTime + kCongestionRoundTrips * link_.get_status(alternative).round_trip_time)
     return;
   state.busy_start_time.reset();
   const std::uint64_t delivered_bytes = flow.get_delivered_bytes() - state.delivered_bytes;
-  if (!flow.is_sending() && flow.get_outstanding_bytes() <= delivered_bytes) return;
+  if (state.sending_check_count < kRequiredSendingCheckCount && flow.get_outstanding_bytes() <= delivered_bytes) return;
   // The link reports only whole fragments.
   comparison.rate = compute_rate(std::max<std::uint64_t>(delivered_bytes, kMinimumSegmentBytes), busy_time);
   const std::optional<BitRate> backhaul = context_.cluster.get_node(comparison.station).backhaul;

@@ -186,10 +186,12 @@ class NodeEngine final : public Engine {
       archive_monitor_ =
           std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
-      archive_monitor_->obstacle_observers.add_observer([this] {
+      const auto restore_spill = [this] {
         if (archive_monitor_->is_store_identified())
           restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_scrub_result, this));
-      });
+      };
+      archive_monitor_->obstacle_observers.add_observer(restore_spill);
+      restore_spill();
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
         agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&

@@ -146,7 +146,7 @@ StagedObject GuardedStore::stage_copy(const std::string& staging_name, const Obj
 
 RangeReader GuardedStore::open_range_reader(const ObjectDescriptor& descriptor) {
   return [this, reader = store_->open_range_reader(descriptor)](std::uint64_t offset, MutableByteView bytes) {
-    run_operation([&] { reader(offset, bytes); });
+    run_read([&] { reader(offset, bytes); });
   };
 }
 

@@ -49,16 +49,6 @@ void SpillArea::add_payload(const PayloadDescriptor& descriptor) {
   payloads_[descriptor.id].storage = std::make_shared<SpilledPayload>(object_store_, key_, descriptor);
 }
 
-// Requires that the payload's record is durable, because a restart finds the chunks by it.
-void SpillArea::adopt_orphaned_chunks(Payload& payload) {
-  const PayloadDescriptor& descriptor = payload.storage->get_descriptor();
-  const auto orphans = orphaned_chunks_.extract(descriptor.id);
-  if (!orphans) return;
-  for (const SpillChunk& chunk : orphans.mapped()) {
-    if (chunk.descriptor == descriptor) payload.add_chunk(chunk);
-  }
-}
-
 std::vector<std::string> SpillArea::list_chunk_names() {
   std::vector<std::string> names = object_store_.list_children(key_);
   if (!names.empty()) object_store_.sync_records(key_);
@@ -76,8 +66,8 @@ std::set<TransferId> SpillArea::add_listed_chunks(const std::vector<std::string>
     next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
     const auto entry = payloads_.find(chunk->descriptor.id);
     if (entry == payloads_.end()) {
-      orphaned_chunks_[chunk->descriptor.id].push_back(*chunk);
-    } else if (entry->second.storage->get_descriptor() == chunk->descriptor) {
+      orphaned_ids_.insert(chunk->descriptor.id);
+    } else if (entry->second.storage->get_descriptor() == chunk->descriptor && !entry->second.durable_ranges.contains_range(chunk->get_range())) {
       entry->second.add_chunk(*chunk);
       ids.insert(entry->first);
     }
@@ -91,13 +81,12 @@ void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& ob
 }
 
 JobAttempt SpillArea::prepare_listing() {
-  if (!may_have_unlisted_chunks_) return {};
+  if (!std::exchange(may_have_unlisted_chunks_, false)) return {};
   const auto names = std::make_shared<std::vector<std::string>>();
   return {[this, names] { *names = list_chunk_names(); },
           [this, names] {
-            may_have_unlisted_chunks_ = false;
             for (const TransferId& id : add_listed_chunks(*names)) listing_observer_(id, {});
-          }};
+}, [this](const Error&) { may_have_unlisted_chunks_ = true; }};
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {
@@ -166,7 +155,11 @@ void SpillArea::finish_write(ChunkWrite& write) {
   if (write.outcome == WriteOutcome::kDurable) {
     if (Payload* payload = find_payload(*write.storage)) {
       payload->add_chunk(write.chunk);
-      adopt_orphaned_chunks(*payload);
+      // The payload's record is durable now, so a restart would find these chunks too.
+      if (orphaned_ids_.erase(write.chunk.descriptor.id) > 0) {
+        may_have_unlisted_chunks_ = true;
+        listing_job_.schedule_attempt();
+      }
     } else {
       remove_chunks({write.chunk});
       write.outcome = WriteOutcome::kFailed;

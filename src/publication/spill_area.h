@@ -66,7 +66,6 @@ class SpillArea {
   };
 
   void add_payload(const PayloadDescriptor& descriptor);
-  void adopt_orphaned_chunks(Payload& payload);
   std::vector<std::string> list_chunk_names();  // Blocks.
   std::set<TransferId> add_listed_chunks(
       const std::vector<std::string>& names);            // Returns the payloads that grew.
@@ -84,8 +83,8 @@ class SpillArea {
   ObjectStore& object_store_;
   const std::string key_;
   std::map<TransferId, Payload> payloads_;
-  // Chunks that this disk does not know. They count again as soon as their payload is received again.
-  std::map<TransferId, std::vector<SpillChunk>> orphaned_chunks_;
+  // Of chunks that this disk does not know. They count again once their payload is received again.
+  std::set<TransferId> orphaned_ids_;
   bool may_have_unlisted_chunks_ = false;  // The store may have been unmounted at the start.
   std::uint64_t first_serial_number_ = 0;  // Of this process.
   DiskIntegrity::ScrubObserver listing_observer_;

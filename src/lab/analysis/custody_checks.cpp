@@ -166,9 +166,10 @@ const ObservedFault* find_base_loss(const RunIndex& run, const TransferStatus& s
   const std::size_t base_index =
       std::ranges::find(transfers, status.content->base->sha256, &ObservedTransfer::source_sha256) -
       transfers.begin();
-  return run.faults.find_file_loss(kObjectStore, base_index, time)
-             ? run.faults.find_file_loss(status.orbital_node, base_index, time)
-             : nullptr;
+  if (!run.faults.find_file_loss(kObjectStore, base_index, time)) return nullptr;
+  // A node that has forgotten the delta does not keep its base.
+  const ObservedFault* loss = run.faults.find_file_loss(status.orbital_node, base_index, time);
+  return loss ? loss : run.find_submission_loss(run.find_row_index(status.id).value(), time);
 }
 
 const ObservedFault* find_failure_cause(const RunIndex& run, const TransferStatus& status,

@@ -74,22 +74,23 @@ void DrainMonitor::abandon_failed_transfers() {
     if ((status.state != TransferState::kFailed && !awaits_unknown_pushes(status)) ||
         node.role == Role::kStation)
       return;
+    if (client_.is_acknowledged({status.id, awaits_unknown_pushes(status)})) return;
+    context_.record_progress();  // The fleet waits for the operator.
     const auto previous = previous_times.find({node.id, status.id});
     const Duration failure_time = previous == previous_times.end() ? context_.get_time() : previous->second;
     // Such gaps show one at a time, and the operator knows their cause after the first.
     const bool is_known_gap = awaits_unknown_pushes(status) && nodes_with_gaps_.contains(status.orbital_node);
-    if (context_.get_time() < failure_time + (is_known_gap ? kKnownGapDelay : kOperatorDelay)) {
+    if (context_.get_time() < failure_time + (is_known_gap ? kKnownGapDelay : kOperatorDelay) || !context_.index_faults().has_converged({{}, context_.get_time()}, status.orbital_node)) {
       failure_times_[{node.id, status.id}] = failure_time;
     } else {
       overdue.emplace_back(node.id, status);
       if (awaits_unknown_pushes(status)) nodes_with_gaps_.insert(status.orbital_node);
     }
   });
+  std::set<SimulatedClient::AbandonmentKey> sent_commands;
   for (const auto& [node, status] : overdue) {
     const bool has_gap = awaits_unknown_pushes(status);
-    if (!context_.index_faults().has_converged({{}, context_.get_time()}, status.orbital_node)) continue;
-    if (!sent_commands_.emplace(status.id, has_gap).second) continue;
-    context_.record_progress();
+    if (!sent_commands.emplace(status.id, has_gap).second) continue;
     has_gap ? audit_gap(status) : audit_failure(status);
     has_gap ? client_.abandon_predecessors(node, status) : client_.abandon_transfer(node, status);
   }

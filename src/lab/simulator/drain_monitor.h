@@ -28,7 +28,6 @@ class DrainMonitor {
   SimulatedClient& client_;
   PublicationMonitor& publications_;
   std::map<std::pair<NodeId, TransferId>, Duration> failure_times_;
-  std::set<std::pair<TransferId, bool>> sent_commands_;  // The flag: it abandons the predecessors.
   std::set<NodeId> nodes_with_gaps_;
   std::set<NodeId> decommissioned_nodes_;
 };

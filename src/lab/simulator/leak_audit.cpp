@@ -1,5 +1,8 @@
 #include "lab/simulator/leak_audit.h"
 
+#include <fmt/format.h>
+
+#include "publication/spilled_payload.h"
 #include "store/payload/stored_extents.h"
 
 namespace obt {
@@ -63,12 +66,20 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
       continue;
     const Path directory = root / "bases" / context.cluster.get_node(node).name;
     for (const std::string& stream : list_names(store_disk, directory)) {
-      const std::size_t count = list_names(store_disk, directory / stream).size();
-      if (count > kMaximumBasesPerStream)
-        return fmt::format("the store keeps {} bases in {}", count, (directory / stream).string());
+      const std::vector<std::string> names = list_names(store_disk, directory / stream);
+      if (names.size() > kMaximumBasesPerStream)
+        return fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(), fmt::join(names, " "));
     }
   }
-  return find_remaining_file(store_disk, root / "spill");
+  std::optional<std::string> description;
+  store_disk.visit_files(root / kSpillKey, [&](const Path& path, const SparseBytes&) {
+    // Nothing deletes the ranges of a push that both its node and its gateway have forgotten.
+    const NodeId gateway = context.cluster.get_node(path.parent_path().filename().native()).id;
+    const NodeId source = parse_chunk_name(path.filename()).value().descriptor.orbital_node;
+    if (!faults.find_fault(gateway, {FaultType::kDiskLoss}) || !faults.find_fault(source, {FaultType::kDiskLoss}))
+      description = fmt::format("the spilled chunk {} was never deleted", path.string());
+  });
+  return description;
 }
 
 }  // namespace obt

@@ -111,7 +111,7 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
   send_command(node, "abandons the predecessors of " + status.name,
                [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
                  engine.abandon_predecessors(
-                     status.id, [completion](const TransferStatus&) { completion(); }, retry);
+                     status.id, [=, this](const TransferStatus&) { record_acknowledgment({status.id, true}); completion(); }, retry);
                  const std::size_t row_index = parse_transfer_name(status.name).value();
                  const Duration reply_time = context_.observation.transfers[row_index].reply_time;
                  for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
@@ -128,6 +128,19 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
                });
 }
 
+void SimulatedClient::record_acknowledgment(const AbandonmentKey& key) {
+  acknowledgment_times_[key] = context_.get_time();
+}
+
+bool SimulatedClient::is_acknowledged(const AbandonmentKey& key) const {
+  const auto time = acknowledgment_times_.find(key);
+  const auto may_lose_command = [&](const ObservedFault& fault) {
+    const bool is_recorder = fault.node == kObjectStore || context_.scenario.get_node(fault.node).role == Role::kOrbital;
+    return is_recorder && fault.start >= time->second && (fault.type == FaultType::kDiskLoss || fault.type == FaultType::kRecordLoss);
+  };
+  return time != acknowledgment_times_.end() && std::ranges::none_of(context_.observation.faults, may_lose_command);
+}
+
 void SimulatedClient::record_abandon_request(std::size_t row_index) {
   std::optional<Duration>& request_time = context_.observation.transfers.at(row_index).abandon_request_time;
   request_time = request_time.value_or(context_.get_time());
@@ -138,6 +151,7 @@ Engine::StatusCallback SimulatedClient::create_acknowledgment_recorder(NodeId no
                                                                        const Completion& completion) {
   return [=, this, request_time = context_.get_time()](const TransferStatus& reply) {
     spdlog::info("the command for {} is acknowledged: state={}", reply.name, to_string(reply.state));
+    if (!priority) record_acknowledgment({reply.id, false});
     context_.observation.commands.push_back({request_time, context_.get_time(), node, priority, reply});
     completion();
   };

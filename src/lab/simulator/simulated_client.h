@@ -17,6 +17,8 @@ class SimulatedClient {
   void abandon_predecessors(NodeId node, const TransferStatus& status);
   void decommission_node(NodeId gateway, NodeId node);
   void load_plan(NodeId node, const std::vector<ScenarioContact>& plan);
+  using AbandonmentKey = std::pair<TransferId, bool>;  // The flag: it abandons the predecessors.
+  bool is_acknowledged(const AbandonmentKey& key) const;  // And no fault can have undone it since.
   bool has_all_replies() const { return reply_count_ == context_.scenario.transfers.size(); }
 
   using Completion = std::function<void()>;
@@ -32,6 +34,7 @@ class SimulatedClient {
 
   void change_priority(const PriorityChange& change);
   void schedule_submission(std::size_t row_index);
+  void record_acknowledgment(const AbandonmentKey& key);
   void record_abandon_request(std::size_t row_index);
   Engine::StatusCallback create_acknowledgment_recorder(NodeId node, std::optional<std::int32_t> priority,
                                                         const Completion& completion);
@@ -46,6 +49,7 @@ class SimulatedClient {
   SimulationContext& context_;
   SimulatedNodes& nodes_;
   std::map<std::size_t, std::size_t> successor_indexes_;  // The next row of the same stream.
+  std::map<AbandonmentKey, Duration> acknowledgment_times_;
   std::size_t reply_count_ = 0;
 };
 
