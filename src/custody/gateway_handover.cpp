@@ -99,7 +99,9 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
     return;
   state.busy_start_time.reset();
   const std::uint64_t delivered_bytes = flow.get_delivered_bytes() - state.delivered_bytes;
-  if (state.sending_check_count < kRequiredSendingCheckCount && flow.get_outstanding_bytes() <= delivered_bytes) return;
+  if (state.sending_check_count < kRequiredSendingCheckCount &&
+      flow.get_outstanding_bytes() <= delivered_bytes)
+    return;
   // The link reports only whole fragments.
   comparison.rate = compute_rate(std::max<std::uint64_t>(delivered_bytes, kMinimumSegmentBytes), busy_time);
   const std::optional<BitRate> backhaul = context_.cluster.get_node(comparison.station).backhaul;

@@ -38,7 +38,7 @@ class GatewayHandover {
  private:
   struct FlowState {
     std::optional<MonotonicTime> busy_start_time;
-    int sending_check_count = 0;  // Consecutive checks at which the flow had more to send.
+    int sending_check_count = 0;        // Consecutive checks at which the flow had more to send.
     std::uint64_t delivered_bytes = 0;  // At busy_start_time.
     MonotonicTime next_probe_time;
     Duration probe_interval{};

@@ -67,7 +67,8 @@ std::set<TransferId> SpillArea::add_listed_chunks(const std::vector<std::string>
     const auto entry = payloads_.find(chunk->descriptor.id);
     if (entry == payloads_.end()) {
       orphaned_ids_.insert(chunk->descriptor.id);
-    } else if (entry->second.storage->get_descriptor() == chunk->descriptor && !entry->second.durable_ranges.contains_range(chunk->get_range())) {
+    } else if (entry->second.storage->get_descriptor() == chunk->descriptor &&
+               !entry->second.durable_ranges.contains_range(chunk->get_range())) {
       entry->second.add_chunk(*chunk);
       ids.insert(entry->first);
     }
@@ -86,7 +87,8 @@ JobAttempt SpillArea::prepare_listing() {
   return {[this, names] { *names = list_chunk_names(); },
           [this, names] {
             for (const TransferId& id : add_listed_chunks(*names)) listing_observer_(id, {});
-}, [this](const Error&) { may_have_unlisted_chunks_ = true; }};
+          },
+          [this](const Error&) { may_have_unlisted_chunks_ = true; }};
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {

@@ -80,7 +80,8 @@ void DrainMonitor::abandon_failed_transfers() {
     const Duration failure_time = previous == previous_times.end() ? context_.get_time() : previous->second;
     // Such gaps show one at a time, and the operator knows their cause after the first.
     const bool is_known_gap = awaits_unknown_pushes(status) && nodes_with_gaps_.contains(status.orbital_node);
-    if (context_.get_time() < failure_time + (is_known_gap ? kKnownGapDelay : kOperatorDelay) || !context_.index_faults().has_converged({{}, context_.get_time()}, status.orbital_node)) {
+    if (context_.get_time() < failure_time + (is_known_gap ? kKnownGapDelay : kOperatorDelay) ||
+        !context_.index_faults().has_converged({{}, context_.get_time()}, status.orbital_node)) {
       failure_times_[{node.id, status.id}] = failure_time;
     } else {
       overdue.emplace_back(node.id, status);

@@ -68,7 +68,8 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
     for (const std::string& stream : list_names(store_disk, directory)) {
       const std::vector<std::string> names = list_names(store_disk, directory / stream);
       if (names.size() > kMaximumBasesPerStream)
-        return fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(), fmt::join(names, " "));
+        return fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
+                           fmt::join(names, " "));
     }
   }
   std::optional<std::string> description;
@@ -76,7 +77,8 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
     // Nothing deletes the ranges of a push that both its node and its gateway have forgotten.
     const NodeId gateway = context.cluster.get_node(path.parent_path().filename().native()).id;
     const NodeId source = parse_chunk_name(path.filename()).value().descriptor.orbital_node;
-    if (!faults.find_fault(gateway, {FaultType::kDiskLoss}) || !faults.find_fault(source, {FaultType::kDiskLoss}))
+    if (!faults.find_fault(gateway, {FaultType::kDiskLoss}) ||
+        !faults.find_fault(source, {FaultType::kDiskLoss}))
       description = fmt::format("the spilled chunk {} was never deleted", path.string());
   });
   return description;

@@ -77,7 +77,9 @@ void PublicationMonitor::delete_files_if(const std::function<bool(const Observed
     verify_file(present);
     spdlog::info("user deletes {}", file.path);
     deleted_paths_.insert(file.path);
-    context_.record_fault(FaultType::kFileLoss, file.direction == Direction::kPull ? file.node : kObjectStore, 0s).row_index = parse_transfer_name(file.name).value();
+    context_
+        .record_fault(FaultType::kFileLoss, file.direction == Direction::kPull ? file.node : kObjectStore, 0s)
+        .row_index = parse_transfer_name(file.name).value();
     present.disk->restore_snapshot(nullptr, file.path);
     return true;
   });

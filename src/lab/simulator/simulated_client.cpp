@@ -111,7 +111,12 @@ void SimulatedClient::abandon_predecessors(NodeId node, const TransferStatus& st
   send_command(node, "abandons the predecessors of " + status.name,
                [=, this](Engine& engine, const Completion& completion, const ErrorCallback& retry) {
                  engine.abandon_predecessors(
-                     status.id, [=, this](const TransferStatus&) { record_acknowledgment({status.id, true}); completion(); }, retry);
+                     status.id,
+                     [=, this](const TransferStatus&) {
+                       record_acknowledgment({status.id, true});
+                       completion();
+                     },
+                     retry);
                  const std::size_t row_index = parse_transfer_name(status.name).value();
                  const Duration reply_time = context_.observation.transfers[row_index].reply_time;
                  for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
@@ -135,10 +140,13 @@ void SimulatedClient::record_acknowledgment(const AbandonmentKey& key) {
 bool SimulatedClient::is_acknowledged(const AbandonmentKey& key) const {
   const auto time = acknowledgment_times_.find(key);
   const auto may_lose_command = [&](const ObservedFault& fault) {
-    const bool is_recorder = fault.node == kObjectStore || context_.scenario.get_node(fault.node).role == Role::kOrbital;
-    return is_recorder && fault.start >= time->second && (fault.type == FaultType::kDiskLoss || fault.type == FaultType::kRecordLoss);
+    const bool is_recorder =
+        fault.node == kObjectStore || context_.scenario.get_node(fault.node).role == Role::kOrbital;
+    return is_recorder && fault.start >= time->second &&
+           (fault.type == FaultType::kDiskLoss || fault.type == FaultType::kRecordLoss);
   };
-  return time != acknowledgment_times_.end() && std::ranges::none_of(context_.observation.faults, may_lose_command);
+  return time != acknowledgment_times_.end() &&
+         std::ranges::none_of(context_.observation.faults, may_lose_command);
 }
 
 void SimulatedClient::record_abandon_request(std::size_t row_index) {

@@ -17,7 +17,7 @@ class SimulatedClient {
   void abandon_predecessors(NodeId node, const TransferStatus& status);
   void decommission_node(NodeId gateway, NodeId node);
   void load_plan(NodeId node, const std::vector<ScenarioContact>& plan);
-  using AbandonmentKey = std::pair<TransferId, bool>;  // The flag: it abandons the predecessors.
+  using AbandonmentKey = std::pair<TransferId, bool>;     // The flag: it abandons the predecessors.
   bool is_acknowledged(const AbandonmentKey& key) const;  // And no fault can have undone it since.
   bool has_all_replies() const { return reply_count_ == context_.scenario.transfers.size(); }
 
