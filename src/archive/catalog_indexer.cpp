@@ -48,7 +48,9 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
         const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
         if (!outcome) continue;
         const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
-        visitor(change.rows.emplace_back(CatalogRow{describe_outcome(*outcome), is_amendment}).status);
+        change.rows.push_back(
+            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = true});
+        visitor(change.rows.back().status);
       }
     }
     catalog.apply_change(change);

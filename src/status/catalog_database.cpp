@@ -243,6 +243,12 @@ class CatalogDatabase::Connection {
     }
   }
 
+  bool is_stored_as_missing(std::uint64_t cursor) {
+    return select_integer(
+               "SELECT 1 FROM transfers JOIN categories USING (category) WHERE cursor = ? AND state = ?",
+               cursor, TransferState::kFailed) != 0;
+  }
+
   void write_row(CatalogRow row) {
     TransferStatus& status = row.status;
     std::uint64_t cursor = select_integer("SELECT cursor FROM transfers WHERE id = ?", status.id);
@@ -250,7 +256,7 @@ class CatalogDatabase::Connection {
       last_cursor_ = cursor = row.version_1_cursor > last_cursor_
                                   ? row.version_1_cursor
                                   : compute_next_cursor(last_cursor_, status.id);
-    } else if (row.is_amendment) {
+    } else if (row.is_amendment || (row.ends_loss && is_stored_as_missing(cursor))) {
       --row_count_changes_[select_integer("SELECT category FROM transfers WHERE cursor = ?", cursor)];
     } else {
       return;

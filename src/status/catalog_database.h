@@ -12,6 +12,7 @@ struct CatalogRow {
   TransferStatus status;
   bool is_amendment = false;           // It replaces a stored status. Otherwise the stored one is kept.
   std::uint64_t version_1_cursor = 0;  // Clients may still hold it.
+  bool ends_loss = false;              // It replaces a stored status that has is_missing set.
 };
 
 // One atomic change.

@@ -23,7 +23,7 @@ std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row
   if (&file == files.front()) return std::nullopt;
   const ObservedFile& previous_file = **std::prev(std::ranges::find(files, &file));
   // A submission that is lost before its reply takes its idempotency key along, and the client repeats it.
-  if (is_exempt(Limit::kForgottenFact, row_index, run.find_file_loss(previous_file, file.time)) ||
+  if (is_exempt(Limit::kForgottenFact, row_index, run.find_commit_loss(previous_file, file.time)) ||
       is_exempt(Limit::kForgottenFact, row_index, run.find_submission_loss(row_index, observed.reply_time)))
     return std::nullopt;
   return fmt::format("is a second publication of {}", previous_file.path);

@@ -45,8 +45,9 @@ class OrderChecker {
       const ObservedFile& previous_file = *files[index - 1];
       const ObservedFile& file = *files[index];
       const Limit limit = direction_ == Direction::kPush ? Limit::kUnnoticedRestore : Limit::kForgottenFact;
-      if (file.sequence > previous_file.sequence || is_exempt(limit, parse_transfer_name(file.name).value(),
-                                                              run_.find_file_loss(previous_file, file.time)))
+      if (file.sequence > previous_file.sequence ||
+          is_exempt(limit, parse_transfer_name(file.name).value(),
+                    run_.find_commit_loss(previous_file, file.time)))
         continue;
       add_violation(file, fmt::format("has no higher sequence than the earlier {}", previous_file.path));
     }

@@ -86,6 +86,17 @@ const ObservedFault* RunIndex::find_file_loss(const ObservedFile& file, Duration
                                {file.time - observation.maximum_detection_delay, file.time}, time);
 }
 
+const ObservedFault* RunIndex::find_commit_loss(const ObservedFile& file, Duration time) const {
+  if (const ObservedFault* loss = find_file_loss(file, time); loss || file.direction == Direction::kPull)
+    return loss;
+  const auto has_lost_outcome = [&](NodeId gateway) {
+    return faults.find_disk_loss(gateway, {file.time, file.time}, time) ||
+           faults.find_fault(gateway, {FaultType::kCrash}, {time, time});
+  };
+  if (!std::ranges::all_of(list_nodes(scenario, Role::kArchive), has_lost_outcome)) return nullptr;
+  return faults.find_record_loss(kObjectStore, {file.time, file.time}, time);
+}
+
 const ObservedFault* RunIndex::find_ledger_loss(NodeId node, Duration write_time, Duration time) const {
   using enum FaultType;
   Period write_period{write_time,

@@ -60,6 +60,8 @@ class RunIndex {
   const ObservedFault* find_submission_loss(std::size_t row_index, Duration time = kUnlimitedDuration) const;
   // The fault by `time` that removed `file` from its inbox or from the store.
   const ObservedFault* find_file_loss(const ObservedFile& file, Duration time = kUnlimitedDuration) const;
+  // The fault that destroyed the file, or its commit record while no gateway could restate the outcome.
+  const ObservedFault* find_commit_loss(const ObservedFile& file, Duration time) const;
   // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine,
   // or a crash before the next checkpoint.
   const ObservedFault* find_ledger_loss(NodeId node, Duration write_time, Duration time) const;

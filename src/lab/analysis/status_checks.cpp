@@ -49,6 +49,10 @@ class StatusChecker {
     if (status.state == kRecovered && !observed_.abandon_request_time &&
         !is_exempt(Limit::kDestroyedCopies,
                    row_.files.empty() ? nullptr : run_.find_file_loss(*row_.files.front())) &&
+        !is_exempt(Limit::kForgottenFact,
+                   row_.files.empty()
+                       ? nullptr
+                       : run_.find_commit_loss(*row_.files.front(), run_.observation.end_time)) &&
         !is_exempt(Limit::kSilence, run_.find_submission_loss(row_index_)) &&
         !is_exempt(Limit::kSilence, run_.find_ambiguous_disk_loss(row_index_)))
       return "although its node has not lost it";

@@ -36,8 +36,8 @@ void ArchiveOperator::check_gateways() {
   }
   if (context_.get_time() < *report_time_ + kReactionTimes[context_.scenario.seed % kReactionTimes.size()])
     return;
+  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s).start = *report_time_;
   report_time_.reset();
-  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s);  // The outage lasts until now.
   gateway->get_loop().run_callback([gateway] {
     if (!gateway->get_engine().is_store_rolled_back()) return;
     spdlog::info("OPERATOR accepts the store");

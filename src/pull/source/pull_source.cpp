@@ -344,8 +344,9 @@ void PullSource::handle_stalled_pulls(const MessageOrigin& origin, const Stalled
   if (!answer.last_requests.empty()) router_.send_message(origin.node, answer);
 }
 
-// A node that lacks a ticket demands the reply from its station.
+// A node that has dropped a ticket of a restored store takes no reply with the same revision again.
 bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const {
+  if (pull.obstacle == PullObstacle::kTicket) return find_ticket(entry) && !shards_.is_provisional(entry.id);
   if (pull.obstacle == PullObstacle::kContent)
     return entry.find_content() != nullptr && !shards_.is_provisional(entry.id);
   return pull.obstacle == PullObstacle::kReadableShard && !shards_.find_read_failure(entry.id);

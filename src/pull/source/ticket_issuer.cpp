@@ -157,7 +157,12 @@ void TicketIssuer::propose_renumbering(PullRecord& record) {
     const std::optional<TransferId> first_id = book_.find_next_pull(stream, 0);
     if (!first_id || book_.find_ticket(*first_id)->number > passed_number) continue;
     last_number_ = std::max(last_number_, passed_number);
-    for (const TransferId& id : book_.list_tickets(stream)) record.tickets.push_back(describe_ticket(id));
+    // A gateway that had not read the lost records may have renumbered only the stream's first tickets.
+    std::vector<TransferId> ids = book_.list_tickets(stream);
+    std::ranges::stable_sort(ids, {}, [this](const TransferId& id) {
+      return original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
+    });
+    for (const TransferId& id : ids) record.tickets.push_back(describe_ticket(id));
     return;
   }
 }
@@ -260,6 +265,8 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (entry == nullptr) return;
   if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
   ledger_.merge_manifest(*entry, request);
+  if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
+    original_numbers_.try_emplace(request.id, original->number);
   restore_ticket(*entry, ticket.number);
 }
 
@@ -279,6 +286,7 @@ void TicketIssuer::apply_outcome(PullOutcome outcome) {
   outcome.request.orbital_node = orbital_node_;
   forget_proposals(outcome.request.id);
   outcomes_.erase(outcome.request.id);
+  original_numbers_.erase(outcome.request.id);
   book_.remove_pull(outcome.request.id);
   listener_.handle_outcome(outcome);
 }

@@ -88,6 +88,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::set<TransferId> preordered_ids_;  // Requests that the node has put in order without this log.
   std::set<TransferId> orphaned_ids_;    // Requests without a ticket that the node has lost.
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
+  std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
   std::map<TransferId, PullOutcome> outcomes_;
   std::set<TransferId> lost_ids_;
   std::set<TransferId> finalized_ids_;

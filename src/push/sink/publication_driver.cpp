@@ -33,6 +33,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   release_scan_.start();
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
   recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
+  // A missing file can return without a decision, while this gateway collects a copy.
+  monitor_.probe_observers.add_observer([this, missing_count = catalog_.get_missing_count()]() mutable {
+    if (std::exchange(missing_count, catalog_.get_missing_count()) > catalog_.get_missing_count())
+      release_scan_.start();
+  });
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
                     std::bind_front(&PublicationDriver::update_publisher, this));
@@ -233,6 +238,7 @@ void PublicationDriver::release_transfer(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr || (!may_release_pushes() && has_outcome(id))) return;
   OBT_CHECK(catalog_.has_final_status(id));
+  if (catalog_.find_status(id)->state == TransferState::kVisible) publisher_->remove_manifest(id);
   std::set<NodeId> recipients = peers_.get_open_gateways();
   for (const auto& [peer, progress] : entry->peers) {
     if (peers_.is_open(peer)) recipients.insert(peer);
