@@ -85,11 +85,15 @@ void NodePublisher::add_manifest(const Manifest& manifest) {
   add_manifest_lineage(manifest);
 }
 
-// A manifest has no lineage if its node had heard that the chain was linked.
+// A manifest has no lineage if its node had heard that the chain was linked. If the log has lost that link,
+// manifest.base still names an earlier chain.
 void NodePublisher::add_manifest_lineage(const Manifest& manifest) {
   if (node_.chains.is_decided(manifest.position.chain)) return;
-  add_lineage(manifest.lineage.empty() ? Lineage{{manifest.position.chain}} : manifest.lineage,
-              LineageSource::kManifest);
+  if (!manifest.lineage.empty()) return add_lineage(manifest.lineage, LineageSource::kManifest);
+  ChainHeader header{manifest.position.chain};
+  if (manifest.base.chain != kInitialChain && manifest.base.chain != header.chain)
+    header.after = {manifest.base.chain};
+  add_lineage({header}, LineageSource::kManifest);
 }
 
 // Another gateway may have decided a chain that is new here.

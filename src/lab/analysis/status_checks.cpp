@@ -57,7 +57,8 @@ class StatusChecker {
         !is_exempt(Limit::kSilence, run_.find_ambiguous_disk_loss(row_index_)))
       return "although its node has not lost it";
     if (status.state == kRefused && observed_.reply && observed_.reply->id == status.id &&
-        !row_.files.empty() && !is_exempt(Limit::kForgottenFact, find_outcome_loss()))
+        !row_.files.empty() && !is_exempt(Limit::kForgottenFact, find_outcome_loss()) &&
+        !is_exempt(Limit::kForgottenFact, run_.find_submission_loss(row_index_, observed_.reply_time)))
       return "although it became visible";
     if (run_.is_orbital(node) && is_silently_late(status)) return "and not late, after its deadline";
     return std::nullopt;

@@ -6,6 +6,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kCheckInterval = 500ms;
+constexpr Duration kDetectionDelay = 1s + kCheckInterval;  // A gateway probes its store every second.
 constexpr std::array<Duration, 4> kReactionTimes{0s, 1s, 4s, 10s};
 
 }  // namespace
@@ -36,7 +37,7 @@ void ArchiveOperator::check_gateways() {
   }
   if (context_.get_time() < *report_time_ + kReactionTimes[context_.scenario.seed % kReactionTimes.size()])
     return;
-  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s).start = *report_time_;
+  context_.record_fault(FaultType::kStoreError, kObjectStore, 0s).start = *report_time_ - kDetectionDelay;
   report_time_.reset();
   gateway->get_loop().run_callback([gateway] {
     if (!gateway->get_engine().is_store_rolled_back()) return;

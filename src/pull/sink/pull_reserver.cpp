@@ -109,8 +109,10 @@ bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
   for (const TransferId& id : space_.get_reservations() | std::views::keys) {
     const CustodyEntry* other = ledger_.find_entry(id);
     const bool has_begun = !other->receiving.empty() || !ledger_.get_held_ranges(*other).empty();
-    if (!has_begun && (schedule_.get_rank(*other) > schedule_.get_rank(entry) || inbox_.find_failure(*other)))
-      displaced_ids.insert(id);
+    // Within a stream the queue decides: a pull that awaits its ticket can outrank its predecessors.
+    const bool is_later = other->manifest->stream != entry.manifest->stream &&
+                          schedule_.get_rank(*other) > schedule_.get_rank(entry);
+    if (!has_begun && (is_later || inbox_.find_failure(*other))) displaced_ids.insert(id);
     const CustodyEntry* predecessor = queue.find_predecessor(*other);
     if ((predecessor == nullptr || is_other_reserved(predecessor)) && !is_supply_for(entry, *other)) continue;
     for (; is_other_reserved(other); other = queue.find_successor(*other)) displaced_ids.insert(other->id);
