@@ -65,6 +65,15 @@ class OrderChecker {
       }
     }
     if (!last_file || last_file->sequence <= decided_count) return;
+    // The sequence numbers up to a file with a forgotten outcome stay reserved, and its stream is decided
+    // again.
+    for (const std::size_t index : row_indexes_) {
+      for (const ObservedFile* file : run_.rows[index].files) {
+        if (file->is_intact_at_end &&
+            is_exempt(Limit::kForgottenFact, index, run_.find_commit_loss(*file, last_file->time)))
+          return;
+      }
+    }
     add_violation(*last_file,
                   fmt::format("has sequence={}, but only {} files of its stream are visible or abandoned",
                               last_file->sequence, decided_count));

@@ -87,8 +87,22 @@ const ObservedFault* RunIndex::find_file_loss(const ObservedFile& file, Duration
 }
 
 const ObservedFault* RunIndex::find_commit_loss(const ObservedFile& file, Duration time) const {
-  if (const ObservedFault* loss = find_file_loss(file, time); loss || file.direction == Direction::kPull)
-    return loss;
+  if (file.direction == Direction::kPull) return find_file_loss(file, time);
+  const auto reports_last_loss = [&](const ObservedProblem& problem) {
+    return problem.kind == "store_rolled_back" && file.time < problem.start && problem.start < time &&
+           !faults.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kRecordLoss},
+                              {problem.start, time});
+  };
+  const auto is_remembered_outcome = [&](const StatusPeriod& period) {
+    return period.node == file.node && period.status->state == TransferState::kVisible &&
+           period.status->name == file.name && period.status->sequence == file.sequence &&
+           period.start < time &&
+           !faults.find_fault(file.node, {FaultType::kDiskLoss, FaultType::kDecommission}, {file.time, time});
+  };
+  if (std::ranges::any_of(observation.problems, reports_last_loss) &&
+      std::ranges::any_of(statuses, is_remembered_outcome))
+    return nullptr;
+  if (const ObservedFault* loss = find_file_loss(file, time)) return loss;
   const auto has_lost_outcome = [&](NodeId gateway) {
     return faults.find_disk_loss(gateway, {file.time, file.time}, time) ||
            faults.find_fault(gateway, {FaultType::kCrash}, {time, time});

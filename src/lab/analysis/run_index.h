@@ -61,6 +61,7 @@ class RunIndex {
   // The fault by `time` that removed `file` from its inbox or from the store.
   const ObservedFault* find_file_loss(const ObservedFile& file, Duration time = kUnlimitedDuration) const;
   // The fault that destroyed the file, or its commit record while no gateway could restate the outcome.
+  // Null if the rollback was reported before `time`, and the orbital node remembers the outcome.
   const ObservedFault* find_commit_loss(const ObservedFile& file, Duration time) const;
   // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine,
   // or a crash before the next checkpoint.
