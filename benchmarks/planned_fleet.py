@@ -31,7 +31,8 @@ RUN_PERIOD_S = 17 * 3600
 DRIFT_PROBABILITY = 0.3
 DELAY_MS = 5
 GATEWAY_COUNT = 3
-SHARD_BYTES = 4_000_000
+SHARD_BYTES = 32 << 20
+PULL_LEAD_TIME_S = 6 * 3600  # Every shard is put and requested this long before the first pass.
 OFFERED_BYTES_PER_DAY = 260e9  # For each node. It exceeds what the uplink carries.
 
 
@@ -58,6 +59,17 @@ def format_actual_rows(contact: Contact, seed: int) -> list[str]:
     return [f"{row},{loss_percent:.1f},{DELAY_MS}" for row in format_rows(contact, start, end)]
 
 
+def delay_rows(rows: list[str], columns: list[int], delay_s: float) -> list[str]:
+    """Adds the true-scale delay_s to the times in `columns` of each CSV row."""
+    return [
+        ",".join(
+            f"{float(field) + delay_s / TIME_SCALE:.6f}" if column in columns else field
+            for column, field in enumerate(row.split(","))
+        )
+        for row in rows
+    ]
+
+
 def write_shards(directory: Path, corpus: bytes, nodes: list[str], seed: int) -> list[str]:
     """Writes a different excerpt of `corpus` for each pull, and returns the pulls' rows."""
     node_bytes = OFFERED_BYTES_PER_DAY * PUSH_PERIOD_S / DAY_S * BANDWIDTH_SCALE / TIME_SCALE
@@ -79,15 +91,16 @@ def write_scenario(
     nodes = [format_node(name, "orbital") for name in sorted({contact.node for contact in plan})]
     nodes += [format_node(name, "station") for name in sorted({contact.station for contact in plan})]
     nodes += [format_node(f"archive-{index + 1}", "archive") for index in range(GATEWAY_COUNT)]
-    period_s = PUSH_PERIOD_S if corpus else RUN_PERIOD_S
+    delay_s, period_s = (PULL_LEAD_TIME_S, PULL_LEAD_TIME_S + PUSH_PERIOD_S) if corpus else (0, RUN_PERIOD_S)
     settings = [f'name = "{directory.name}"', f"seed = {seed}", f"duration_s = {period_s / TIME_SCALE}"]
     write_lines(directory / "scenario.toml", [*settings, "drain_s = 2", *nodes])
     planned_rows = [row for contact in plan for row in format_rows(contact, contact.start, contact.end)]
-    write_lines(directory / "plan.csv", [PLAN_HEADER, *planned_rows])
+    write_lines(directory / "plan.csv", [PLAN_HEADER, *delay_rows(planned_rows, [2, 3], delay_s)])
     actual_rows = [row for contact in plan for row in format_actual_rows(contact, seed)]
-    write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *actual_rows])
+    write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *delay_rows(actual_rows, [2, 3], delay_s)])
     size_bytes = round(PUSH_BYTES * BANDWIDTH_SCALE / TIME_SCALE)
     transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes},," for time, node in pushes]
+    transfers = delay_rows(transfers, [0], delay_s)
     if corpus:
         transfers += write_shards(directory, corpus, sorted({contact.node for contact in plan}), seed)
     write_lines(directory / "transfers.csv", [f"{TRANSFER_HEADER},ordered_by,file", *transfers])
@@ -112,21 +125,18 @@ def summarize_run(output_directory: Path, pushes: list[tuple[float, str]]) -> fl
     return statistics.fmean(waits)
 
 
-def summarize_pulls(scenario_directory: Path, output_directory: Path, push_count: int) -> None:
-    """Prints the true-scale GB a day that became visible on each node within PUSH_PERIOD_S."""
+def summarize_pulls(output_directory: Path, push_count: int, node_count: int) -> None:
+    """Prints true-scale GB for each node and day. `received` includes the shards that are under way."""
     report = json.loads((output_directory / "report.json").read_text())
-    shard_gigabytes_per_day = SHARD_BYTES * TIME_SCALE / BANDWIDTH_SCALE * DAY_S / PUSH_PERIOD_S / 1e9
-    rates: dict[str, float] = {}
-    pulls = read_rows(scenario_directory / "transfers.csv")[push_count:]
-    for pull, row in zip(pulls, report["rows"][push_count:], strict=True):
-        is_delivered = row["state"] == "visible" and row["visible_s"] * TIME_SCALE <= PUSH_PERIOD_S
-        rates[pull["node"]] = rates.get(pull["node"], 0) + is_delivered * shard_gigabytes_per_day
-    visible_push_count = sum(row["state"] == "visible" for row in report["rows"][:push_count])
+    uplink = report["uplink"]
+    scale = TIME_SCALE / BANDWIDTH_SCALE * DAY_S / PUSH_PERIOD_S / node_count / 1e9
+    is_visible = [row["state"] == "visible" for row in report["rows"]]
     print(
-        f"gigabytes_per_node_day={statistics.fmean(rates.values()):.0f} "
-        f"minimum={min(rates.values()):.0f} maximum={max(rates.values()):.0f} "
-        f"uplink_efficiency={report['uplink_efficiency']:.3f} "
-        f"visible_pushes={visible_push_count}/{push_count} "
+        f"received={uplink['new_bytes'] * uplink['compression_ratio'] * scale:.0f} "
+        f"visible={sum(is_visible[push_count:]) * SHARD_BYTES * scale:.0f} "
+        f"capacity={uplink['capacity_bytes'] * scale:.1f} efficiency={uplink['efficiency']:.3f} "
+        f"ratio={uplink['compression_ratio']:.2f} "
+        f"visible_pushes={sum(is_visible[:push_count])}/{push_count} "
         f"overruns={report['emulator_overrun_count']} violations={len(report['violations'])}"
     )
 
@@ -165,7 +175,7 @@ def main() -> None:
         processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
     exit_statuses = [process.wait() for process in processes]
     if corpus:
-        summarize_pulls(root / "scheduled", root / "scheduled_run", len(pushes))
+        summarize_pulls(root / "scheduled_run", len(pushes), len({node for _, node in pushes}))
         raise SystemExit(any(exit_statuses))
     first_come_wait, scheduled_wait = (summarize_run(root / f"{name}_run", pushes) for name in plans)
     print(f"seed={seed} ratio={scheduled_wait / first_come_wait:.3f}")

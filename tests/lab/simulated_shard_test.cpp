@@ -57,6 +57,17 @@ TEST_P(SimulatedShardTest, PullsForALaterPassGetTheRecompressedPayloads) {
   }
 }
 
+TEST_P(SimulatedShardTest, RequestsFromOrbitGetTheRecompressedPayloadsInALaterPass) {
+  add_text_pulls(20, 40'000, kNoNode);
+  add_pass(kStation, 500ms, 900ms);
+  add_pass(kStation, 60s, 100s);
+  for (auto* contacts : {&scenario.plan, &scenario.contacts}) {
+    for (ScenarioContact& contact : *contacts) contact.uplink = BitRate::from_mbps(0.08);
+  }
+  // zstd's payloads are 13% larger, and the first pass may need a quarter of them.
+  EXPECT_LT(run_and_count_bytes(kSatellite, TraceEventType::kStored), 1.04 * count_bzip3_bytes());
+}
+
 TEST_P(SimulatedShardTest, PassDoesNotWaitForRecompression) {
   add_text_pulls(20, 40'000, kArchive);
   add_pass(kStation, 0s, 5s);

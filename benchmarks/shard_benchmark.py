@@ -1,0 +1,122 @@
+#!/usr/bin/env python3
+"""Measures puts, recompression, decoding in orbit and backhaul bytes of shards. See docs/benchmarks.md."""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from node_processes import OBT, ApiConnection, start_lab_cluster
+from scenario_files import TRANSFER_HEADER, format_node, write_contacts, write_lines
+
+BINARY = Path(os.environ.get("OBT_BINARY", OBT))
+GATEWAY = "archive-1"
+SHARD_BYTES = 32 << 20
+
+
+def run_json(node: str, *arguments: str) -> Any:
+    return json.loads(subprocess.check_output([BINARY, *arguments, "--node", node, "--json"]))
+
+
+def call_gateway(url: str, method: str, target: str, body: bytes = b"") -> Any:
+    return json.loads(ApiConnection(url).send_request(method, target, [body]))
+
+
+@contextmanager
+def start_cluster(satellites: list[str], uplink_mbps: int) -> Iterator[str]:
+    """Yields the gateway's dashboard URL."""
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        nodes = [format_node(satellite, "orbital") for satellite in satellites]
+        nodes += [format_node("gs-01", "station"), format_node(GATEWAY, "archive")]
+        write_lines(directory / "scenario.toml", ['name = "shards"', "seed = 1", "duration_s = 3600", *nodes])
+        write_lines(directory / "transfers.csv", [TRANSFER_HEADER])
+        write_contacts(directory, [f"{satellite},gs-01,0,3600,300,{uplink_mbps}" for satellite in satellites])
+        with start_lab_cluster(BINARY, directory, directory / "run") as cluster_path:
+            os.environ["OBT_CLUSTER"] = str(cluster_path)
+            time.sleep(3)
+            yield run_json(GATEWAY, "dashboard")["url"]
+
+
+def measure_puts(url: str, shards: list[bytes]) -> list[int]:
+    """Returns the payload sizes."""
+
+    def put_shard(index: int) -> int:
+        return int(call_gateway(url, "POST", f"/v1/shards?name=text/{index}", shards[index])["payload_bytes"])
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(shards)) as pool:
+        results = pool.map(put_shard, range(len(shards)))
+        time.sleep(0.5)
+        small_start_time = time.monotonic()
+        call_gateway(url, "POST", "/v1/shards?name=small", shards[0][:20_000])
+        small_put_s = time.monotonic() - small_start_time
+        payload_sizes = list(results)
+    rate = len(shards) * SHARD_BYTES / (time.monotonic() - start_time) / 1e6
+    print(f"put: {rate:.0f} MB/s, payload_bytes={sum(payload_sizes)}, 20 kB beside it: {small_put_s:.3f} s")
+    return payload_sizes
+
+
+def measure_recompression(payload_sizes: list[int]) -> None:
+    """The time includes up to 10 s until the gateway lists the jobs."""
+    start_time = time.monotonic()
+    sizes = payload_sizes
+    while any(size == put_size for size, put_size in zip(sizes, payload_sizes, strict=True)):
+        time.sleep(0.2)
+        sizes = [shard["payload_bytes"] for shard in run_json(GATEWAY, "shards", "text/")["shards"]]
+    size_bytes = len(sizes) * SHARD_BYTES
+    rate = size_bytes / (time.monotonic() - start_time) / 1e6
+    print(f"recompression: {rate:.1f} MB/s, ratio {size_bytes / sum(sizes):.2f}")
+
+
+def pull_shards(satellite: str, names: list[str]) -> None:
+    for transfer in [run_json(satellite, "pull", name, "--stream", "shards") for name in names]:
+        run_json(satellite, "wait", transfer["id"])
+
+
+def measure_text(corpus: bytes, is_put_only: bool) -> None:
+    shard_count = 2 * len(os.sched_getaffinity(0))
+    with start_cluster(["sat-01"], uplink_mbps=400) as url:
+        shards = [corpus[index << 16 :][:SHARD_BYTES] for index in range(shard_count)]
+        payload_sizes = measure_puts(url, shards)
+        if is_put_only:
+            return
+        measure_recompression(payload_sizes)
+        start_time = time.monotonic()
+        pull_shards("sat-01", [f"text/{index}" for index in range(shard_count)])
+        print(f"pull: {shard_count * SHARD_BYTES / (time.monotonic() - start_time) / 1e6:.1f} MB/s")
+
+
+def measure_backhaul() -> None:
+    satellites = [f"sat-{index + 1:02}" for index in range(24)]
+    names, size_bytes = [f"random/{index}" for index in range(4)], 4_000_000
+    with start_cluster(satellites, uplink_mbps=20) as url, ThreadPoolExecutor(len(satellites)) as pool:
+        for name in names:
+            call_gateway(url, "POST", f"/v1/shards?name={name}", os.urandom(size_bytes))
+        list(pool.map(lambda satellite: pull_shards(satellite, names), satellites))
+        sent_bytes = sum(link["sent_bytes"] for link in call_gateway(url, "GET", "/v1/links")["links"])
+    print(f"backhaul bytes for each distinct byte: {sent_bytes / len(names) / size_bytes:.2f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=["put", "pull", "backhaul"])
+    parser.add_argument("--prose", type=Path, help="At least 40 MB of text, for put and pull")
+    arguments = parser.parse_args()
+    if arguments.case == "backhaul":
+        measure_backhaul()
+    elif arguments.prose:
+        measure_text(arguments.prose.read_bytes(), is_put_only=arguments.case == "put")
+    else:
+        parser.error(f"{arguments.case} needs --prose")
+
+
+if __name__ == "__main__":
+    main()
