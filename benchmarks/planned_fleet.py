@@ -97,7 +97,10 @@ def write_scenario(
     planned_rows = [row for contact in plan for row in format_rows(contact, contact.start, contact.end)]
     write_lines(directory / "plan.csv", [PLAN_HEADER, *delay_rows(planned_rows, [2, 3], delay_s)])
     actual_rows = [row for contact in plan for row in format_actual_rows(contact, seed)]
-    write_lines(directory / "contacts.csv", [f"{PLAN_HEADER},loss_percent,delay_ms", *delay_rows(actual_rows, [2, 3], delay_s)])
+    write_lines(
+        directory / "contacts.csv",
+        [f"{PLAN_HEADER},loss_percent,delay_ms", *delay_rows(actual_rows, [2, 3], delay_s)],
+    )
     size_bytes = round(PUSH_BYTES * BANDWIDTH_SCALE / TIME_SCALE)
     transfers = [f"{time / TIME_SCALE:.3f},{node},push,checkpoints,{size_bytes},," for time, node in pushes]
     transfers = delay_rows(transfers, [0], delay_s)

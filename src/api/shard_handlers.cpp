@@ -95,10 +95,11 @@ HttpResponse put_shard(const ApiCall& call) {
     throw Error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {} bytes for a shard",
                 *call.request.body_bytes, kMaximumPayloadBytes);
   }
+  upload.size_bytes = call.request.body_bytes;
   upload.may_inline =
       call.node.get_archive().are_gateways_upgraded(call.node.read_cluster(list_gateway_names));
   UploadPermit permit(call.request);
-  upload.source = std::bind_front(&UploadPermit::read_body, &permit);
+  upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
   upload.thread_count = permit.get_thread_count();
   return make_json_response(
       describe_shard({upload.object, call.node.get_archive().put_shard(upload), upload.time}));

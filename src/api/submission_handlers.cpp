@@ -1,5 +1,6 @@
 // Requests that bring data into the system: push and pull.
 #include "api/submission_steps.h"
+#include "api/upload_permit.h"
 #include "content/containers/input_stream.h"
 #include "content/payload/byte_codecs.h"
 
@@ -32,7 +33,11 @@ TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::sh
     return !refusal;
   };
   cancel_push_on_error(call, writer, [&] {
-    writer->write_file(std::bind_front(&InputStream::read_bytes, &body), request_storage);
+    ByteSource source = std::bind_front(&InputStream::read_bytes, &body);
+    std::optional<UploadPermit> permit;
+    if (call.request.body_bytes.value_or(UINT64_MAX) > kSmallUploadBytes)
+      source = std::bind_front(&UploadPermit::read_body, &permit.emplace(call.request), source);
+    writer->write_file(source, request_storage);
   });
   if (refusal) return *std::move(refusal);
   auto status = call.node.call_engine<TransferStatus>(

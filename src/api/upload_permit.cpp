@@ -7,9 +7,10 @@
 namespace obt {
 namespace {
 
-constexpr std::array<std::uint64_t, 3> kSizeClassLimits{256 * kKibibyte, 4 * kMebibyte, 64 * kMebibyte};
-constexpr int kMinimumPermitCount = 16;  // Puts also wait for the store.
-constexpr Duration kSlowClientLag = 2s;
+constexpr std::uint64_t kLargeUploadBytes = 16 * kMebibyte;
+constexpr std::array<std::uint64_t, 3> kSizeClassLimits{kSmallUploadBytes, kLargeUploadBytes,
+                                                        256 * kMebibyte};
+constexpr Duration kSlowClientLag = 500ms;
 constexpr Duration kPermitCheckInterval = 250ms;
 
 }  // namespace
@@ -26,23 +27,30 @@ UploadPermit::SizeClass& UploadPermit::select_size_class(std::optional<std::uint
   return size_classes[std::ranges::lower_bound(kSizeClassLimits, *size_bytes) - kSizeClassLimits.begin()];
 }
 
-int UploadPermit::get_limit() { return std::max(kMinimumPermitCount, count_usable_cores()); }
-
 UploadPermit::UploadPermit(const HttpRequest& request)
     : request_(request), size_class_(select_size_class(request.body_bytes)) {
+  thread_count_ = std::max(1, count_usable_cores() / (wait_for_admission() + 1));
+}
+
+int UploadPermit::wait_for_admission() {
+  const bool is_large = request_.body_bytes.value_or(UINT64_MAX) > kLargeUploadBytes;
+  const int limit = std::max(kUploadPermitCount, is_large ? count_usable_cores() : 0);
   const auto count_active_uploads = [this]() -> int {
     return std::ranges::count_if(size_class_.permits, [](const UploadPermit* permit) {
       return permit->compute_client_lag() < kSlowClientLag;
     });
   };
   std::unique_lock lock(size_class_.mutex);
-  while (count_active_uploads() >= get_limit()) {
-    if (!request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+  size_class_.permits.remove(this);
+  while (count_active_uploads() >= limit) {
+    if (!request_.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     size_class_.release_condition.wait_for(lock, kPermitCheckInterval);
   }
-  thread_count_ = std::max(1, count_usable_cores() / (count_active_uploads() + 1));
+  client_lag_ = 0s;
   update_time_ = std::chrono::steady_clock::now();
+  const int active_count = count_active_uploads();
   size_class_.permits.push_back(this);
+  return active_count;
 }
 
 UploadPermit::~UploadPermit() {
@@ -51,10 +59,11 @@ UploadPermit::~UploadPermit() {
   size_class_.release_condition.notify_one();
 }
 
-std::size_t UploadPermit::read_body(MutableByteView bytes) {
+std::size_t UploadPermit::read_body(const ByteSource& body, MutableByteView bytes) {
   set_reading(true);
-  const std::size_t count = request_.read_body(bytes);
-  set_reading(false);
+  const std::size_t count = body(bytes);
+  // A small file takes most of its memory after its last byte has arrived.
+  if (set_reading(false) && count < bytes.size()) wait_for_admission();
   return count;
 }
 
@@ -63,11 +72,12 @@ Duration UploadPermit::compute_client_lag() const {
   return std::clamp<Duration>(client_lag_ + (is_reading_ ? elapsed : -elapsed), 0s, 2 * kSlowClientLag);
 }
 
-void UploadPermit::set_reading(bool is_reading) {
+bool UploadPermit::set_reading(bool is_reading) {
   const std::scoped_lock lock(size_class_.mutex);
   client_lag_ = compute_client_lag();
   update_time_ = std::chrono::steady_clock::now();
   is_reading_ = is_reading;
+  return client_lag_ >= kSlowClientLag;
 }
 
 }  // namespace obt

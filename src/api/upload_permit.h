@@ -1,5 +1,5 @@
-// Bounds the memory of concurrent puts. A put waits only for puts of a similar size, and never for a slow
-// client.
+// Bounds the memory of concurrent uploads. An upload waits only for others of a similar size, and not for a
+// slow client.
 #pragma once
 
 #include <list>
@@ -7,6 +7,10 @@
 #include "api/http_server.h"
 
 namespace obt {
+
+inline constexpr std::uint64_t kSmallUploadBytes = 256 * kKibibyte;
+inline constexpr int kUploadPermitCount =
+    16;  // For each size class. Large files get one for each core, if that is more.
 
 class UploadPermit {
  public:
@@ -16,16 +20,16 @@ class UploadPermit {
   UploadPermit& operator=(const UploadPermit&) = delete;
   ~UploadPermit();
 
-  static int get_limit();  // For each size class.
-  std::size_t read_body(MutableByteView bytes);
-  int get_thread_count() const { return thread_count_; }  // This upload's share of the cores.
+  std::size_t read_body(const ByteSource& body, MutableByteView bytes);  // A short read is the last.
+  int get_thread_count() const { return thread_count_; }                 // This upload's share of the cores.
 
  private:
   struct SizeClass;
 
   static SizeClass& select_size_class(std::optional<std::uint64_t> size_bytes);
+  int wait_for_admission();  // Returns the number of other active uploads.
   Duration compute_client_lag() const;
-  void set_reading(bool is_reading);
+  bool set_reading(bool is_reading);  // Returns whether the client is slow.
 
   const HttpRequest& request_;
   SizeClass& size_class_;

@@ -1,12 +1,16 @@
 #include "content/zstd_stream.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "core/error.h"
 #include "core/units.h"
 
 namespace obt {
 namespace {
 
-constexpr int kWindowLog = 23;  // Bounds the memory of a decompressor to 8 MiB.
+constexpr int kWindowLog = 23;         // Bounds the memory of a decompressor to 8 MiB.
+constexpr int kMinimumWindowLog = 18;  // A smaller window changes the block size and the match finder.
 constexpr int kStreamLevel = 9;
 constexpr int kMaximumStreamThreadCount = 16;  // Each buffers 32 MiB, and more would wait for the SHA-256.
 
@@ -18,9 +22,11 @@ std::size_t check_result(std::size_t result) {
 
 }  // namespace
 
-Compressor::Compressor(ByteSink sink, int thread_count) : sink_(std::move(sink)) {
+Compressor::Compressor(ByteSink sink, int thread_count, std::uint64_t maximum_bytes)
+    : sink_(std::move(sink)) {
+  const int window_log = std::clamp<int>(std::bit_width(maximum_bytes), kMinimumWindowLog, kWindowLog);
   for (const auto& [parameter, value] :
-       {std::pair(ZSTD_c_compressionLevel, kStreamLevel), std::pair(ZSTD_c_windowLog, kWindowLog),
+       {std::pair(ZSTD_c_compressionLevel, kStreamLevel), std::pair(ZSTD_c_windowLog, window_log),
         std::pair(ZSTD_c_nbWorkers, std::min(thread_count, kMaximumStreamThreadCount))})
     check_result(ZSTD_CCtx_setParameter(context_.get(), parameter, value));
 }

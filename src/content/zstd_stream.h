@@ -10,7 +10,7 @@ namespace obt {
 // The output is the same for every positive thread_count. With 0, it uses only the caller's thread.
 class Compressor {
  public:
-  Compressor(ByteSink sink, int thread_count);
+  Compressor(ByteSink sink, int thread_count, std::uint64_t maximum_bytes = UINT64_MAX);
 
   void append_bytes(ByteView bytes) { compress_bytes(bytes, ZSTD_e_continue); }
   void finish_stream() { compress_bytes({}, ZSTD_e_end); }

@@ -18,7 +18,8 @@ bool has_float_tensors(ByteView bytes) {
   return false;
 }
 
-EncodedShard encode_stream(const ByteSource& source, int thread_count, const PayloadSink& sink) {
+EncodedShard encode_stream(const ByteSource& source, int thread_count, std::uint64_t maximum_bytes,
+                           const PayloadSink& sink) {
   EncodedShard encoded{.is_zstd_stream = true};
   Sha256Hasher file_hasher;
   Sha256Hasher decoded_hasher;
@@ -28,7 +29,7 @@ EncodedShard encode_stream(const ByteSource& source, int thread_count, const Pay
         sink.append_bytes(bytes);
         decompressor.append_bytes(bytes);
       },
-      thread_count);
+      thread_count, maximum_bytes);
   for (BlockReader reader(source, kByteBlockBytes); !reader.is_at_end();) {
     const InputBlock block = reader.read_block();
     encoded.file.size_bytes += block.bytes.size();
@@ -63,7 +64,7 @@ BufferedShard buffer_payload(const ShardEncoder& encoder) {
 }
 
 BufferedShard buffer_stream(ByteView bytes) {
-  return buffer_payload(create_stream_encoder(create_memory_source(bytes), /*thread_count=*/0));
+  return buffer_payload(create_stream_encoder(create_memory_source(bytes), /*thread_count=*/0, bytes.size()));
 }
 
 }  // namespace
@@ -74,8 +75,8 @@ ShardEncoder create_block_encoder(ByteSource source, EncoderOptions options) {
   };
 }
 
-ShardEncoder create_stream_encoder(ByteSource source, int thread_count) {
-  return std::bind_front(encode_stream, std::move(source), thread_count);
+ShardEncoder create_stream_encoder(ByteSource source, int thread_count, std::uint64_t maximum_bytes) {
+  return std::bind_front(encode_stream, std::move(source), thread_count, maximum_bytes);
 }
 
 ShardEncoder select_fast_encoder(ByteView sample, ByteSource source, int thread_count) {
@@ -85,7 +86,9 @@ ShardEncoder select_fast_encoder(ByteView sample, ByteSource source, int thread_
     return create_block_encoder(std::move(source),
                                 {BlockMethod::kZstd, std::min(thread_count, count_encoder_threads())});
   }
-  return create_stream_encoder(std::move(source), sample.size() < kShardSampleBytes ? 0 : thread_count);
+  if (sample.size() < kShardSampleBytes)
+    return create_stream_encoder(std::move(source), /*thread_count=*/0, sample.size());
+  return create_stream_encoder(std::move(source), thread_count);
 }
 
 BufferedShard encode_small_shard(ByteView bytes) {

@@ -24,7 +24,8 @@ struct BufferedShard {
 };
 
 ShardEncoder create_block_encoder(ByteSource source, EncoderOptions options);
-ShardEncoder create_stream_encoder(ByteSource source, int thread_count);
+ShardEncoder create_stream_encoder(ByteSource source, int thread_count,
+                                   std::uint64_t maximum_bytes = kMaximumPayloadBytes);
 // The coding of a put. `sample` is the first kShardSampleBytes of what `source` will return.
 ShardEncoder select_fast_encoder(ByteView sample, ByteSource source, int thread_count);
 BufferedShard encode_small_shard(ByteView bytes);

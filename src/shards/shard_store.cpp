@@ -140,7 +140,8 @@ Content put_shard(ObjectStore& store, const ShardUpload& upload) {
   validate_object_name(upload.object);
   reject_reserved_name(upload.object);
   InputStream input(std::cref(upload.source));
-  const ByteView sample = input.peek_bytes(kShardSampleBytes);
+  const ByteView sample =
+      input.peek_bytes(std::min(kShardSampleBytes, upload.size_bytes.value_or(kShardSampleBytes) + 1));
   if (sample.size() <= kMaximumSmallShardBytes) return store_small_shard(store, upload, sample);
   return store_shard(
       store, upload,

@@ -13,6 +13,7 @@ struct ShardUpload {
   int thread_count = 0;  // For encoding. 0: only the caller's thread.
   std::optional<WallTime> time;
   LockWaiter wait_for_lock;
+  std::optional<std::uint64_t> size_bytes;
   bool may_inline = false;  // Every gateway reads inline payloads.
 };
 

@@ -29,10 +29,8 @@ constexpr std::uint64_t kBzip3ThreadMemoryBytes = 256 * kMebibyte;  // 8 times t
 constexpr std::size_t kMaximumSmallBzip3BlockBytes = kMebibyte;     // Such a block needs no Bzip3Permit.
 
 std::size_t compress_into(MutableByteView output, ByteView bytes, int level) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  const std::size_t size =
-      ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(), bytes.size(), level);
+  // It keeps no context, because each API connection has a thread, and a context takes over 1 MiB.
+  const std::size_t size = ZSTD_compress(output.data(), output.size(), bytes.data(), bytes.size(), level);
   if (ZSTD_isError(size)) throw Error(ErrorCode::kUnavailable, "zstd: {}", ZSTD_getErrorName(size));
   return size;
 }

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
 constexpr Duration kClaimCollectionDelay = 5s;
+constexpr Duration kTicketTimeout = 2s;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
 // A reply replaces those with a lower ticket number. For one number, its content is first unknown or
@@ -149,8 +150,25 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
   replies_.merge_reply(entry, reply);
 }
 
+// Only a ticket can be provisional, and most arrive soon. So a shard that awaits recompression waits for it.
 void ShardServer::reply_without_ticket(const CustodyEntry& entry) {
-  if (replies_.find_reply(entry.id) == nullptr) start_lookup(entry);
+  if (replies_.find_reply(entry.id) != nullptr || !delayed_ids_.insert(entry.id).second) return;
+  const auto delay = std::make_shared<Duration>();
+  const auto reply = [this, id = entry.id] {
+    delayed_ids_.erase(id);
+    if (const CustodyEntry* pull = ledger_.find_entry(id);
+        pull != nullptr && replies_.find_reply(id) == nullptr)
+      start_lookup(*pull);
+  };
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, delay, object = entry.manifest->name] {
+        const std::optional<ShardEntry> shard = find_shard_entry(get_object_store(), object);
+        if (shard && has_recompression_job(get_object_store(), shard->content)) *delay = kTicketTimeout;
+      },
+      [this, delay, reply](const std::optional<Error>&) {  // The lookup reports a failing store.
+        context_.loop.schedule_callback(context_.get_time() + *delay, reply);
+      });
 }
 
 void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) {

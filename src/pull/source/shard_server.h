@@ -88,6 +88,7 @@ class ShardServer {
       {.subject = "restores", .action = "remove the claims of finished restores"},
       [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
   std::set<TransferId> failing_ids_;  // Their last lookup or read failed, which is a listed problem.
+  std::set<TransferId> delayed_ids_;  // reply_without_ticket() has yet to start their lookups.
   Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
 };
 
