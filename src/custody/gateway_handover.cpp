@@ -31,6 +31,10 @@ BitRate compute_rate(std::uint64_t size_bytes, Duration duration) {
   return {static_cast<std::uint64_t>(8.0 * size_bytes / to_seconds(duration))};
 }
 
+bool has_backlog(const OutboundFlow& flow) {
+  return flow.is_sending() || flow.get_outstanding_bytes() >= kMinimumProbeBytes;
+}
+
 }  // namespace
 
 GatewayHandover::GatewayHandover(NodeContext& context, const LinkLayer& link, PeerTable& peers,
@@ -117,7 +121,7 @@ void GatewayHandover::probe_link(NodeId peer, GatewayComparison comparison) {
   const std::uint64_t size_bytes = std::clamp(compute_capacity_bytes(comparison.rate, kProbeLinkTime),
                                               kMinimumProbeBytes, kMaximumProbeBytes);
   prober_.measure_rate(peer, size_bytes, [this, peer, comparison](BitRate rate) mutable {
-    if (context_.is_gateway(peer) && flows_.get_flow(comparison.gateway).get_outstanding_bytes() == 0) return;
+    if (context_.is_gateway(peer) && !has_backlog(flows_.get_flow(comparison.gateway))) return;
     comparison.step = Step::kResult;
     if (std::exchange(comparison.rate, rate).bits_per_second < rate.bits_per_second / kRequiredRateRatio)
       router_.send_message(context_.is_gateway(peer) ? peer : comparison.gateway, comparison);
@@ -164,8 +168,9 @@ std::uint64_t GatewayHandover::count_link_bytes(Direction direction) const {
 
 // A busy gateway is slow for each station, so the other link must be faster than all of its traffic together.
 void GatewayHandover::compare_traffic(NodeId alternative, const GatewayComparison& result) {
-  if (result.direction == Direction::kPull && flows_.get_flow(result.station).get_outstanding_bytes() == 0)
-    return;
+  if (result.direction == Direction::kPull && !has_backlog(flows_.get_flow(result.station))) return;
+  // The congestion of a younger contact was an outage.
+  if (peers_.get_state_age(result.station) < kMinimumCongestionTime) return;
   const std::uint64_t start_bytes = count_link_bytes(result.direction);
   context_.loop.schedule_callback(context_.get_time() + kTrafficSampleTime, [=, this] {
     const BitRate rate = compute_rate(count_link_bytes(result.direction) - start_bytes, kTrafficSampleTime);

@@ -118,6 +118,13 @@ std::optional<bool> StreamPublisher::compare_with_reserved_file(Transfer& transf
 
 void StreamPublisher::set_staging_error(Transfer& transfer, const std::optional<Error>& error) {
   context_.record_error(transfer.staging_error, error, node_.id, transfer.manifest.id);
+  ids_with_errors_.erase(transfer.manifest.id);
+  if (error) ids_with_errors_.insert(transfer.manifest.id);
+}
+
+// No staging is retried behind a blocked transfer, so those errors would outlive their cause.
+void StreamPublisher::clear_staging_errors() {
+  while (!ids_with_errors_.empty()) set_staging_error(transfers_.at(*ids_with_errors_.begin()), std::nullopt);
 }
 
 void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& result) {
@@ -145,10 +152,11 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
     transfer.source = id;
     context_.client.handle_local_copy_mismatch(id);
   } else if (std::holds_alternative<MissingBase>(result)) {
-    set_staging_error(transfer, std::nullopt);
+    clear_staging_errors();
     context_.client.handle_missing_base(id);
   } else if (error) {
     transfer.is_failed = true;
+    clear_staging_errors();
     context_.client.handle_failure(id, error->what());
   } else {
     context_.client.handle_corrupt_ranges(id, std::get<IntervalSet>(result));

@@ -102,7 +102,7 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
         copy.manifest_time = time;
       return;
     case TraceEventType::kStored:
-      last_store_time_ = time;
+      last_change_time_ = time;
       return add_ranges(copy, event.ranges, time);
     case TraceEventType::kSignalled:
       if ((event.ranges - copy.held).empty()) return;
@@ -118,6 +118,7 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
       return;
     }
     case TraceEventType::kDiscarded:
+      last_change_time_ = time;
       copy.discarded |= event.ranges;
       for (auto& [other_node, report] : copy.loss_reports) report.ranges -= event.ranges;
       [[fallthrough]];

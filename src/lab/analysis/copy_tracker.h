@@ -45,7 +45,7 @@ class CopyTracker {
 
   const TransferCopies* find_copies(const TransferId& id);
   const std::map<TransferId, TransferCopies>& get_transfers() const { return transfers_; }
-  Duration get_last_store_time() const { return last_store_time_; }
+  Duration get_last_change_time() const { return last_change_time_; }
   // A restart can recover ranges whose trace event was lost, or whose eviction was undone.
   IntervalSet get_recoverable_ranges(NodeId node, const PayloadCopy& copy, Duration time) const;
 
@@ -59,7 +59,7 @@ class CopyTracker {
   const RunIndex& run_;
   std::size_t event_index_ = 0;
   std::size_t fault_index_ = 0;
-  Duration last_store_time_{};
+  Duration last_change_time_{};
   std::map<TransferId, TransferCopies> transfers_;
 };
 

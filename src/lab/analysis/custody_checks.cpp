@@ -138,7 +138,7 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
   for (const Duration time : times) {
     if (!run.faults.has_converged({{}, time}, kNoNode) || !can_replicate_on_ground(run, time)) continue;
     tracker.advance_to(time);
-    const Duration change_time = tracker.get_last_store_time();  // A slow backhaul may still be busy.
+    const Duration change_time = tracker.get_last_change_time();  // A slow backhaul may still be busy.
     for (const auto& [id, transfer] : tracker.get_transfers()) {
       if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull ||
           run.is_decided(id, time))

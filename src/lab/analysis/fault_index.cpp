@@ -4,6 +4,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kGroundConvergenceTime = 30s;
+constexpr Duration kMinimumPassLength = 3s;
 constexpr int kConvergencePassCount = 3;
 
 }  // namespace
@@ -86,9 +87,9 @@ bool FaultIndex::has_converged(Period period, NodeId orbital_node) const {
     if (contact.node != orbital_node || overlap.end <= overlap.start || contact.uplink == BitRate() ||
         find_outage(contact.station, {overlap.end, overlap.end}))
       continue;
-    const bool is_whole = overlap.start == contact.start && overlap.end == contact.end;
+    const bool is_sufficient = overlap.end - overlap.start >= kMinimumPassLength;
     pass_count += std::max<int>(
-        is_whole, (overlap.end - overlap.start) * kConvergencePassCount / kGroundConvergenceTime);
+        is_sufficient, (overlap.end - overlap.start) * kConvergencePassCount / kGroundConvergenceTime);
   }
   return orbital_node == kNoNode || pass_count >= kConvergencePassCount;
 }

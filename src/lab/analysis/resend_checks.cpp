@@ -149,13 +149,13 @@ class ResendChecker {
   bool is_revocation_exempt(NodeId custodian, const ObservedTraceEvent& revocation) {
     const Duration now = revocation.time;
     const ObservedFault* silence = run_.faults.find_fault([&](const ObservedFault& fault) {
-      const bool is_decommissioned = run_.faults.find_fault(custodian, {FaultType::kDecommission}, {{}, now});
+      if (fault.type == FaultType::kDecommission) return fault.node == custodian && fault.start <= now;
       // A gateway cannot confirm the custody that it keeps in a store that it cannot read.
       if (fault.type == FaultType::kStoreError && run_.scenario.get_node(custodian).role == Role::kArchive)
         return run_.faults.find_outage(custodian, {fault.start, now}) && fault.start <= now &&
                fault.end > now - kMaximumReconnectionTime;
       return fault.node == custodian && fault.is_outage() && fault.end > now - kMaximumReconnectionTime &&
-             std::min(fault.end, now) - fault.start >= (is_decommissioned ? 0s : kMinimumRepairOutage);
+             std::min(fault.end, now) - fault.start >= kMinimumRepairOutage;
     });
     if (const std::optional<std::size_t> row_index = run_.find_row_index(revocation.event.id))
       findings_.add_exemption(Promise::kBoundedResend, Limit::kSilence, *row_index, silence);

@@ -53,14 +53,6 @@ bool is_spill_readable(const SimulationContext& context, const TransferId& id) {
 
 }  // namespace
 
-DurableRanges list_durable_ranges(const SimulatedNode& node) {
-  const DurableCopy copy(node);
-  DurableRanges ranges;
-  for (const PayloadDescriptor& descriptor : copy.store->list_payloads())
-    ranges[descriptor.id] = copy.store->get_durable_ranges(descriptor.id);
-  return ranges;
-}
-
 IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId& id,
                                     const IntervalSet& ranges) {
   const DurableCopy copy(node);

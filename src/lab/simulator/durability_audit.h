@@ -5,9 +5,6 @@
 
 namespace obt {
 
-using DurableRanges = std::map<TransferId, IntervalSet>;
-
-DurableRanges list_durable_ranges(const SimulatedNode& node);  // Without reading them back.
 // The part of `ranges` that the store would list and read back intact. Throws Error if it would not open.
 IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId& id,
                                     const IntervalSet& ranges);

@@ -59,7 +59,13 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
            faults.find_record_loss(kObjectStore, {file.time, file.time}, context.get_time());
   };
   if (std::ranges::any_of(context.observation.files, is_missing)) return std::nullopt;
+  // A delayed gateway can write a base after its collection. The hourly listing finds that.
+  const bool has_late_writes = faults.find_fault([&](const ObservedFault& fault) {
+    return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
+           fault.node != kObjectStore && context.scenario.get_node(fault.node).role == Role::kArchive;
+  });
   for (const NodeId node : context.cluster.list_nodes(Role::kOrbital)) {
+    if (has_late_writes) break;
     // A machine that stays silent may return with a delta that its orbital node has forgotten.
     if (faults.find_fault(node, {FaultType::kDiskLoss}) &&
         faults.find_fault(&ObservedFault::destroys_machine))

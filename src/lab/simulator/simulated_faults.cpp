@@ -102,8 +102,7 @@ void SimulatedFaults::apply_event(const ScenarioEvent& event) {
     case EventAction::kWipe:
     case EventAction::kRollback:
       crash_node(node, FaultType::kDiskLoss, event.duration);
-      if (event.action == EventAction::kRollback)
-        context_.observation.faults.back().snapshot_time = event.snapshot_time;
+      context_.observation.faults.back().snapshot_time = snapshots_[&event].time;
       return record_file_losses(context_, nodes_, [&] { node.restore_snapshot(snapshots_[&event]); });
     case EventAction::kCorrupt:
       return corrupt_payload(node);

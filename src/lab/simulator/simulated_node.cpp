@@ -93,7 +93,7 @@ void SimulatedNode::block_in_job(Duration duration) {
 }
 
 DiskSnapshot SimulatedNode::take_snapshot() const {
-  return {disk_->take_snapshot(config_.data_directory), catalog_file_.take_snapshot()};
+  return {disk_->take_snapshot(config_.data_directory), catalog_file_.take_snapshot(), context_.get_time()};
 }
 
 void SimulatedNode::restore_snapshot(const DiskSnapshot& snapshot) {

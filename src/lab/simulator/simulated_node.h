@@ -23,6 +23,7 @@ class NodeObserver {
 struct DiskSnapshot {  // The default is an empty disk.
   SimulatedFileSystem::Snapshot files;
   SimulatedCatalogFile catalog;
+  Duration time{};
 };
 
 class SimulatedNode final : private DatagramSocket, private StreamNetwork, private TraceSink {

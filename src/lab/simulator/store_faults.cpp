@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "lab/simulator/durability_audit.h"
 #include "lab/simulator/file_losses.h"
 #include "lab/simulator/simulated_content.h"
+#include "publication/spilled_payload.h"
 
 namespace obt {
 namespace {
@@ -55,17 +55,16 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
 void StoreFaults::restore_backup(const StoreFault& fault) {
   const Backup& backup = backups_[&fault];
   ++removal_count_;
-  std::map<NodeId, DurableRanges> previous_ranges;  // A gateway keeps part of its custody in the store.
-  for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive))
-    previous_ranges[gateway] = list_durable_ranges(nodes_.at(gateway));
+  std::vector<Path> chunk_paths;  // A gateway keeps part of its custody in the store.
+  disk_.visit_files(root_ / kSpillKey,
+                    [&](const Path& path, const SparseBytes&) { chunk_paths.push_back(path); });
   record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
   context_.record_fault(FaultType::kDiskLoss, kObjectStore, 0s).snapshot_time = backup.time;
-  for (const auto& [gateway, payloads] : previous_ranges) {
-    DurableRanges remaining = list_durable_ranges(nodes_.at(gateway));
-    for (const auto& [id, ranges] : payloads) {
-      if (!(ranges - remaining[id]).empty())
-        context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id = id;
-    }
+  for (const Path& path : chunk_paths) {
+    if (disk_.get_status(path)) continue;
+    const NodeId gateway = context_.cluster.get_node(path.parent_path().filename().native()).id;
+    context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id =
+        parse_chunk_name(path.filename()).value().descriptor.id;
   }
   for (const auto& repair : completed_repairs_) repair();
   publications_.cancel_release_audits();

@@ -452,6 +452,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
     if (file_fingerprint_.empty()) {
       BulkWriter(file_system_, file_path_).sync_data();
       file_fingerprint_ = store_.compute_fingerprint(file_path_);
+      file_.check_size();
     } else {
       // Without a journal, a file system writes the new link count only with the file's own metadata.
       file_system_.open_file(file_path_, OpenMode::kRead, CacheMode::kBuffered)->sync_data();

@@ -125,8 +125,12 @@ void StagedFile::fill_holes() {
   writer.sync_data();
 }
 
-std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
+void StagedFile::check_size() const {
   check_file_size(file_system_, path_, state_.checksums.get_end_offset());
+}
+
+std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
+  check_size();
   std::vector<BlockingJob> jobs = state_.checksums.create_read_back_jobs(file_system_, path_);
   for (const auto& [offset, member] : state_.members) {
     const Path path = get_path(offset);

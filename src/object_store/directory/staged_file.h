@@ -28,6 +28,7 @@ class StagedFile {
   void restore_state(ByteView state);  // Call it before any other method.
 
   // Call the remaining methods after the last write.
+  void check_size() const;  // Throws kUnavailable if the file was deleted or replaced since its writes.
   std::size_t count_writes() const;
   // Like obt::begin_unpacking(). The members move into the tree.
   std::vector<BlockingJob> begin_unpacking(const Path& destination);

@@ -16,9 +16,11 @@ bool is_payload_obsolete(const Catalog& catalog, const TransferId& id) {
 
 }  // namespace
 
-std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& catalog) {
+std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& catalog,
+                                         const std::set<std::string>& skipped_gateways) {
   std::set<TransferId> pending_ids;
   for (const std::string& gateway_name : store.list_children(kSpillKey)) {
+    if (skipped_gateways.contains(gateway_name)) continue;
     const std::string key = fmt::format("{}/{}", kSpillKey, gateway_name);
     std::map<TransferId, std::vector<BlockingJob>> removals;
     for (const std::string& name : store.list_children(key)) {
@@ -39,7 +41,9 @@ std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& cata
 
 SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, const Catalog& catalog,
                            ObjectStore& store, std::function<bool()> is_catalog_current)
-    : catalog_(catalog),
+    : context_(context),
+      peers_(peers),
+      catalog_(catalog),
       store_(store),
       is_catalog_current_(std::move(is_catalog_current)),
       job_(context.loop, context.problems,
@@ -59,7 +63,10 @@ JobAttempt SpillCleaner::prepare_cleanup() {
     return {};
   }
   const auto pending_ids = std::make_shared<std::set<TransferId>>();
-  return {[this, pending_ids] { *pending_ids = remove_final_chunks(store_, catalog_); },
+  // A running gateway removes its own chunks, which it may read until it learns of the outcome.
+  std::set<std::string> running_gateways;
+  for (const NodeId gateway : peers_.get_open_gateways()) running_gateways.insert(context_.get_name(gateway));
+  return {[=, this] { *pending_ids = remove_final_chunks(store_, catalog_, running_gateways); },
           [this, pending_ids] {
             pending_ids_ = std::move(*pending_ids);
             job_.schedule_attempt(kCleanupInterval);

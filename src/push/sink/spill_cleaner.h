@@ -10,7 +10,8 @@
 namespace obt {
 
 // Blocks. Returns the transfers that are not final, and whose chunks therefore stay.
-std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& catalog);
+std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& catalog,
+                                         const std::set<std::string>& skipped_gateways = {});
 
 class SpillCleaner {
  public:
@@ -22,6 +23,8 @@ class SpillCleaner {
  private:
   JobAttempt prepare_cleanup();
 
+  const NodeContext& context_;
+  const PeerTable& peers_;
   const Catalog& catalog_;
   ObjectStore& store_;
   const std::function<bool()> is_catalog_current_;
