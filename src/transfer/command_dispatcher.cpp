@@ -53,13 +53,14 @@ void CommandDispatcher::set_wait_reason(const CustodyEntry& entry, const std::op
   update_command(entry);
 }
 
-// If the node reports a failure that the ground no longer has, a command without `failure` withdraws it.
+// If the node reports a failure or a wait that the ground no longer has, a command without it withdraws it.
 bool CommandDispatcher::needs_verdict(const CustodyEntry& entry) const {
   const SourceKnowledge& knowledge = sources_.get_knowledge(entry.id);
   if (entry.direction != Direction::kPush || knowledge.is_orphaned) return false;
   const std::optional<SourceStatus>& status = knowledge.source_status;
   return find_failure_(entry.id) || wait_reasons_.contains(entry.id) ||
-         (status && status->state == TransferState::kFailed);
+         (status &&
+          (status->state == TransferState::kFailed || status->reason.code == ReasonCode::kStoreUnavailable));
 }
 
 CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) const {
