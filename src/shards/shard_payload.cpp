@@ -5,6 +5,7 @@
 #include "content/payload/payload_decoder.h"
 #include "content/zstd_stream.h"
 #include "manifest/hash_chain.h"
+#include "shards/shard_names.h"
 #include "shards/shard_records.h"
 
 namespace obt {
