@@ -43,8 +43,10 @@ double measure_rate(std::size_t size_bytes, const std::function<void()>& operati
 void report_block_rates(ByteView file, ByteView base, const MemoryPayload& payload,
                         BlockMethod other_method) {
   const std::vector<EncodedBlock> blocks = BlockSplitter(0).append_bytes(payload.bytes);
+  const EncodingBase encoding_base = create_memory_base(base);
   BlockReader reader(create_memory_source(file),
-                     other_method == BlockMethod::kBzip3 ? kMaximumBzip3BlockBytes : kByteBlockBytes);
+                     other_method == BlockMethod::kBzip3 ? kMaximumBzip3BlockBytes : kByteBlockBytes,
+                     &encoding_base);
   std::map<std::uint64_t, std::pair<InputBlock, BlockReferences>> inputs;
   for (const auto& [header, body] : blocks) {
     const InputBlock block = reader.read_block();
@@ -55,7 +57,7 @@ void report_block_rates(ByteView file, ByteView base, const MemoryPayload& paylo
     inputs[block.offset] = {block, references};
   }
   const double encoding_rate = measure_rate(file.size(), [&] {
-    for (const auto& [offset, input] : inputs) encode_block(input.first, 0, input.second, other_method);
+    for (const auto& [offset, input] : inputs) encode_block(input.first, input.second, other_method);
   });
   const DecodingSources sources{payload.bytes.size(), create_memory_reader(payload.bytes), base.size(),
                                 create_memory_reader(base)};
@@ -66,20 +68,18 @@ void report_block_rates(ByteView file, ByteView base, const MemoryPayload& paylo
 }
 
 void run_benchmark(const Bytes& file, const Bytes& base, EncoderOptions options) {
-  const auto report_ratio = [&](std::string_view label, const EncoderOptions& variant) {
-    MemoryPayload payload = encode_in_memory(file, variant);
+  const auto report_ratio = [&](std::string_view label, bool uses_twins) {
+    MemoryPayload payload = encode_in_memory(file, options, uses_twins);
     OBT_CHECK(decode_in_memory(payload, base) == file);
     fmt::print(" {}={:.3f}", label, static_cast<double>(file.size()) / payload.bytes.size());
     return payload;
   };
   fmt::print("size_bytes={}", file.size());
-  EncoderOptions without_twins = options;
-  without_twins.copy = {[](std::uint64_t, ByteView) {}, create_memory_reader({})};
-  report_ratio("ratio", without_twins);
-  MemoryPayload payload = report_ratio("with_twins", options);
+  report_ratio("ratio", /*uses_twins=*/false);
+  MemoryPayload payload = report_ratio("with_twins", /*uses_twins=*/true);
   if (!base.empty()) {
     options.base = create_memory_base(base);
-    payload = report_ratio("with_twins_and_base", options);
+    payload = report_ratio("with_twins_and_base", /*uses_twins=*/true);
   }
   if (payload.file.verbatim_bytes == 0) report_block_rates(file, base, payload, options.other_method);
   fmt::print(" pipeline_mb_s={:.0f}\n", measure_rate(file.size(), [&] { encode_in_memory(file, options); }));

@@ -440,6 +440,7 @@ components:
         payload_bytes: {type: integer, format: int64, nullable: true, description: The size after compression.}
         compression_ratio: {type: number, description: "`size_bytes` over `payload_bytes`, once both are known."}
         base_sequence: {type: integer, format: int64, description: Of a delta. The file of its stream that it is encoded against.}
+        notice: {type: string, description: "Only in the response to a push, if the file's own compression hides its tensors."}
         custody_bytes: {type: integer, format: int64, description: Payload bytes in custody across the space link.}
         eta: {type: string, format: date-time, nullable: true}
         priority: {type: integer}

@@ -42,7 +42,8 @@ HttpResponse show_advice(const ApiCall& call) {
                               .window = parse_parameter(call.query, "within", parse_duration),
                               .size_bytes = size_bytes,
                               .payload_bytes = estimate_payload_bytes(call, size_bytes),
-                              .backlog_bytes = snapshot.nodes.front().push_backlog_bytes};
+                              .backlog_bytes = snapshot.nodes.front().push_backlog_bytes,
+                              .ingest_time = call.node.get_ingest_meter().estimate_ingest_time(size_bytes)};
   const PushAdvice advice = advise_push(call.node.read_cluster(std::identity()), *snapshot.plan, request);
   return make_json_response(
       {{"node", self.name},

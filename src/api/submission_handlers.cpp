@@ -47,9 +47,11 @@ TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::sh
   return status;
 }
 
-HttpResponse make_submission_response(const ApiCall& call, const TransferStatus& status) {
-  return make_json_response(describe_transfer(status, call.get_name_lookup()),
-                            status.state == TransferState::kRefused ? kRefusedHttpStatus : 200);
+HttpResponse make_submission_response(const ApiCall& call, const TransferStatus& status,
+                                      const std::string& notice = "") {
+  JsonWriter transfer = describe_transfer(status, call.get_name_lookup());
+  if (!notice.empty()) transfer.add_field("notice", notice);
+  return make_json_response(transfer, status.state == TransferState::kRefused ? kRefusedHttpStatus : 200);
 }
 
 }  // namespace
@@ -61,7 +63,12 @@ HttpResponse push_file(const ApiCall& call) {
   submission.is_compressible = has_compressible_start(body, submission.size_bytes.value_or(0));
   const PushStart start = begin_push(call, submission);
   if (const auto* writer = std::get_if<std::shared_ptr<PushWriter>>(&start)) {
-    return make_submission_response(call, ingest_body(call, body, *writer, submission));
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    const TransferStatus status = ingest_body(call, body, *writer, submission);
+    if (status.state != TransferState::kRefused)
+      call.node.get_ingest_meter().record_push(body.get_offset(),
+                                               std::chrono::steady_clock::now() - start_time);
+    return make_submission_response(call, status, (*writer)->get_notice());
   }
   const auto& status = std::get<TransferStatus>(start);
   if (status.state != TransferState::kRefused) check_retried_push(body, status, submission);

@@ -1,10 +1,9 @@
 #include "cli/upload.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 
-#include <future>
+#include <utility>
 
 #include "content/tar_packer.h"
 #include "platform/file_descriptor.h"
@@ -25,6 +24,11 @@ class FileReader {
   std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
 
   std::size_t read_bytes(MutableByteView buffer) {
+    // libcurl's buffer starts 16 bytes into a page. Some AMD CPUs copy there much more slowly from the start
+    // of a page, so a short first read shifts the offsets of all later ones.
+    constexpr std::size_t kFirstReadBytes = 2048;
+    if (std::exchange(is_first_read_, false) && remaining_bytes_ > buffer.size())
+      buffer = buffer.first(std::min(buffer.size(), kFirstReadBytes));
     const std::size_t requested_size = std::min(buffer.size(), remaining_bytes_.value_or(SIZE_MAX));
     if (requested_size == 0) return 0;
     const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
@@ -56,47 +60,21 @@ class FileReader {
   std::string operation_;
   struct stat initial_status_;
   std::optional<std::uint64_t> remaining_bytes_;
+  bool is_first_read_ = true;
 };
 
-// The packer writes and the HTTP client reads, so the packer runs on a thread behind a socket pair.
 class DirectoryReader {
  public:
   DirectoryReader(const Path& path, const std::vector<std::string>& member_names)
-      : packer_(file_system_, path, CacheMode::kBuffered, member_names), sockets_(create_socket_pair()) {
-    packing_ = std::async(std::launch::async, [this] {
-      const FileDescriptor output = std::move(sockets_.second);
-      packer_.write_archive([&](ByteView bytes) {
-        while (!bytes.empty()) {
-          bytes = bytes.subspan(
-              check_system_call(send(output.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), kOperation));
-        }
-      });
-    });
-  }
-  ~DirectoryReader() { shutdown(sockets_.first.get(), SHUT_RDWR); }
+      : packer_(file_system_, path, CacheMode::kBuffered, member_names) {}
 
   std::uint64_t compute_size_bytes() const { return packer_.compute_size_bytes(); }
-
-  std::size_t read_bytes(MutableByteView buffer) {
-    const std::size_t size =
-        check_system_call(read(sockets_.first.get(), buffer.data(), buffer.size()), kOperation);
-    if (size == 0 && packing_.valid()) packing_.get();
-    return size;
-  }
+  std::size_t read_bytes(MutableByteView buffer) { return source_(buffer); }
 
  private:
-  static constexpr std::string_view kOperation = "stream the tar archive";
-
-  static std::pair<FileDescriptor, FileDescriptor> create_socket_pair() {
-    std::array<int, 2> sockets{};
-    check_system_call(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), kOperation);
-    return {FileDescriptor(sockets[0], kOperation), FileDescriptor(sockets[1], kOperation)};
-  }
-
   PosixFileSystem file_system_;
   TarPacker packer_;
-  std::pair<FileDescriptor, FileDescriptor> sockets_;
-  std::future<void> packing_;
+  ByteSource source_ = packer_.create_source();
 };
 
 Upload open_file_upload(FileDescriptor file, const Path& path) {

@@ -74,13 +74,86 @@ std::uint64_t TarPacker::compute_size_bytes() const {
 
 void TarPacker::write_archive(const ByteSink& sink) const {
   visit_layout(sink, [&](const TarEntry& entry) { write_content(entry, sink); });
+  check_entries();
+  sink(kTarTrailer);
+}
+
+void TarPacker::check_entries() const {
   const std::vector<TarEntry> current_entries = list_entries();
   if (current_entries != entries_) {
     const auto [listed, current] = std::ranges::mismatch(entries_, current_entries);
     const bool is_added = current_entries.size() > entries_.size();
     throw make_change_error(root_ / (is_added ? current->path : listed->path));
   }
-  sink(kTarTrailer);
+}
+
+class TarPacker::Source {
+ public:
+  explicit Source(const TarPacker& packer) : packer_(packer) {}
+
+  std::size_t read_bytes(MutableByteView bytes) {
+    std::size_t size = 0;
+    while (size < bytes.size()) {
+      if (!unread_framing_.empty()) {
+        const std::size_t count = std::min(unread_framing_.size(), bytes.size() - size);
+        std::copy_n(unread_framing_.data(), count, &bytes[size]);
+        unread_framing_ = unread_framing_.subspan(count);
+        size += count;
+      } else if (!unread_content_.empty()) {
+        size += read_content(bytes.subspan(size, std::min(unread_content_.size(), bytes.size() - size)));
+      } else if (next_index_ <= packer_.entries_.size()) {
+        begin_next_entry();
+      } else {
+        break;
+      }
+    }
+    return size;
+  }
+
+ private:
+  std::size_t read_content(MutableByteView bytes) {
+    if (file_->read_at(unread_content_.begin, bytes) < bytes.size()) throw make_change_error(path_);
+    unread_content_.begin += bytes.size();
+    std::array<std::uint8_t, 1> excess{};
+    if (unread_content_.empty() && file_->read_at(unread_content_.end, excess) > 0)
+      throw make_change_error(path_);
+    return bytes.size();
+  }
+
+  // The trailer follows the last entry.
+  void begin_next_entry() {
+    framing_.assign(-unread_content_.end % kTarBlockBytes, 0);
+    if (next_index_ == packer_.entries_.size()) {
+      packer_.check_entries();
+      framing_.resize(framing_.size() + kTarTrailer.size());
+    } else {
+      const TarEntry& entry = packer_.entries_[next_index_];
+      std::ranges::copy(format_header(entry), std::back_inserter(framing_));
+      unread_content_ = {0, entry.size_bytes};
+      if (!entry.is_directory) open_file(entry);
+    }
+    unread_framing_ = framing_;
+    ++next_index_;
+  }
+
+  void open_file(const TarEntry& entry) {
+    path_ = packer_.root_ / entry.path;
+    if (!packer_.file_system_.get_status(path_)) throw make_change_error(path_);
+    file_ = packer_.file_system_.open_file(path_, OpenMode::kRead, CacheMode::kBuffered);
+    if (entry.size_bytes == 0) read_content({});  // A file in /proc has size 0 whatever its content.
+  }
+
+  const TarPacker& packer_;
+  std::size_t next_index_ = 0;
+  Bytes framing_;
+  ByteView unread_framing_;
+  Path path_;
+  std::unique_ptr<File> file_;
+  Range unread_content_;
+};
+
+ByteSource TarPacker::create_source() const {
+  return std::bind_front(&Source::read_bytes, std::make_shared<Source>(*this));
 }
 
 void TarPacker::write_range(Range range, const ByteSink& sink) const {

@@ -41,11 +41,16 @@ class TarPacker {
   // Passes exactly compute_size_bytes() bytes to `sink`. If the directory has changed since it was listed, it
   // throws kInvalidArgument before the last byte.
   void write_archive(const ByteSink& sink) const;
+  // The same bytes and errors, read straight into the caller's buffers. The packer must outlive the source.
+  ByteSource create_source() const;
   void write_range(Range range, const ByteSink& sink) const;  // Reads only the files that `range` covers.
   // Whether `tar_file` equals this archive outside the contents of its files.
   bool has_equal_framing(File& tar_file) const;
 
  private:
+  class Source;
+
+  void check_entries() const;
   std::vector<TarEntry> list_entries() const;
   void append_entries(const Path& relative_directory, std::vector<TarEntry>& entries) const;
   void write_content(const TarEntry& entry, const ByteSink& sink) const;

@@ -10,6 +10,7 @@
 #include "platform/signal_descriptor.h"
 #include "platform/system_event_loop.h"
 #include "platform/system_random.h"
+#include "routing/push_advice.h"
 #include "security/api_credentials.h"
 #include "security/api_tokens.h"
 #include "security/key_files.h"
@@ -42,6 +43,7 @@ class NodeRuntime {
   FileSystem& get_file_system() { return file_system_; }
   Archive& get_archive();                          // Throws unless this is an archive node.
   std::shared_ptr<ObjectStore> open_file_store();  // The archive's store, or the one that holds the inbox.
+  IngestMeter& get_ingest_meter() { return ingest_meter_; }
   TokenStore& get_token_store() { return tokens_; }
   std::optional<ApiToken> find_token(std::string_view secret) const;
   std::shared_ptr<SSL_CTX> get_tls_context() const;
@@ -93,6 +95,7 @@ class NodeRuntime {
   ClusterConfig cluster_;
   ApiCredentials credentials_;
   TokenStore tokens_{file_system_, self_.data_directory / "api_tokens"};
+  IngestMeter ingest_meter_;
   NodeKeyRing keys_;
   SystemRandom random_;
   SystemEventLoop loop_;

@@ -1,5 +1,6 @@
 #include "routing/push_advice.h"
 
+#include <algorithm>
 #include <set>
 
 #include "routing/capacity_model.h"
@@ -7,7 +8,9 @@
 namespace obt {
 namespace {
 
-constexpr double kIngestBytesPerSecond = 500e6;
+constexpr double kDefaultIngestBytesPerSecond = 500e6;
+constexpr std::uint64_t kMinimumMeasuredPushBytes = 32 * kMebibyte;  // Syncs dominate a smaller push.
+constexpr std::size_t kMeasuredPushCount = 4;
 constexpr Duration kIngestLatency = 1s;
 constexpr std::size_t kMaximumCandidatePassCount = 4096;
 constexpr std::size_t kMaximumEtaPassCount = 256;
@@ -30,17 +33,17 @@ class Advisor {
       : cluster_(cluster),
         plan_(plan),
         request_(request),
-        passes_(list_upcoming_passes(plan, request.node, request.now, kMaximumCandidatePassCount)),
-        ingest_time_(kIngestLatency + from_seconds(request.size_bytes / kIngestBytesPerSecond)) {}
+        passes_(list_upcoming_passes(plan, request.node, request.now, kMaximumCandidatePassCount)) {}
 
   // The wait falls while no pass is open, so the best time is just before a pass or at an end of the window.
   std::vector<Candidate> list_candidates() const {
     std::set<WallTime> times = {request_.now};
     for (const Pass& pass : passes_)
-      times.insert(std::clamp(pass.start - ingest_time_, request_.now, request_.now + request_.window));
+      times.insert(
+          std::clamp(pass.start - request_.ingest_time, request_.now, request_.now + request_.window));
     std::vector<Candidate> candidates;
     for (const WallTime time : times) {
-      const WallTime ready_time = time + ingest_time_;
+      const WallTime ready_time = time + request_.ingest_time;
       const double size_bytes = estimate_backlog_bytes(ready_time) + request_.payload_bytes;
       const auto pass =
           std::ranges::find_if(passes_, [&](const Pass& other) { return other.end > ready_time; });
@@ -65,7 +68,8 @@ class Advisor {
     scheduler->set_plan(std::make_shared<ContactPlan>(
         0, plan_.list_upcoming_pass_rows(request_.node, ready_time, kMaximumEtaPassCount)));
     const TransferDemand demand{.size_bytes = request_.payload_bytes,
-                                .remaining_bytes = static_cast<std::uint64_t>(size_bytes)};
+                                .remaining_bytes = static_cast<std::uint64_t>(size_bytes),
+                                .file_bytes = request_.size_bytes};
     return scheduler->compute_schedule(ready_time, Direction::kPush, {&demand, 1}).bookings.front().eta;
   }
 
@@ -73,10 +77,24 @@ class Advisor {
   const ContactPlan& plan_;
   const AdviceRequest& request_;
   std::vector<Pass> passes_;
-  Duration ingest_time_;
 };
 
 }  // namespace
+
+void IngestMeter::record_push(std::uint64_t size_bytes, Duration duration) {
+  if (size_bytes < kMinimumMeasuredPushBytes) return;
+  const std::scoped_lock lock(mutex_);
+  if (byte_rates_.size() == kMeasuredPushCount) byte_rates_.pop_front();
+  byte_rates_.push_back(size_bytes / to_seconds(duration));
+}
+
+// The slowest rate counts, because a push that is ready late loses part of its pass.
+Duration IngestMeter::estimate_ingest_time(std::uint64_t size_bytes) const {
+  constexpr double kMaximumSeconds = 365 * 86400.0;
+  const std::scoped_lock lock(mutex_);
+  const double rate = byte_rates_.empty() ? kDefaultIngestBytesPerSecond : std::ranges::min(byte_rates_);
+  return kIngestLatency + from_seconds(std::min(size_bytes / rate, kMaximumSeconds));
+}
 
 PushAdvice advise_push(const ClusterConfig& cluster, const ContactPlan& plan, const AdviceRequest& request) {
   std::vector<Candidate> candidates = Advisor(cluster, plan, request).list_candidates();

@@ -22,8 +22,10 @@ constexpr double kReactionSeconds = 0.5;
 constexpr Duration kCurveLifetime = 50ms;  // Far less than the margin of an admission.
 constexpr double kMaximumEtaSeconds = 10 * 365 * 86400.0;
 
+// A small delta of a large file takes as long as that file.
 Duration estimate_verification_time(const TransferDemand& demand) {
-  return from_seconds(static_cast<double>(demand.size_bytes) / kVerificationBytesPerSecond);
+  return from_seconds(static_cast<double>(std::max(demand.size_bytes, demand.file_bytes)) /
+                      kVerificationBytesPerSecond);
 }
 
 std::uint64_t count_sent_bytes(const TransferDemand& demand) {

@@ -18,6 +18,7 @@ struct TransferDemand {
   std::optional<WallTime> deadline;
   bool is_admitted = false;           // Its deadline was kOnTrack in the previous schedule.
   std::uint64_t in_flight_bytes = 0;  // The part of remaining_bytes that may have crossed, unacknowledged.
+  std::uint64_t file_bytes = 0;       // What the destination decodes, verifies and writes.
 };
 
 struct Booking {

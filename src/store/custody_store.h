@@ -37,6 +37,8 @@ class IngestWriter {
   virtual void append_bytes(ByteView bytes) = 0;
   virtual void append_source(const ByteSource& source) = 0;  // Reads it to its end, without a further copy.
   virtual Sha256Hasher copy_hasher() = 0;                    // Has hashed the bytes so far.
+  // Reads bytes that were appended. Any thread may call it, until finish_writing().
+  virtual void read_range(std::uint64_t offset, MutableByteView bytes) const = 0;
   virtual void finish_writing() = 0;
   // Valid after finish_writing(), on any thread.
   virtual PayloadDescriptor get_descriptor() const = 0;

@@ -1,5 +1,7 @@
 #include "store/disk_space.h"
 
+#include "core/units.h"
+
 namespace obt {
 namespace {
 

@@ -35,6 +35,10 @@ std::uint64_t count_in_flight_bytes(const CustodyEntry& entry, const PeerTable& 
   return size_bytes;
 }
 
+std::uint64_t get_file_bytes(const Manifest& manifest) {
+  return manifest.content ? manifest.content->size_bytes : 0;
+}
+
 std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
   if (!eta) return "the plan ends first";
   return fmt::format("the ETA would be {}{}", format_time(std::chrono::ceil<std::chrono::milliseconds>(*eta)),
@@ -120,9 +124,10 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
   if (!manifest.deadline || manifest.if_infeasible != InfeasiblePolicy::kRefuse) return std::nullopt;
   if (*manifest.deadline <= context_.get_wall_time())
     return fmt::format("the deadline {} has already passed", format_time(*manifest.deadline));
-  const Booking booking = predict_booking(
-      manifest.direction,
-      {manifest.id, manifest.stream, payload_bytes, payload_bytes, manifest.priority, manifest.deadline});
+  const Booking booking =
+      predict_booking(manifest.direction, {manifest.id, manifest.stream, payload_bytes, payload_bytes,
+                                           manifest.priority, manifest.deadline, /*is_admitted=*/false,
+                                           /*in_flight_bytes=*/0, get_file_bytes(manifest)});
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
   return fmt::format("the planned contacts lack the capacity for {} before the deadline {}; {}",
                      payload_bytes == 1 ? "even one byte" : fmt::format("{} bytes", payload_bytes),
@@ -186,7 +191,8 @@ TransferDemand TransferSchedule::describe_demand(const CustodyEntry& entry) cons
       .priority = manifest.priority,
       .deadline = manifest.deadline,
       .is_admitted = manifest.deadline && get_booking(entry.id).deadline_status == DeadlineStatus::kOnTrack,
-      .in_flight_bytes = count_in_flight_bytes(entry, peers_)};
+      .in_flight_bytes = count_in_flight_bytes(entry, peers_),
+      .file_bytes = get_file_bytes(manifest)};
 }
 
 // The receive rate shows the capacity of the uplink only while a backlog of pulls has kept it full.

@@ -34,7 +34,7 @@ TEST(ContainerParserTest, FindsTheSameTensorsInEveryContainer) {
                 testing::Contains(testing::FieldsAre(type, testing::ElementsAre(27, 40),
                                                      testing::SizeIs(27 * 40 * get_element_bytes(type)))));
   }
-  for (const std::string name : {"state.pt", "state-protocol-4.pt", "__0_0.distcp"})
+  for (const std::string name : {"state.pt", "state-protocol-4.pt", "__0_0.distcp", "../legacy.pt"})
     EXPECT_TRUE(list_tensors(read_fixture("step-1/" + name)) == expected) << name;
 }
 

@@ -20,9 +20,9 @@ inline Bytes read_fixture(const Path& name) {
 inline Bytes pack_files(const std::map<std::string, Bytes>& files) {
   SimulatedFileSystem disk(1);
   for (const auto& [name, bytes] : files) replace_file_durably(disk, "/" + name, bytes);
-  Bytes archive;
-  TarPacker(disk, "/").write_archive(
-      [&](ByteView bytes) { archive.insert(archive.end(), bytes.begin(), bytes.end()); });
+  const TarPacker packer(disk, "/");
+  Bytes archive(packer.compute_size_bytes() + 1);
+  archive.resize(packer.create_source()(archive));
   return archive;
 }
 

@@ -9,6 +9,11 @@
 namespace obt {
 namespace {
 
+void decode_into(const auto& decode, ByteView body, ByteView reference, MutableByteView destination) {
+  auto output = DecodingOutput::store_in(destination);
+  decode(body, reference, output);
+}
+
 constexpr std::array kFloatTypes = {FloatType::kBf16, FloatType::kFp16, FloatType::kFp32, FloatType::kFp8E4M3,
                                     FloatType::kFp8E5M2};
 
@@ -24,7 +29,7 @@ void expect_round_trips(const FloatMatrix& matrix, ByteView base) {
     for (const std::int64_t decoding_target : targets) {
       select_target(decoding_target);
       Bytes decoded(matrix.elements.size());
-      decode_floats(body, base, decoded);
+      decode_into(decode_floats, body, base, decoded);
       EXPECT_TRUE(std::ranges::equal(decoded, matrix.elements))
           << "type=" << static_cast<int>(matrix.type) << " size=" << decoded.size()
           << " column_count=" << matrix.column_count << " base_size=" << base.size() << " from "
@@ -119,7 +124,8 @@ TEST(FloatCodecTest, RejectsATruncatedBody) {
   Bytes elements = draw_master(1000, 1);
   const Bytes body = encode_floats({FloatType::kFp32, 50, elements}, {});
   for (std::size_t size = 0; size < body.size() / 2; ++size)
-    EXPECT_THROW(decode_floats(ByteView(body).first(size), {}, elements), Error) << "size=" << size;
+    EXPECT_THROW(decode_into(decode_floats, ByteView(body).first(size), {}, elements), Error)
+        << "size=" << size;
 }
 
 TEST(MasterCodecTest, DerivesWeightsAndMasterFromEachOtherDespiteOutliers) {
@@ -137,13 +143,13 @@ TEST(MasterCodecTest, DerivesWeightsAndMasterFromEachOtherDespiteOutliers) {
     const Bytes weights_body = encode_weights(type, weights, master).value();
     EXPECT_LT(weights_body.size(), 10);
     Bytes decoded(weights.size());
-    decode_weights(weights_body, master, decoded);
+    decode_into(decode_weights, weights_body, master, decoded);
     EXPECT_EQ(decoded, weights);
 
     const Bytes master_body = encode_master(type, master, weights).value();
     EXPECT_LT(master_body.size(), kCount * (residual_bits + 0.15) / 8);
     decoded.resize(master.size());
-    decode_master(master_body, weights, decoded);
+    decode_into(decode_master, master_body, weights, decoded);
     EXPECT_EQ(decoded, master);
 
     EXPECT_FALSE(encode_master(type, draw_master(kCount, 2), weights));

@@ -1,6 +1,8 @@
 // Encodes and decodes whole files in memory.
 #pragma once
 
+#include <mutex>
+
 #include "content/containers/input_stream.h"
 #include "content/payload/payload_decoder.h"
 #include "content/payload/payload_encoder.h"
@@ -19,24 +21,30 @@ inline RangeReader create_memory_reader(ByteView source) {
   };
 }
 
-// The file serves as its own copy.
-inline MemoryPayload encode_in_memory(ByteView file, EncoderOptions options = {}) {
+inline MemoryPayload encode_in_memory(ByteView file, EncoderOptions options = {}, bool uses_twins = true) {
   MemoryPayload payload;
   payload.bytes.reserve(file.size());
-  if (!options.copy) options.copy = {[](std::uint64_t, ByteView) {}, create_memory_reader(file)};
-  const PayloadSink sink{
-      [&](ByteView bytes) { payload.bytes.insert(payload.bytes.end(), bytes.begin(), bytes.end()); },
-      [&] {
-        Sha256Hasher hasher;
-        hasher.append_bytes(payload.bytes);
-        return hasher;
-      }};
+  std::mutex mutex;
+  PayloadSink sink{[&](ByteView bytes) {
+                     const std::scoped_lock lock(mutex);
+                     payload.bytes.insert(payload.bytes.end(), bytes.begin(), bytes.end());
+                   },
+                   [&] {
+                     Sha256Hasher hasher;
+                     hasher.append_bytes(payload.bytes);
+                     return hasher;
+                   },
+                   [&](std::uint64_t offset, MutableByteView bytes) {
+                     const std::scoped_lock lock(mutex);
+                     create_memory_reader(payload.bytes)(offset, bytes);
+                   }};
+  if (!uses_twins) sink.read_range = nullptr;
   payload.file = encode_file(create_memory_source(file), sink, std::move(options));
   return payload;
 }
 
 inline EncodingBase create_memory_base(ByteView base) {
-  return {encode_in_memory(base).file.index, create_memory_reader(base)};
+  return {encode_in_memory(base).file.index, create_memory_reader(base), /*has_cheap_partial_reads=*/true};
 }
 
 inline Bytes decode_in_memory(const MemoryPayload& payload, ByteView base = {}) {

@@ -3,6 +3,7 @@
 #include "content/fixture_files.h"
 #include "content/floats/master_codec.h"
 #include "content/memory_codec.h"
+#include "content/payload/block_codec.h"
 #include "content/synthetic_tensors.h"
 
 namespace obt {
@@ -129,6 +130,56 @@ TEST_F(DeltaTest, DecoderDistinguishesACorruptBaseFromAnInvalidPayload) {
   base.back() ^= 1;
   payload.bytes[payload.bytes.size() / 2] ^= 1;
   EXPECT_EQ(get_decoding_error(payload, base), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(DeltaTest, IncompressibleFirstFileDoesNotPreventDeltas) {
+  const Bytes noise = draw_bytes(5 * kMebibyte / 2, 1);
+  const Bytes directory = pack_files({{"code.tar.gz", noise}, {"model", base}});
+  Bytes copy(directory.size());
+  const FileCopy file_copy{
+      [&](std::uint64_t offset, ByteView bytes) { std::ranges::copy(bytes, &copy[offset]); },
+      create_memory_reader(copy)};
+  const EncodedFile first = encode_and_check(directory, {}, {.copy = file_copy}).file;
+  EXPECT_EQ(first.verbatim_bytes, 2 * kMebibyte);
+  EXPECT_TRUE(copy == directory);
+  const MemoryPayload second =
+      encode_in_memory(directory, {.base = EncodingBase{first.index, create_memory_reader(copy)}});
+  EXPECT_LT(second.bytes.size(), 2000);
+  EXPECT_TRUE(decode_in_memory(second, directory) == directory);
+}
+
+TEST_F(DeltaTest, ReadsOnlyTheTensorsOfTheBaseThatGain) {
+  const auto create_state = [](const Bytes& master, std::uint64_t step) {
+    return create_safetensors_file({describe_weights("weights", master), describe_master("master", master),
+                                    describe_master("moment", draw_master(kElementCount, 10 + step))});
+  };
+  const Bytes first = create_state(trained, 1);
+  const Bytes second = create_state(add_noise(trained, 0.005F, 3), 2);
+  EncoderOptions options{.base = create_memory_base(first)};
+  std::size_t read_bytes = 0;
+  options.base->read_range = [&](std::uint64_t offset, MutableByteView bytes) {
+    read_bytes += bytes.size();
+    create_memory_reader(first)(offset, bytes);
+  };
+  options.copy = {[](std::uint64_t, ByteView) {}, create_memory_reader(second)};
+  const MemoryPayload delta = encode_in_memory(second, options);
+  EXPECT_LT(read_bytes, 0.3 * first.size());  // The weights are 0.2.
+  const double saved_bytes = encode_in_memory(second).bytes.size() - delta.bytes.size();
+  EXPECT_NEAR(delta.file.saved_bytes, saved_bytes, 0.1 * saved_bytes);
+}
+
+TEST_F(DeltaTest, VerificationRejectsABlockThatDecodesToOtherBytes) {
+  const InputBlock block{.bytes = Buffer::copy_from(ByteView(trained).first(40004)),
+                         .type = FloatType::kFp32,
+                         .column_count = kColumnCount};
+  const EncodedBlock encoded = encode_block(block, {}, BlockMethod::kZstd);
+  const MutableByteView bytes = block.bytes.get_view();
+  EXPECT_EQ(verify_block(encoded, {}, bytes), compute_crc32c(bytes));
+  for (const std::size_t offset : {0, 20000, 40003}) {
+    bytes[offset] ^= 1;
+    EXPECT_THROW(verify_block(encoded, {}, bytes), Error) << "offset=" << offset;
+    bytes[offset] ^= 1;
+  }
 }
 
 TEST(PayloadTest, PreservesTruncatedAndDamagedContainers) {

@@ -21,7 +21,7 @@ static void check_round_trips(ByteView input) noexcept {
   // encode_file() would hide a block that does not decode, by storing it raw.
   for (BlockReader reader(create_memory_source(input), kByteBlockBytes); !reader.is_at_end();) {
     const InputBlock block = reader.read_block();
-    decode_block(encode_block(block, compute_crc32c(block.bytes.get_view()), {}, BlockMethod::kZstd), {});
+    verify_block(encode_block(block, {}, BlockMethod::kZstd), {}, block.bytes.get_view());
   }
 }
 

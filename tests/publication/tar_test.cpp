@@ -51,7 +51,16 @@ class TarTest : public testing::Test {
     Bytes bytes;
     packer.write_archive(append_to(bytes));
     EXPECT_EQ(bytes.size(), packer.compute_size_bytes());
+    Bytes source_bytes;
+    read_source(packer, source_bytes);
+    EXPECT_TRUE(source_bytes == bytes);
     return bytes;
+  }
+
+  static void read_source(const TarPacker& packer, Bytes& bytes) {
+    const ByteSource read_bytes = packer.create_source();
+    Bytes chunk(700);
+    while (const std::size_t count = read_bytes(chunk)) append_to(bytes)({chunk.data(), count});
   }
 
   void unpack_bytes(ByteView bytes) {
@@ -218,6 +227,10 @@ TEST_F(TarTest, DetectsASourceThatChangesWhileItIsRead) {
     apply_change();
     Bytes bytes;
     EXPECT_THAT([&] { packer.write_archive(append_to(bytes)); },
+                throws_error(ErrorCode::kInvalidArgument, "file changed while it was read"));
+    EXPECT_LT(bytes.size(), packer.compute_size_bytes());
+    bytes.clear();
+    EXPECT_THAT([&] { read_source(packer, bytes); },
                 throws_error(ErrorCode::kInvalidArgument, "file changed while it was read"));
     EXPECT_LT(bytes.size(), packer.compute_size_bytes());
   }

@@ -105,6 +105,14 @@ TEST_F(SchedulerTest, ComputesEtasAcrossPassesUntilThePlanEnds) {
   EXPECT_NEAR(get_eta(3), 10.4, 0.2);
 }
 
+TEST_F(SchedulerTest, CountsTheTimeToDecodeTheWholeFileOfASmallDelta) {
+  set_plan({{kStation, 10, 20}});
+  EXPECT_EQ(submit_file("a", 45, /*deadline=*/30).deadline_status, DeadlineStatus::kOnTrack);
+  demands[0].file_bytes = 40'000 * kMegabyte;
+  EXPECT_NEAR(get_eta(0), 55.4, 0.2);
+  EXPECT_EQ(get_booking(0).deadline_status, DeadlineStatus::kInfeasible);
+}
+
 TEST_F(SchedulerTest, AddsSimultaneousContactsButNotDuplicateRows) {
   cluster.nodes[1].backhaul.reset();
   set_plan({{kStation, 10, 20}, {kStation, 10, 20}, {kThinStation, 10, 20}});

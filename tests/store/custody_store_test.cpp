@@ -68,6 +68,19 @@ TEST_P(CustodyStoreTest, IngestsAnEmptyPayload) {
   EXPECT_THAT(store->list_payloads(), ElementsAre(descriptor));
 }
 
+TEST_P(CustodyStoreTest, ReadsAnIngestBackWhileItIsWritten) {
+  const Buffer payload = generate_payload(1, 16 * kMebibyte).data;
+  const auto writer = store->begin_ingest({.segment_bytes = kSegment});
+  for (std::size_t size = 0, count = 1001; size + count <= payload.size(); count += count / 3) {
+    writer->append_bytes(payload.get_view().subspan(size, count));
+    size += count;
+    Bytes bytes(size - size / 5);
+    writer->read_range(size / 5, bytes);
+    EXPECT_TRUE(std::ranges::equal(bytes, payload.get_view().subspan(size / 5, bytes.size())))
+        << "size=" << size;
+  }
+}
+
 TEST_P(CustodyStoreTest, DeletesTheFilesOfACancelledIngest) {
   store->begin_ingest({.segment_bytes = kSegment})->append_bytes(Bytes(12 * kMebibyte));
   process->write_ingest(generate_payload(1, kFilePayloadBytes));

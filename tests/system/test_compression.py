@@ -3,6 +3,7 @@
 import json
 import random
 import struct
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -94,6 +95,48 @@ def test_series_travels_as_deltas_and_old_bases_are_released(fleet, tmp_path):
     fleet.run_command("archive-1", "prune", "--stream", "checkpoints", "--older-than", "0s", "--keep", 0)
     wait_until(lambda: not list_retained_sequences(fleet) and not list(copy_directory.iterdir()))
     assert "base_sequence" not in push_path(fleet, write_checkpoint(tmp_path, 5, 7_000_000), "--wait")
+
+
+def test_base_that_saves_little_is_dropped_at_both_ends(fleet, tmp_path):
+    copy_directory = fleet.get_data_directory("sat-01") / "bases" / "pushes"
+    for step in (1, 2, 3):
+        path = write_checkpoint(tmp_path, step, 100_000)
+        path.write_bytes(path.read_bytes() + random.Random(step).randbytes(5_000_000))
+        transfer = push_path(fleet, path, "--wait")
+        assert transfer.get("base_sequence") == (1 if step == 2 else None)
+        assert_archive_has(fleet, transfer, path)
+        if step == 1:
+            wait_until((copy_directory / f"{transfer['id']}.index").exists)
+        else:
+            wait_until(lambda: not list_retained_sequences(fleet) and not list(copy_directory.iterdir()))
+    push_path(fleet, write_checkpoint(tmp_path, 4), "--wait")
+    wait_until(lambda: list(copy_directory.glob("*.index")))
+    assert push_path(fleet, write_checkpoint(tmp_path, 5))["compression_ratio"] == DELTA_RATIO
+
+
+def test_floats_in_an_unknown_container_after_an_incompressible_file_travel_as_deltas(cluster, tmp_path):
+    source = tmp_path / "checkpoint"
+    source.mkdir()
+    (source / "code.tar.gz").write_bytes(random.Random(1).randbytes(7_500_000))
+    for step in (1, 2):
+        weights = write_checkpoint(tmp_path, step).read_bytes()[-2_000_000:]
+        (source / "weights").write_bytes(b"header." * step + weights)
+        transfer = push_path(cluster, source, "--wait")
+        assert read_tree(transfer["path"]) == read_tree(source)
+        wait_until((cluster.directory / f"data/sat-01/bases/pushes/{transfer['id']}.index").exists)
+        assert (
+            hash_file(cluster.directory / "data/sat-01/bases/pushes" / transfer["id"]) == transfer["sha256"]
+        )
+    assert transfer["base_sequence"] == 1
+    assert transfer["payload_bytes"] < 700_000
+
+
+def test_push_reports_tensors_that_their_format_has_compressed(cluster, tmp_path):
+    for method, expects_notice in ((zipfile.ZIP_DEFLATED, True), (zipfile.ZIP_STORED, False)):
+        with zipfile.ZipFile(tmp_path / "model.npz", "w", method) as archive:
+            archive.write(write_checkpoint(tmp_path, 1, 100_000), "weight.npy")
+        result = cluster.run_command("sat-01", "push", tmp_path / "model.npz", "--stream", "checkpoints")
+        assert ("model.npz is already compressed" in result.stderr) == expects_notice
 
 
 def test_delta_survives_removal_of_its_base_and_the_loss_of_the_nodes_disk(fleet, tmp_path):

@@ -12,7 +12,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
-from command_support import list_transfers, write_random_file
+from command_support import FUTURE_CONTACT, list_transfers, write_random_file
 from test_watch import write_checkpoint
 
 
@@ -175,6 +175,24 @@ def test_single_files_are_pushed_when_whole_and_closed(training):
         output.write(SAFETENSORS_BYTES)
         assert training.watch_once("--pattern", "*.safetensors") == []
     assert training.watch_once("--pattern", "*.safetensors") == ["model.safetensors"]
+
+
+def test_last_checkpoint_of_lightning_is_pushed_only_if_it_differs(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=FUTURE_CONTACT)
+    training = TrainingDirectory(cluster, tmp_path / "training")
+
+    def save_and_watch(name, element):
+        training.write_files("", {name: TORCH_BYTES.replace(bytes(1000), 1000 * element)})
+        return training.watch_once("--framework", "lightning")
+
+    assert save_and_watch("epoch=0.ckpt", b"a") == ["epoch=0.ckpt"]
+    assert save_and_watch("last.ckpt", b"a") == []
+    assert "last.ckpt equals epoch=0.ckpt" in training.messages
+    assert save_and_watch("last.ckpt", b"b") == ["last.ckpt"]
+    assert save_and_watch("epoch=1.ckpt", b"c") == ["epoch=1.ckpt"]
+    transfer_ids = {push["name"]: push["id"] for push in cluster.run_json("sat-01", "status")["transfers"]}
+    cluster.run_command("sat-01", "abandon", transfer_ids["epoch=1.ckpt"])
+    assert save_and_watch("last.ckpt", b"c") == ["last.ckpt"]
 
 
 def test_half_overwritten_checkpoint_waits_for_its_new_marker(training):

@@ -19,8 +19,6 @@ constexpr std::uint64_t kZipEndRecordBytes = 22;  // Its last field is the lengt
 constexpr std::uint64_t kSafetensorsLengthBytes = 8;
 // A torch.save file that is no ZIP archive has five pickles: this number, a version, system information, the
 // object and its storages' keys. Each storage follows as its element count in 8 bytes, and its elements.
-constexpr std::string_view kLegacyTorchMagic = "\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
-constexpr int kLegacyTorchPickleCount = 5;
 constexpr std::size_t kSignatureBytes = 32;  // No tensor file is shorter.
 
 InputStream open_input(const Path& path) {
@@ -29,16 +27,9 @@ InputStream open_input(const Path& path) {
   });
 }
 
-// Merges the five pickles, or those up to the first that is not complete.
 PickleScan scan_legacy_torch_file(const Path& path) {
   InputStream input = open_input(path);
-  PickleScan result{.is_complete = true};
-  for (int index = 0; index < kLegacyTorchPickleCount && result.is_complete; ++index) {
-    PickleScan previous = std::exchange(result, scan_pickle(input, result.end_distance));
-    result.storages.merge(previous.storages);
-    result.world_sizes.merge(previous.world_sizes);
-  }
-  return result;
+  return scan_legacy_torch_pickles(input);
 }
 
 // The pickle is the first member of the archive.

@@ -1,5 +1,7 @@
 #include "cli/watch/idle_report.h"
 
+#include <algorithm>
+
 #include "core/error.h"
 
 namespace obt {

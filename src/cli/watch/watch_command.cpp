@@ -7,6 +7,7 @@
 #include "cli/watch/content_checks.h"
 #include "cli/watch/idle_report.h"
 #include "cli/watch/watch_state.h"
+#include "manifest/hash_chain.h"
 
 namespace obt {
 namespace {
@@ -45,6 +46,13 @@ CompletionRule select_completion_rule(const WatchOptions& options) {
 
 bool is_whole_directory(const Checkpoint& checkpoint) {
   return checkpoint.inspection.member_names.empty() && std::filesystem::is_directory(checkpoint.path);
+}
+
+std::string compute_upload_sha256(const Upload& upload) {
+  Sha256Hasher hasher;
+  Bytes chunk(256 * kKibibyte);
+  while (const std::size_t count = upload.source(chunk)) hasher.append_bytes({chunk.data(), count});
+  return format_hex(hasher.get_digest());
 }
 
 class Watcher {
@@ -123,6 +131,27 @@ class Watcher {
     }
   }
 
+  // Lightning's save_last writes each checkpoint a second time, as last.ckpt or last-vN.ckpt. Returns the
+  // name of the stream's newest push if that has the same bytes, and is visible or on its way.
+  std::optional<std::string> find_equal_push(const Checkpoint& checkpoint,
+                                             std::optional<std::uint64_t> size_bytes) {
+    if (checkpoint.path.filename() != "last.ckpt" && !matches_pattern(checkpoint.path, "last-v[0-9]*.ckpt"))
+      return std::nullopt;
+    const Json pushes =
+        session_.client
+            .get_json("/v1/status", {{"stream", options_.stream}, {"direction", "push"}, {"limit", "1"}})
+            .at("transfers");
+    if (pushes.empty()) return std::nullopt;
+    const Json& push = pushes.front();
+    const bool is_live =
+        (push["state"] == "queued" || push["state"] == "active" || push["state"] == "visible") &&
+        !push.value("is_deleted", false);
+    if (!is_live || push["name"] == checkpoint.name || push["size_bytes"] != size_bytes.value_or(0) ||
+        push["sha256"] != compute_upload_sha256(open_upload(checkpoint.path)))
+      return std::nullopt;
+    return push["name"].get<std::string>();
+  }
+
   // Returns false if the node refuses it.
   bool push_checkpoint(const Checkpoint& checkpoint) {
     // The upload fails on any change after this listing, so the check for earlier changes must follow it.
@@ -132,6 +161,12 @@ class Watcher {
     if (const std::string defect = scan_.find_defect(checkpoint, result_.checkpoints); !defect.empty()) {
       report_skip(checkpoint, defect);
       state_.mark_skipped(checkpoint, defect);
+      return true;
+    }
+    if (const std::optional<std::string> name = find_equal_push(checkpoint, upload.size_bytes)) {
+      fmt::print(stderr, "obt: {} equals {}, which is already pushed\n", escape_text(checkpoint.name),
+                 escape_text(*name));
+      state_.mark_pushed(checkpoint, write_time);
       return true;
     }
     upload.name = checkpoint.name;

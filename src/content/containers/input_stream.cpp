@@ -36,6 +36,19 @@ std::size_t InputStream::read_bytes(MutableByteView bytes) {
   return count;
 }
 
+void InputStream::unread_bytes(ByteView bytes) {
+  const std::size_t size = bytes.size() + lookahead_.size();
+  if (lookahead_.empty() || lookahead_.data() - buffer_.data() < std::ssize(bytes)) {
+    const Buffer buffer = Buffer::allocate(size);
+    std::copy_n(lookahead_.data(), lookahead_.size(), buffer.data() + bytes.size());
+    buffer_ = buffer;
+    lookahead_ = buffer_.get_view().subspan(bytes.size());
+  }
+  lookahead_ = {lookahead_.data() - bytes.size(), size};
+  std::copy_n(bytes.data(), bytes.size(), lookahead_.data());
+  offset_ -= bytes.size();
+}
+
 std::size_t InputStream::read_source(MutableByteView bytes) {
   std::size_t total = 0;
   while (total < bytes.size() && source_) {

@@ -14,6 +14,7 @@ class InputStream {
   // Both are short only at the end of the stream. The view is valid until the next call.
   ByteView peek_bytes(std::size_t size);
   std::size_t read_bytes(MutableByteView bytes);
+  void unread_bytes(ByteView bytes);  // Takes a copy of the last bytes that were read.
   bool is_at_end() { return peek_bytes(1).empty(); }
   std::uint64_t get_offset() const { return offset_; }
 

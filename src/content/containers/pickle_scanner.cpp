@@ -237,7 +237,10 @@ class PickleScanner {
       return;
     const auto [element_bytes, type] = storage_class->second;
     storage_ = &scan_.storages[key];
-    *storage_ = {.name = key, .type = type, .size_bytes = literals_[kElementCount].number * element_bytes};
+    // Without ZIP, a key is a memory address, which differs between checkpoints.
+    *storage_ = {.name = std::to_string(scan_.storages.size() - 1),
+                 .type = type,
+                 .size_bytes = literals_[kElementCount].number * element_bytes};
     is_reading_shape_ = true;
   }
 
@@ -261,6 +264,17 @@ class PickleScanner {
 
 PickleScan scan_pickle(InputStream& input, std::size_t distance) {
   return PickleScanner(input, distance).scan_opcodes();
+}
+
+PickleScan scan_legacy_torch_pickles(InputStream& input) {
+  constexpr int kPickleCount = 5;
+  PickleScan result{.is_complete = true};
+  for (int index = 0; index < kPickleCount && result.is_complete; ++index) {
+    PickleScan previous = std::exchange(result, scan_pickle(input, result.end_distance));
+    result.storages.merge(previous.storages);
+    result.world_sizes.merge(previous.world_sizes);
+  }
+  return result;
 }
 
 }  // namespace obt

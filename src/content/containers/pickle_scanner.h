@@ -21,7 +21,11 @@ struct PickleScan {
   bool is_truncated = false;                         // The stream ended first.
 };
 
+inline constexpr std::string_view kLegacyTorchMagic = "\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
+
 // The pickle starts `distance` bytes after the stream's position, which does not change.
 PickleScan scan_pickle(InputStream& input, std::size_t distance);
+// Merges the five pickles that start a torch.save file without ZIP, or those up to the first incomplete one.
+PickleScan scan_legacy_torch_pickles(InputStream& input);
 
 }  // namespace obt

@@ -20,10 +20,6 @@ FloatModel create_model(FloatType type, std::size_t size_bytes, ByteView base) {
           .base = base.empty() ? nullptr : base.data()};
 }
 
-int count_contexts(const FloatModel& model) {
-  return model.base != nullptr ? kDifferenceContextCount : kStandaloneContextCount;
-}
-
 int get_maximum_zero_bits(FloatType type) {
   return get_float_format(type).mantissa_bits - kMinimumMantissaBits;
 }
@@ -72,23 +68,22 @@ Bytes encode_floats(const FloatMatrix& matrix, ByteView base) {
   write_scales(writer, scales);
   writer.write_bits(prediction.has_value(), 1);
   if (prediction) write_prediction(writer, *prediction);
-  const SymbolTable table =
-      write_symbol_tables(writer, {tokenized.tokens.get(), model.element_count}, count_contexts(model));
+  const SymbolTable table = write_symbol_tables(writer, tokenized.token_counts);
   write_outliers(writer, tokenized.outlier_indexes,
                  matrix.elements.first(model.element_count * element_bytes), element_bytes);
   for (const std::uint8_t byte : matrix.elements.subspan(model.element_count * element_bytes))
     writer.write_bits(byte, 8);
   Bytes body = writer.take_bytes();
-  const Buffer stream = encode_tokens(model, tokenized, table);
-  body.insert(body.end(), stream.data(), stream.data() + stream.size());
+  body.reserve(matrix.elements.size());
+  encode_tokens(model, matrix.elements.data(), tokenized, table, body);
   return body;
 }
 
-void decode_floats(ByteView body, ByteView base, MutableByteView elements) {
+void decode_floats(ByteView body, ByteView base, DecodingOutput& output) {
   BitReader reader(body);
   const auto type =
       static_cast<FloatType>(reader.read_golomb(static_cast<std::uint32_t>(FloatType::kMaximum)));
-  FloatModel model = create_model(type, elements.size(), base);
+  FloatModel model = create_model(type, output.get_block().size(), base);
   model.column_count = reader.read_golomb(model.element_count - 1) + 1;
   model.zero_bits = reader.read_golomb(get_maximum_zero_bits(type));
   model.is_signed = reader.read_bits(1) == 1;
@@ -98,12 +93,12 @@ void decode_floats(ByteView body, ByteView base, MutableByteView elements) {
   if (reader.read_bits(1) == 1) prediction = read_prediction(reader, row_count, model.column_count);
   model.scales = &scales;
   model.prediction = prediction ? &*prediction : nullptr;
-  const SymbolTable table = read_symbol_tables(reader, count_contexts(model));
-  const OutlierList outliers(reader, model.element_count, get_element_bytes(type));
-  for (std::uint8_t& byte : elements.subspan(model.element_count * get_element_bytes(type)))
-    byte = reader.read_bits(8);
-  decode_elements(model, table, reader.get_remaining_bytes(), elements.data());
-  outliers.overwrite_elements(elements);
+  const SymbolTable table = read_symbol_tables(reader, model.count_contexts());
+  OutlierList outliers(reader, model.element_count, get_element_bytes(type));
+  Bytes tail(output.get_block().size() - model.element_count * get_element_bytes(type));
+  for (std::uint8_t& byte : tail) byte = reader.read_bits(8);
+  decode_elements(model, table, reader.get_remaining_bytes(), outliers, output);
+  output.append_bytes(tail);
 }
 
 }  // namespace obt

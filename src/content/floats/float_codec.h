@@ -1,6 +1,7 @@
 // Lossless coding of a matrix of floats, alone or as differences from an earlier version.
 #pragma once
 
+#include "content/floats/decoding_output.h"
 #include "content/floats/float_format.h"
 #include "core/bytes.h"
 
@@ -17,6 +18,6 @@ struct FloatMatrix {
 // `base` is empty, or has the size of the elements. All elements are aligned to 8 bytes.
 Bytes encode_floats(const FloatMatrix& matrix, ByteView base);
 // Any `body` is safe. Throws kMalformedData if it does not decode.
-void decode_floats(ByteView body, ByteView base, MutableByteView elements);
+void decode_floats(ByteView body, ByteView base, DecodingOutput& output);
 
 }  // namespace obt

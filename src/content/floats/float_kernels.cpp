@@ -28,26 +28,43 @@ HWY_INLINE Ints count_step_bits(Ints raw_bit_counts, int step) {
   return step == 0 ? first_counts : raw_bit_counts - first_counts;
 }
 
+// A block exceeds the L2 cache, and the hardware does not prefetch across pages. `index` may be out of range.
+template <typename Element>
+HWY_INLINE void prefetch_element(const void* elements, std::size_t index) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  __builtin_prefetch(
+      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(elements) + index * sizeof(Element)), 0,
+      2);
+}
+
 template <typename Model>
 struct TokenizeKernel {
   static TokenizedElements run_kernel(const FloatModel& parameters, const std::uint8_t* input) {
     ParameterTile tile(parameters);
     const Model model(parameters, tile);
-    TokenizedElements output{std::make_unique_for_overwrite<std::uint16_t[]>(parameters.element_count),
-                             std::make_unique_for_overwrite<std::int32_t[]>(parameters.element_count)};
-    for (std::size_t begin = 0; begin < parameters.element_count; begin += kTileElementCount)
-      tokenize_tile(model, input, begin, tile.fill_from(begin), output);
+    const std::size_t count = parameters.element_count;
+    TokenizedElements output{Buffer::allocate_aligned(count * sizeof(std::uint16_t))};
+    if (Model::kRawBitsNeedPrediction)
+      output.raw_fields = Buffer::allocate_aligned(count * sizeof(std::int32_t));
+    TokenCounter counter(parameters.count_contexts());
+    for (std::size_t begin = 0; begin < count; begin += kTileElementCount) {
+      const std::size_t end = tile.fill_from(begin);
+      tokenize_tile(model, input, begin, end, output);
+      counter.add_tokens({reinterpret_cast<const std::uint16_t*>(output.tokens.data()) + begin, end - begin});
+    }
+    output.token_counts = counter.compute_totals();
     return output;
   }
 
   static HWY_NOINLINE void tokenize_tile(const Model model, const std::uint8_t* input, std::size_t begin,
                                          std::size_t end, TokenizedElements& output) {
     using Element = typename Model::Element;
-    std::uint16_t* tokens = output.tokens.get();
-    std::int32_t* raw_fields = output.raw_fields.get();
+    void* tokens = output.tokens.data();
+    void* raw_fields = output.raw_fields.data();
     std::array<std::int32_t, kTileElementCount> outliers;  // A call in the loop would spill every register.
     std::int32_t* outliers_end = outliers.data();
     for (std::size_t index = begin; index < end; index += kLaneCount) {
+      prefetch_element<Element>(input, index + kTileElementCount);
       const Ints elements = load_ints<Element>(input, index);
       const auto prediction = model.predict_elements(index);
       const SplitElements split = model.split_elements(prediction, elements);
@@ -58,8 +75,10 @@ struct TokenizeKernel {
       const Ints symbols =
           hn::IfThenElse(is_modeled, split.symbols, hn::Neg(get_sign_masks<Element>(elements)));
       store_ints<std::uint16_t>(hn::ShiftLeft<kSymbolBits>(prediction.contexts) | symbols, tokens, index);
-      const Ints fields = split.raw_bits | hn::ShiftLeft<kRawCountShift>(split.raw_bit_counts);
-      hn::StoreU(hn::IfThenElseZero(is_modeled, fields), kInts, &raw_fields[index]);
+      if (Model::kRawBitsNeedPrediction) {
+        const Ints fields = split.raw_bits | hn::ShiftLeft<kRawCountShift>(split.raw_bit_counts);
+        store_ints<std::int32_t>(hn::IfThenElseZero(is_modeled, fields), raw_fields, index);
+      }
       const IntMask is_outlier = hn::AndNot(is_modeled, is_nonzero);
       if (HWY_LIKELY(hn::AllFalse(kInts, is_outlier))) continue;
       outliers_end += hn::CompressStore(hn::Iota(kInts, index), is_outlier, kInts, outliers_end);
@@ -71,35 +90,89 @@ struct TokenizeKernel {
 // Does the steps of DecodeKernel in reverse.
 template <typename Model>
 struct EncodeKernel {
-  static Buffer run_kernel(const FloatModel& model, const std::uint16_t* tokens,
-                           const std::int32_t* raw_fields, const std::int32_t* table) {
-    constexpr int kStepCount = kRawStepCount<typename Model::Element>;
-    const std::size_t state_count = count_rans_states(model.element_count);
-    const Buffer stream =
-        Buffer::allocate((1 + kStepCount) * sizeof(std::uint16_t) * model.element_count + sizeof(StateArray));
-    RansWriter writer(reinterpret_cast<std::uint16_t*>(stream.data()));
+  using Element = typename Model::Element;
+
+  struct Input {
+    const void* tokens;
+    const void* raw_source;  // The raw fields, or the elements if there are none.
+    const std::int32_t* table;
+  };
+
+  static void run_kernel(const FloatModel& parameters, const std::uint8_t* elements,
+                         const TokenizedElements* tokenized, const std::int32_t* table, Bytes* body) {
+    const ParameterTile tile(parameters);
+    const Model model(parameters, tile);
+    const Input input{tokenized->tokens.data(),
+                      Model::kRawBitsNeedPrediction ? tokenized->raw_fields.data() : elements, table};
+    const std::size_t state_count = count_rans_states(parameters.element_count);
+    const auto encode = state_count == kMaximumStateCount ? encode_tile<kMaximumStateCount>
+                                                          : encode_tile<count_rans_states(0)>;
+    const auto append_to_body = [body](const auto* begin, const auto* end) {
+      body->insert(body->end(), reinterpret_cast<const std::uint8_t*>(begin),
+                   reinterpret_cast<const std::uint8_t*>(end));
+    };
     HWY_ALIGN StateArray states;
     states.fill(kMinimumState);
-    for (std::size_t begin = model.element_count; begin > 0;) {
-      begin -= state_count;
+    std::array<std::uint16_t, kMaximumWordsPerElement * kTileElementCount + kLaneCount> words;
+    for (std::size_t end = parameters.element_count; end > 0;) {
+      const std::size_t begin = (end - 1) / kTileElementCount * kTileElementCount;
+      append_to_body(words.data(),
+                     encode(model, input, begin, std::exchange(end, begin), states, words.data()));
+    }
+    append_to_body(states.data(), states.data() + state_count);
+  }
+
+  static HWY_INLINE SplitElements load_elements(const Model& model, const Input& input, std::size_t index) {
+    using RawSource = std::conditional_t<Model::kRawBitsNeedPrediction, std::int32_t, Element>;
+    prefetch_element<std::uint16_t>(input.tokens, index - kTileElementCount);
+    prefetch_element<RawSource>(input.raw_source, index - kTileElementCount);
+    const Ints tokens = load_ints<std::uint16_t>(input.tokens, index);
+    const Ints source = load_ints<RawSource>(input.raw_source, index);
+    if constexpr (Model::kRawBitsNeedPrediction) {
+      return {tokens, source, hn::ShiftRight<kRawCountShift>(source)};
+    } else {
+      const SplitElements split = model.split_elements({hn::Zero(kInts), hn::Zero(kInts)}, source);
+      const IntMask is_zero = keep_low_bits(tokens, kSymbolBits) < broadcast_int(kZeroSymbolCount);
+      return {tokens, split.raw_bits, hn::IfThenZeroElse(is_zero, split.raw_bit_counts)};
+    }
+  }
+
+  // Returns the end of the words. The constant count keeps the states in registers.
+  template <std::size_t StateCount>
+  static HWY_NOINLINE std::uint16_t* encode_tile(const Model model, const Input input, std::size_t begin,
+                                                 std::size_t end, StateArray& stored_states,
+                                                 std::uint16_t* words) {
+    constexpr std::size_t kVectorCount = StateCount / kLaneCount;
+    RansWriter writer(words);
+    Ints states[kVectorCount];  // std::array cannot construct NEON vectors.
+#pragma GCC unroll 4
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector)
+      states[vector] = hn::Load(kInts, &stored_states[vector * kLaneCount]);
+    while (end > begin) {
+      end -= StateCount;
+      SplitElements split[kVectorCount];
+#pragma GCC unroll 4
+      for (std::size_t vector = 0; vector < kVectorCount; ++vector)
+        split[vector] = load_elements(model, input, end + vector * kLaneCount);
 #pragma GCC unroll 2
-      for (int step = kStepCount - 1; step >= 0; --step) {
-        for (std::size_t lane = 0; lane < state_count; lane += kLaneCount) {
-          const Ints fields = hn::LoadU(kInts, raw_fields + begin + lane);
-          const Ints counts = count_step_bits(hn::ShiftRight<kRawCountShift>(fields), step);
-          const Ints bits = keep_low_bits(hn::ShiftRightSame(fields, step * kMaximumStepBits), counts);
-          hn::Store(writer.write_raw_bits(hn::Load(kInts, &states[lane]), bits, counts), kInts,
-                    &states[lane]);
+      for (int step = kRawStepCount<Element> - 1; step >= 0; --step) {
+#pragma GCC unroll 4
+        for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+          const Ints counts = count_step_bits(split[vector].raw_bit_counts, step);
+          const Ints bits =
+              step == 0 ? split[vector].raw_bits : hn::ShiftRight<kMaximumStepBits>(split[vector].raw_bits);
+          states[vector] = writer.write_raw_bits(states[vector], keep_low_bits(bits, counts), counts);
         }
       }
-      for (std::size_t lane = 0; lane < state_count; lane += kLaneCount) {
-        const Ints entries = hn::GatherIndex(kInts, table, load_ints<std::uint16_t>(tokens, begin + lane));
-        hn::Store(writer.write_symbols(hn::Load(kInts, &states[lane]), entries), kInts, &states[lane]);
-      }
+#pragma GCC unroll 4
+      for (std::size_t vector = 0; vector < kVectorCount; ++vector)
+        states[vector] =
+            writer.write_symbols(states[vector], hn::GatherIndex(kInts, input.table, split[vector].symbols));
     }
-    auto* end = reinterpret_cast<std::uint8_t*>(writer.get_end());
-    std::memcpy(end, states.data(), state_count * sizeof states[0]);
-    return stream.get_slice(0, end - stream.data() + state_count * sizeof states[0]);
+#pragma GCC unroll 4
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector)
+      hn::Store(states[vector], kInts, &stored_states[vector * kLaneCount]);
+    return writer.get_end();
   }
 };
 
@@ -150,40 +223,68 @@ struct DecodeKernel {
   }
 
   static void run_kernel(const FloatModel& parameters, const std::int32_t* table, ByteView stream,
-                         std::uint8_t* output) {
+                         OutlierList* outliers, DecodingOutput* output) {
     ParameterTile tile(parameters);
     const Model model(parameters, tile);
-    const std::size_t element_count = parameters.element_count;
-    const std::size_t state_count = count_rans_states(element_count);
+    const std::size_t state_count = count_rans_states(parameters.element_count);
     const std::size_t state_bytes = state_count * sizeof(std::int32_t);
     if (stream.size() < state_bytes || stream.size() % 2 != 0)
       throw Error(ErrorCode::kMalformedData, "an rANS stream cannot have {} bytes", stream.size());
-    // With this padding, one bounds check for each group suffices.
-    constexpr std::size_t kPaddingWords = kMaximumWordsPerElement * kMaximumStateCount;
-    const auto words = std::make_unique_for_overwrite<std::uint16_t[]>(kPaddingWords + stream.size() / 2);
-    std::uint16_t* first_word = std::fill_n(words.get(), kPaddingWords, 0);
-    std::memcpy(first_word, stream.data(), stream.size());
-    RansReader reader(first_word + (stream.size() - state_bytes) / 2);
-    Group group{};
-    std::memcpy(group.states.data(), reader.get_end(), state_bytes);
-    for (std::size_t begin = 0; begin < element_count; begin += state_count) {
-      if (HWY_UNLIKELY(begin % kTileElementCount == 0)) tile.fill_from(begin);
-      for (std::ptrdiff_t lane = state_count - kLaneCount; lane >= 0; lane -= kLaneCount)
-        look_up_symbols(model, table, begin + lane, lane, group);
-      for (std::ptrdiff_t lane = state_count - kLaneCount; lane >= 0; lane -= kLaneCount)
+    const auto decode = state_count == kMaximumStateCount ? decode_tile<kMaximumStateCount>
+                                                          : decode_tile<count_rans_states(0)>;
+    HWY_ALIGN StateArray states;
+    std::memcpy(states.data(), stream.last(state_bytes).data(), state_bytes);
+    const std::uint8_t* first_word = stream.data();
+    RansReader reader(stream.last(state_bytes).data());
+    Bytes padded_words;
+    for (std::size_t begin = 0; begin < parameters.element_count; begin += kTileElementCount) {
+      const std::size_t end = tile.fill_from(begin);
+      // The last words move behind padding, so that one bounds check for each tile suffices.
+      const std::size_t padding_bytes = kMaximumWordsPerElement * sizeof(std::uint16_t) * (end - begin);
+      if (const std::size_t size = reader.get_end() - first_word;
+          size < padding_bytes && padded_words.empty()) {
+        padded_words.resize(padding_bytes + size + state_bytes);
+        reader = RansReader(std::copy_n(first_word, size, &padded_words[padding_bytes]));
+        first_word = &padded_words[padding_bytes];
+      }
+      reader = decode(model, table, reader, begin, end, states, *output);
+      if (reader.get_end() < first_word)
+        throw Error(ErrorCode::kMalformedData, "an rANS stream of {} bytes is truncated", stream.size());
+      output->end_tile(*outliers);
+    }
+  }
+
+  template <std::size_t StateCount>
+  static HWY_NOINLINE RansReader decode_tile(const Model model, const std::int32_t* table, RansReader reader,
+                                             std::size_t begin, std::size_t end, StateArray& states,
+                                             DecodingOutput& output) {
+    std::uint8_t* elements = output.begin_tile((end - begin) * sizeof(Element)).data();
+    const std::uint8_t* block = output.get_block().data();
+    Group group;
+    group.states = states;
+    for (std::size_t index = begin; index < end; index += StateCount) {
+#pragma GCC unroll 4
+      for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
+        prefetch_element<Element>(block, index + lane + kTileElementCount);
+        look_up_symbols(model, table, index + lane, lane, group);
+      }
+#pragma GCC unroll 4
+      for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount)
         decode_symbols(model, lane, reader, group);
 #pragma GCC unroll 2
       for (int step = 0; step < kRawStepCount<Element>; ++step) {
-        for (std::ptrdiff_t lane = state_count - kLaneCount; lane >= 0; lane -= kLaneCount) {
+#pragma GCC unroll 4
+        for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
           const Ints raw_bits = decode_raw_bits(step, lane, reader, group);
           if (step + 1 < kRawStepCount<Element>) continue;
+          prefetch_element<std::uint8_t>(reader.get_end(), -kTileElementCount);
           store_ints<Element>(model.join_elements(hn::Load(kInts, &group.first_elements[lane]), raw_bits),
-                              output, begin + lane);
+                              elements, index - begin + lane);
         }
       }
-      if (reader.get_end() < first_word)
-        throw Error(ErrorCode::kMalformedData, "an rANS stream of {} bytes is truncated", stream.size());
     }
+    states = group.states;
+    return reader;
   }
 };
 
@@ -220,13 +321,14 @@ TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t*
   return select_kernel<TokenizeKernel>(model, elements);
 }
 
-Buffer encode_tokens(const FloatModel& model, const TokenizedElements& tokenized, const SymbolTable& table) {
-  return select_kernel<EncodeKernel>(model, tokenized.tokens.get(), tokenized.raw_fields.get(), table.data());
+void encode_tokens(const FloatModel& model, const std::uint8_t* elements, const TokenizedElements& tokenized,
+                   const SymbolTable& table, Bytes& body) {
+  select_kernel<EncodeKernel>(model, elements, &tokenized, table.data(), &body);
 }
 
 void decode_elements(const FloatModel& model, const SymbolTable& table, ByteView stream,
-                     std::uint8_t* elements) {
-  select_kernel<DecodeKernel>(model, table.data(), stream, elements);
+                     OutlierList& outliers, DecodingOutput& output) {
+  select_kernel<DecodeKernel>(model, table.data(), stream, &outliers, &output);
 }
 
 }  // namespace obt::HWY_NAMESPACE
@@ -251,13 +353,14 @@ TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t*
   return HWY_DYNAMIC_DISPATCH(tokenize_elements)(model, elements);
 }
 
-Buffer encode_tokens(const FloatModel& model, const TokenizedElements& tokenized, const SymbolTable& table) {
-  return HWY_DYNAMIC_DISPATCH(encode_tokens)(model, tokenized, table);
+void encode_tokens(const FloatModel& model, const std::uint8_t* elements, const TokenizedElements& tokenized,
+                   const SymbolTable& table, Bytes& body) {
+  HWY_DYNAMIC_DISPATCH(encode_tokens)(model, elements, tokenized, table, body);
 }
 
 void decode_elements(const FloatModel& model, const SymbolTable& table, ByteView stream,
-                     std::uint8_t* elements) {
-  HWY_DYNAMIC_DISPATCH(decode_elements)(model, table, stream, elements);
+                     OutlierList& outliers, DecodingOutput& output) {
+  HWY_DYNAMIC_DISPATCH(decode_elements)(model, table, stream, outliers, output);
 }
 
 }  // namespace obt

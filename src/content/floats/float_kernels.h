@@ -2,6 +2,7 @@
 // Only measure_matrix(), which no decoder calls, may give different results in different ones.
 #pragma once
 
+#include "content/floats/decoding_output.h"
 #include "content/floats/float_format.h"
 #include "content/floats/low_rank_prediction.h"
 #include "content/floats/symbol_tables.h"
@@ -29,6 +30,8 @@ struct FloatModel {
   const std::uint8_t* base = nullptr;  // The earlier values of the elements, or null.
   const MatrixScales* scales = nullptr;
   const LowRankPrediction* prediction = nullptr;  // May be null.
+
+  int count_contexts() const { return base != nullptr ? kDifferenceContextCount : kStandaloneContextCount; }
 };
 
 struct MatrixStatistics {
@@ -38,17 +41,20 @@ struct MatrixStatistics {
 
 // An element is a token, which is entropy-coded, and raw bits, which are not.
 struct TokenizedElements {
-  std::unique_ptr<std::uint16_t[]> tokens;
-  std::unique_ptr<std::int32_t[]> raw_fields;  // The raw bits and their count.
+  Buffer tokens;      // 16 bits each.
+  Buffer raw_fields;  // 32 bits each: the raw bits and their count. Without a base, they are computed again.
+  std::vector<std::uint32_t> token_counts;
   std::vector<std::uint32_t> outlier_indexes;
 };
 
 std::uint64_t unite_bits(ByteView bytes);  // The OR of all 8-byte words. The size is a multiple of 16.
 MatrixStatistics measure_matrix(const FloatModel& model, const std::uint8_t* elements);
 TokenizedElements tokenize_elements(const FloatModel& model, const std::uint8_t* elements);
-Buffer encode_tokens(const FloatModel& model, const TokenizedElements& tokenized, const SymbolTable& table);
+// Appends the rANS stream to `body`.
+void encode_tokens(const FloatModel& model, const std::uint8_t* elements, const TokenizedElements& tokenized,
+                   const SymbolTable& table, Bytes& body);
 // Any `stream` is safe. Throws kMalformedData if it is too short.
 void decode_elements(const FloatModel& model, const SymbolTable& table, ByteView stream,
-                     std::uint8_t* elements);
+                     OutlierList& outliers, DecodingOutput& output);
 
 }  // namespace obt

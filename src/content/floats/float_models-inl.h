@@ -80,6 +80,7 @@ template <typename ElementType>
 class StandaloneModel {
  public:
   using Element = ElementType;
+  static constexpr bool kRawBitsNeedPrediction = false;
   struct Prediction {
     Ints contexts;
     Ints symbol_offsets;
@@ -136,6 +137,7 @@ template <typename ElementType>
 class DifferenceModel {
  public:
   using Element = ElementType;
+  static constexpr bool kRawBitsNeedPrediction = true;
   struct Prediction {
     Ints contexts;
     Ints grid_exponents;  // Like all exponents here: the biased exponent minus 1, or 0 for a denormal.

@@ -52,16 +52,13 @@ void round_elements(ByteView master, MutableByteView weights) {
     store_element(weights, index, Format::round_element(load_element<std::uint32_t>(master, index)));
 }
 
-// The residuals are packed without gaps. Padding lets each be accessed as part of a 4-byte word.
-template <typename Format>
-std::size_t count_residual_bytes(ByteView master) {
-  return master.size() / 4 * Format::kResidualBits / 8 + 4;
-}
+// The residuals are packed without gaps. The padding after them lets each be accessed as part of a 4-byte
+// word.
+constexpr std::size_t kResidualPaddingBytes = 4;
+using TileBuffer = std::array<std::uint8_t, kMaximumTileBytes>;
 
 template <typename Format>
-Bytes pack_residuals(ByteView master) {
-  Bytes packed(count_residual_bytes<Format>(master));
-  const MutableByteView residuals = packed;
+void pack_residuals(ByteView master, MutableByteView residuals) {
   for (std::size_t index = 0; index < master.size() / 4; ++index) {
     const std::uint32_t residual = load_element<std::uint32_t>(master, index) % (1U << Format::kResidualBits);
     if constexpr (Format::kResidualBits == 16) {
@@ -71,15 +68,10 @@ Bytes pack_residuals(ByteView master) {
       store_element<std::uint32_t>(residuals.subspan(bit / 8), 0, residuals[bit / 8] | residual << bit % 8);
     }
   }
-  return packed;
 }
 
 template <typename Format>
 void add_residuals(ByteView residuals, ByteView weights, MutableByteView master) {
-  if (residuals.size() != count_residual_bytes<Format>(master)) {
-    throw Error(ErrorCode::kMalformedData, "{} bytes of residuals do not fit a master of {} bytes",
-                residuals.size(), master.size());
-  }
   constexpr int kUnusedBits = 32 - Format::kResidualBits;
   for (std::size_t index = 0; index < master.size() / 4; ++index) {
     const std::size_t bit = index * Format::kResidualBits;
@@ -93,38 +85,55 @@ void add_residuals(ByteView residuals, ByteView weights, MutableByteView master)
 }
 
 struct FormatFunctions {
+  int residual_bits;
   void (*round_elements)(ByteView master, MutableByteView weights);
-  Bytes (*pack_residuals)(ByteView master);
+  void (*pack_residuals)(ByteView master, MutableByteView residuals);
   void (*add_residuals)(ByteView residuals, ByteView weights, MutableByteView master);
+
+  std::size_t count_residual_bytes(std::size_t element_count) const {
+    return element_count * residual_bits / 8;
+  }
 };
 
+template <typename Format>
+constexpr FormatFunctions kFunctions{Format::kResidualBits, round_elements<Format>, pack_residuals<Format>,
+                                     add_residuals<Format>};
+
 FormatFunctions get_functions(FloatType weight_type) {
-  if (weight_type == FloatType::kBf16)
-    return {round_elements<Bf16>, pack_residuals<Bf16>, add_residuals<Bf16>};
-  OBT_CHECK(weight_type == FloatType::kFp16);
-  return {round_elements<Fp16>, pack_residuals<Fp16>, add_residuals<Fp16>};
+  OBT_CHECK(get_element_bytes(weight_type) == 2);
+  return weight_type == FloatType::kBf16 ? kFunctions<Bf16> : kFunctions<Fp16>;
 }
 
-// Encodes weight_type and the elements that differ from their predictions.
-std::optional<Bytes> encode_corrections(FloatType weight_type, ByteView elements, ByteView predictions,
-                                        std::size_t element_bytes) {
-  constexpr std::size_t kChunkBytes = 512;
-  std::vector<std::uint32_t> indexes;
-  for (std::size_t begin = 0; begin < elements.size(); begin += kChunkBytes) {
-    const std::size_t end = std::min(begin + kChunkBytes, elements.size());
-    if (std::memcmp(&elements[begin], &predictions[begin], end - begin) == 0) continue;
-    for (std::size_t offset = begin; offset < end; ++offset) {
-      if (elements[offset] != predictions[offset] &&
-          (indexes.empty() || indexes.back() != offset / element_bytes))
-        indexes.push_back(offset / element_bytes);
+// Collects the elements that differ from their predictions.
+class Corrections {
+ public:
+  Corrections(ByteView elements, std::size_t element_bytes)
+      : elements_(elements), element_bytes_(element_bytes) {}
+
+  // Returns false once there are too many.
+  bool compare_tile(std::size_t first_index, ByteView predictions) {
+    const std::uint8_t* tile = &elements_[first_index * element_bytes_];
+    if (std::memcmp(tile, predictions.data(), predictions.size()) == 0) return true;
+    for (std::size_t offset = 0; offset < predictions.size(); ++offset) {
+      if (tile[offset] == predictions[offset]) continue;
+      const std::size_t index = first_index + offset / element_bytes_;
+      if (indexes_.empty() || indexes_.back() != index) indexes_.push_back(index);
     }
-    if (indexes.size() * kMinimumElementsPerOutlier * element_bytes > elements.size()) return std::nullopt;
+    return indexes_.size() * kMinimumElementsPerOutlier * element_bytes_ <= elements_.size();
   }
-  BitWriter writer;
-  writer.write_golomb(static_cast<std::uint32_t>(weight_type));
-  write_outliers(writer, indexes, elements, element_bytes);
-  return writer.take_bytes();
-}
+
+  Bytes encode_with_type(FloatType weight_type) const {
+    BitWriter writer;
+    writer.write_golomb(static_cast<std::uint32_t>(weight_type));
+    write_outliers(writer, indexes_, elements_, element_bytes_);
+    return writer.take_bytes();
+  }
+
+ private:
+  ByteView elements_;
+  std::size_t element_bytes_;
+  std::vector<std::uint32_t> indexes_;
+};
 
 FormatFunctions read_format(BitReader& reader, ByteView master, ByteView weights) {
   if (master.size() != 2 * weights.size() || master.size() % 4 != 0) {
@@ -144,30 +153,67 @@ Bytes round_master(FloatType weight_type, ByteView master) {
 }
 
 std::optional<Bytes> encode_weights(FloatType weight_type, ByteView weights, ByteView master) {
-  return encode_corrections(weight_type, weights, round_master(weight_type, master), 2);
+  const FormatFunctions functions = get_functions(weight_type);
+  const std::size_t element_count = weights.size() / 2;
+  Corrections corrections(weights, 2);
+  TileBuffer buffer;
+  for (std::size_t index = 0; index < element_count; index += kTileElementCount) {
+    const MutableByteView predictions(buffer.data(), 2 * std::min(kTileElementCount, element_count - index));
+    functions.round_elements(master.subspan(4 * index), predictions);
+    if (!corrections.compare_tile(index, predictions)) return std::nullopt;
+  }
+  return corrections.encode_with_type(weight_type);
 }
 
 std::optional<Bytes> encode_master(FloatType weight_type, ByteView master, ByteView weights) {
-  const Bytes residuals = get_functions(weight_type).pack_residuals(master);
-  const Buffer predictions = Buffer::allocate(master.size());
-  get_functions(weight_type).add_residuals(residuals, weights, predictions.get_view());
-  std::optional<Bytes> body = encode_corrections(weight_type, master, predictions.get_view(), 4);
-  if (body) body->insert(body->end(), residuals.begin(), residuals.end());
+  const FormatFunctions functions = get_functions(weight_type);
+  const std::size_t element_count = weights.size() / 2;
+  Corrections corrections(master, 4);
+  TileBuffer buffer;
+  Bytes body;
+  body.reserve(weights.size() + kMaximumTileBytes);
+  for (std::size_t index = 0; index < element_count; index += kTileElementCount) {
+    const std::size_t count = std::min(kTileElementCount, element_count - index);
+    body.resize(functions.count_residual_bytes(index + count) + kResidualPaddingBytes);
+    const MutableByteView residuals = MutableByteView(body).subspan(functions.count_residual_bytes(index));
+    const MutableByteView predictions(buffer.data(), 4 * count);
+    functions.pack_residuals(master.subspan(4 * index, 4 * count), residuals);
+    functions.add_residuals(residuals, weights.subspan(2 * index), predictions);
+    if (!corrections.compare_tile(index, predictions)) return std::nullopt;
+  }
+  const Bytes header = corrections.encode_with_type(weight_type);
+  body.insert(body.begin(), header.begin(), header.end());
   return body;
 }
 
-void decode_weights(ByteView body, ByteView master, MutableByteView weights) {
+void decode_weights(ByteView body, ByteView master, DecodingOutput& weights) {
   BitReader reader(body);
-  read_format(reader, master, weights).round_elements(master, weights);
-  OutlierList(reader, weights.size() / 2, 2).overwrite_elements(weights);
+  const FormatFunctions functions = read_format(reader, master, weights.get_block());
+  const std::size_t element_count = master.size() / 4;
+  OutlierList outliers(reader, element_count, 2);
+  for (std::size_t index = 0; index < element_count; index += kTileElementCount) {
+    functions.round_elements(master.subspan(4 * index),
+                             weights.begin_tile(2 * std::min(kTileElementCount, element_count - index)));
+    weights.end_tile(outliers);
+  }
 }
 
-void decode_master(ByteView body, ByteView weights, MutableByteView master) {
+void decode_master(ByteView body, ByteView weights, DecodingOutput& master) {
   BitReader reader(body);
-  const FormatFunctions functions = read_format(reader, master, weights);
-  const OutlierList outliers(reader, master.size() / 4, 4);
-  functions.add_residuals(reader.get_remaining_bytes(), weights, master);
-  outliers.overwrite_elements(master);
+  const FormatFunctions functions = read_format(reader, master.get_block(), weights);
+  const std::size_t element_count = weights.size() / 2;
+  OutlierList outliers(reader, element_count, 4);
+  const ByteView residuals = reader.get_remaining_bytes();
+  if (residuals.size() != functions.count_residual_bytes(element_count) + kResidualPaddingBytes) {
+    throw Error(ErrorCode::kMalformedData, "{} bytes of residuals do not fit a master of {} elements",
+                residuals.size(), element_count);
+  }
+  for (std::size_t index = 0; index < element_count; index += kTileElementCount) {
+    functions.add_residuals(residuals.subspan(functions.count_residual_bytes(index)),
+                            weights.subspan(2 * index),
+                            master.begin_tile(4 * std::min(kTileElementCount, element_count - index)));
+    master.end_tile(outliers);
+  }
 }
 
 }  // namespace obt

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "content/floats/decoding_output.h"
 #include "content/floats/float_format.h"
 #include "core/bytes.h"
 
@@ -17,7 +18,7 @@ std::optional<Bytes> encode_weights(FloatType weight_type, ByteView weights, Byt
 std::optional<Bytes> encode_master(FloatType weight_type, ByteView master, ByteView weights);
 
 // Any arguments are safe. Both throw kMalformedData if `body` does not decode.
-void decode_weights(ByteView body, ByteView master, MutableByteView weights);
-void decode_master(ByteView body, ByteView weights, MutableByteView master);
+void decode_weights(ByteView body, ByteView master, DecodingOutput& weights);
+void decode_master(ByteView body, ByteView weights, DecodingOutput& master);
 
 }  // namespace obt

@@ -33,9 +33,13 @@ OutlierList::OutlierList(BitReader& reader, std::size_t element_count, std::size
   }
 }
 
-void OutlierList::overwrite_elements(MutableByteView elements) const {
-  for (const Outlier& outlier : outliers_)
-    std::memcpy(&elements[outlier.index * element_bytes_], &outlier.element, element_bytes_);
+void OutlierList::overwrite_elements(std::size_t offset, MutableByteView elements) {
+  for (; applied_count_ < outliers_.size(); ++applied_count_) {
+    const Outlier& outlier = outliers_[applied_count_];
+    const std::size_t distance = outlier.index * element_bytes_ - offset;
+    if (distance >= elements.size()) return;
+    std::memcpy(&elements[distance], &outlier.element, element_bytes_);
+  }
 }
 
 }  // namespace obt

@@ -12,7 +12,8 @@ void write_outliers(BitWriter& writer, std::span<const std::uint32_t> indexes, B
 class OutlierList {
  public:
   OutlierList(BitReader& reader, std::size_t element_count, std::size_t element_bytes);
-  void overwrite_elements(MutableByteView elements) const;
+  // Takes successive parts of the block. `elements` start at its byte `offset`.
+  void overwrite_elements(std::size_t offset, MutableByteView elements);
 
  private:
   struct Outlier {
@@ -22,6 +23,7 @@ class OutlierList {
 
   std::size_t element_bytes_;
   std::vector<Outlier> outliers_;
+  std::size_t applied_count_ = 0;
 };
 
 }  // namespace obt

@@ -15,8 +15,6 @@ namespace obt::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-inline constexpr std::size_t kTileElementCount = 2048;
-
 class ParameterTile {
  public:
   explicit ParameterTile(const FloatModel& model)

@@ -84,7 +84,8 @@ inline constexpr auto kLowerLaneCounts = [] {
 
 class RansReader {
  public:
-  explicit RansReader(const std::uint16_t* end) : end_(end) {}  // It may read kLaneCount words past the end.
+  // The words may have any alignment. It may read kLaneCount of them past the end.
+  explicit RansReader(const std::uint8_t* end) : end_(end) {}
 
   HWY_INLINE Ints remove_raw_bits(Ints states, Ints bit_counts) {
     return refill_states(states >> bit_counts);
@@ -96,24 +97,26 @@ class RansReader {
                          keep_low_bits(hn::ShiftRight<kSlotBits>(entries), kSlotBits));
   }
 
-  const std::uint16_t* get_end() const { return end_; }
+  const std::uint8_t* get_end() const { return end_; }
 
  private:
   HWY_INLINE Ints refill_states(Ints states) {
     const IntMask is_low = states < broadcast_int(kMinimumState);
-    end_ -= hn::CountTrue(kInts, is_low);
+    end_ -= sizeof(std::uint16_t) * hn::CountTrue(kInts, is_low);
     std::array<std::uint8_t, 8> mask{};
     hn::StoreMaskBits(kInts, is_low, mask.data());
     const hn::Rebind<std::uint8_t, IntTag> byte_tag;
     const Ints word_indexes =
         hn::PromoteTo(kInts, hn::LoadU(byte_tag, kLowerLaneCounts[0][mask[0]].data()) +
                                  hn::LoadU(byte_tag, kLowerLaneCounts[1][mask[1]].data()));
+    hn::Vec<hn::Rebind<std::uint16_t, IntTag>> next_words;
+    hwy::CopyBytes<kLaneCount * sizeof(std::uint16_t)>(end_, &next_words);
     const Ints words =
-        hn::TableLookupLanes(load_ints<std::uint16_t>(end_, 0), hn::IndicesFromVec(kInts, word_indexes));
+        hn::TableLookupLanes(hn::PromoteTo(kInts, next_words), hn::IndicesFromVec(kInts, word_indexes));
     return hn::IfThenElse(is_low, hn::ShiftLeft<kWordBits>(states) | words, states);
   }
 
-  const std::uint16_t* end_;
+  const std::uint8_t* end_;
 };
 
 }  // namespace obt::HWY_NAMESPACE

@@ -13,21 +13,6 @@ constexpr int kMaximumWeight = 128;
 using Weights = std::array<int, kSymbolCount>;
 using Frequencies = std::array<int, kSymbolCount>;
 
-// Two tables, because consecutive increments of one counter wait for each other.
-std::vector<std::uint32_t> count_tokens(std::span<const std::uint16_t> tokens, int context_count) {
-  OBT_CHECK(tokens.size() % 4 == 0);
-  std::vector<std::uint32_t> counts(context_count * kSymbolCount);
-  std::vector<std::uint32_t> odd_counts(counts.size());
-  for (std::size_t index = 0; index < tokens.size(); index += 4) {
-    ++counts[tokens[index]];
-    ++odd_counts[tokens[index + 1]];
-    ++counts[tokens[index + 2]];
-    ++odd_counts[tokens[index + 3]];
-  }
-  std::ranges::transform(counts, odd_counts, counts.begin(), std::plus());
-  return counts;
-}
-
 Weights compute_weights(std::span<const std::uint32_t> counts) {
   const double total = std::accumulate(counts.begin(), counts.end(), 1U);
   const double factor = std::min(1.0, kMaximumWeight * kMaximumWeight / total);
@@ -81,8 +66,23 @@ std::int32_t pack_entry(int frequency, int slot, int symbol) {
 
 }  // namespace
 
-SymbolTable write_symbol_tables(BitWriter& writer, std::span<const std::uint16_t> tokens, int context_count) {
-  const std::vector<std::uint32_t> counts = count_tokens(tokens, context_count);
+void TokenCounter::add_tokens(std::span<const std::uint16_t> tokens) {
+  OBT_CHECK(tokens.size() % kCounterCount == 0);
+  for (std::size_t index = 0; index < tokens.size(); index += kCounterCount) {
+    for (std::size_t counter = 0; counter < kCounterCount; ++counter)
+      ++counts_[tokens[index + counter]][counter];
+  }
+}
+
+std::vector<std::uint32_t> TokenCounter::compute_totals() const {
+  std::vector<std::uint32_t> totals(counts_.size());
+  std::ranges::transform(counts_, totals.begin(),
+                         [](const auto& counts) { return std::reduce(counts.begin(), counts.end()); });
+  return totals;
+}
+
+SymbolTable write_symbol_tables(BitWriter& writer, const std::vector<std::uint32_t>& counts) {
+  const int context_count = counts.size() / kSymbolCount;
   SymbolTable table(counts.size());
   for (int context = 0; context < context_count; ++context) {
     const Weights weights = compute_weights(std::span(counts).subspan(context * kSymbolCount, kSymbolCount));

@@ -14,8 +14,22 @@ inline constexpr int kSlotCount = 1 << kSlotBits;
 // frequency minus 1 (kSlotBits), a slot (kSlotBits) and the symbol.
 using SymbolTable = std::vector<std::int32_t>;
 
-// Writes the probabilities. The result is indexed by token, and has each symbol's first slot.
-SymbolTable write_symbol_tables(BitWriter& writer, std::span<const std::uint16_t> tokens, int context_count);
+class TokenCounter {
+ public:
+  explicit TokenCounter(int context_count) : counts_(context_count * kSymbolCount) {}
+
+  void add_tokens(std::span<const std::uint16_t> tokens);  // A multiple of kCounterCount.
+  std::vector<std::uint32_t> compute_totals() const;       // By token.
+
+ private:
+  // For each token, because successive increments of one counter wait for each other.
+  static constexpr std::size_t kCounterCount = 4;
+
+  std::vector<std::array<std::uint32_t, kCounterCount>> counts_;
+};
+
+// Writes the probabilities. `counts` and the result are indexed by token. The result has each first slot.
+SymbolTable write_symbol_tables(BitWriter& writer, const std::vector<std::uint32_t>& counts);
 // The result is indexed by `context << kSlotBits | slot`, and has the distance from the symbol's first slot.
 SymbolTable read_symbol_tables(BitReader& reader, int context_count);
 

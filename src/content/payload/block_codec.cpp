@@ -14,6 +14,7 @@ constexpr std::size_t kTrialElementCount = 16384;
 // Differences are smaller than normally distributed values from a correlation of 0.5, which flips this share
 // of the signs.
 constexpr double kMaximumSignChangeFraction = 1.0 / 3;
+constexpr double kMaximumTrialSignChangeFraction = 0.42;  // The first rows may change more than the others.
 constexpr double kMaximumUnsignedFraction = 0.02;
 constexpr std::int64_t kSmallMasterChange = 1 << 14;  // In units of the last place.
 
@@ -49,11 +50,11 @@ ChangeSample sample_changes(const FloatMatrix& matrix, ByteView base) {
   return sample;
 }
 
-bool is_base_useful(FloatMatrix matrix, ByteView base) {
+bool is_base_useful(FloatMatrix matrix, ByteView base, double maximum_sign_change_fraction) {
   if (base.empty()) return false;
   const ChangeSample sample = sample_changes(matrix, base);
   if (sample.negative > kMaximumUnsignedFraction * sample.nonzero)
-    return sample.sign_changes < kMaximumSignChangeFraction * sample.nonzero;
+    return sample.sign_changes < maximum_sign_change_fraction * sample.nonzero;
   base = base.first(std::min(base.size(), kTrialElementCount * get_element_bytes(matrix.type)));
   matrix.elements = matrix.elements.first(base.size());
   return encode_floats(matrix, base).size() < encode_floats(matrix, {}).size();
@@ -84,7 +85,8 @@ Candidate encode_float_block(const InputBlock& block, ByteView base, ByteView tw
     if (!is_base_closer) return *std::move(candidate);
     return select_smaller(*std::move(candidate), {BlockMethod::kBaseDifference, encode_floats(matrix, base)});
   }
-  if (is_base_useful(matrix, base)) return {BlockMethod::kBaseDifference, encode_floats(matrix, base)};
+  if (is_base_useful(matrix, base, kMaximumSignChangeFraction))
+    return {BlockMethod::kBaseDifference, encode_floats(matrix, base)};
   return {BlockMethod::kFloats, encode_floats(matrix, {})};
 }
 
@@ -109,21 +111,35 @@ std::optional<Candidate> select_candidate(const InputBlock& block, const BlockRe
   return Candidate{BlockMethod::kZstd, compress_zstd(bytes)};
 }
 
-void copy_whole_block(ByteView source, MutableByteView output) {
-  if (source.size() != output.size())
-    throw Error(ErrorCode::kMalformedData, "a block of {} bytes cannot copy {}", output.size(),
+void copy_whole_block(ByteView source, DecodingOutput& output) {
+  if (source.size() != output.get_block().size())
+    throw Error(ErrorCode::kMalformedData, "a block of {} bytes cannot copy {}", output.get_block().size(),
                 source.size());
-  std::copy_n(source.data(), source.size(), output.begin());
+  output.append_bytes(source);
 }
 
-void decode_body(BlockMethod method, ByteView body, ByteView base, ByteView twin, MutableByteView output) {
+// These methods decode a whole block at once. The others work in tiles.
+bool is_byte_method(BlockMethod method) {
+  return method == BlockMethod::kZstd || method == BlockMethod::kBzip3;
+}
+
+void decompress_bytes(BlockMethod method, ByteView body, MutableByteView output) {
+  method == BlockMethod::kZstd ? decompress_zstd(body, output) : decompress_bzip3(body, output);
+}
+
+void decode_body(BlockMethod method, ByteView body, const BlockReferences& references,
+                 DecodingOutput& output) {
+  const ByteView base = references.base.get_view();
+  const ByteView twin = references.twin.get_view();
   switch (method) {
     case BlockMethod::kRaw:
       return copy_whole_block(body, output);
     case BlockMethod::kZstd:
-      return decompress_zstd(body, output);
-    case BlockMethod::kBzip3:
-      return decompress_bzip3(body, output);
+    case BlockMethod::kBzip3: {
+      const Buffer decoded = Buffer::allocate(output.get_block().size());
+      decompress_bytes(method, body, decoded.get_view());
+      return copy_whole_block(decoded.get_view(), output);
+    }
     case BlockMethod::kFloats:
       return decode_floats(body, {}, output);
     case BlockMethod::kBaseCopy:
@@ -141,7 +157,19 @@ void decode_body(BlockMethod method, ByteView body, ByteView base, ByteView twin
 
 }  // namespace
 
-EncodedBlock encode_block(const InputBlock& block, std::uint32_t crc, const BlockReferences& references,
+std::size_t count_trial_bytes(const InputBlock& block) {
+  return std::min(block.bytes.size(), kTrialElementCount * get_element_bytes(*block.type));
+}
+
+bool may_gain_from_base(const InputBlock& block, ByteView base_start) {
+  const FloatMatrix start{*block.type, block.column_count, block.bytes.get_view().first(base_start.size())};
+  if (as_text(start.elements) == as_text(base_start)) return true;
+  if (block.twin_offset && block.type == FloatType::kFp32 && block.twin_type != FloatType::kFp32)
+    return sample_changes(start, base_start).small_changes > 0.25;
+  return is_base_useful(start, base_start, kMaximumTrialSignChangeFraction);
+}
+
+EncodedBlock encode_block(const InputBlock& block, const BlockReferences& references,
                           BlockMethod other_method) {
   const ByteView bytes = block.bytes.get_view();
   std::optional<Candidate> candidate = select_candidate(block, references, other_method);
@@ -149,9 +177,18 @@ EncodedBlock encode_block(const InputBlock& block, std::uint32_t crc, const Bloc
     candidate = {BlockMethod::kRaw, Bytes(bytes.begin(), bytes.end())};
   const BlockHeader header{.method = candidate->method,
                            .size_bytes = static_cast<std::uint32_t>(bytes.size()),
-                           .crc = crc,
                            .body_bytes = static_cast<std::uint32_t>(candidate->body.size())};
   return {header, std::move(candidate->body)};
+}
+
+std::uint32_t verify_block(const EncodedBlock& block, const BlockReferences& references, ByteView expected) {
+  const BlockHeader header = decode_block_header(encode_value(block.header));
+  if (header.size_bytes != expected.size() || header.body_bytes != block.body.size())
+    throw Error(ErrorCode::kMalformedData, "the header of a block of {} bytes has wrong sizes",
+                expected.size());
+  auto output = DecodingOutput::compare_with(expected);
+  decode_body(header.method, block.body, references, output);
+  return output.get_compared_crc();
 }
 
 Buffer decode_block(const EncodedBlock& block, const BlockReferences& references) {
@@ -162,7 +199,12 @@ Buffer decode_block(const EncodedBlock& block, const BlockReferences& references
 
 void decode_block(const BlockHeader& header, ByteView body, const BlockReferences& references,
                   MutableByteView output) {
-  decode_body(header.method, body, references.base.get_view(), references.twin.get_view(), output);
+  if (is_byte_method(header.method)) {
+    decompress_bytes(header.method, body, output);
+  } else {
+    auto tiles = DecodingOutput::store_in(output);
+    decode_body(header.method, body, references, tiles);
+  }
   if (const std::uint32_t crc = compute_crc32c(output); crc != header.crc)
     throw Error(ErrorCode::kMalformedData, "a block decodes to crc={:08x}; expected {:08x}", crc, header.crc);
 }

@@ -6,6 +6,7 @@
 
 #include "content/floats/float_codec.h"
 #include "content/floats/master_codec.h"
+#include "core/rounding.h"
 #include "core/split_mix.h"
 
 namespace obt {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::size_t kMaximumColumnCount = 32768;
 constexpr std::size_t kFlatColumnCount = 1024;
+// Floats are sought in steps that double from this size, because one tensor soon follows another.
+constexpr std::size_t kMinimumSearchBytes = 16 * kKibibyte;
 
 std::uint64_t hash_bytes(ByteView bytes, std::uint64_t seed) {
   return crc64_ecma_refl(seed, bytes.data(), bytes.size());
@@ -44,13 +47,26 @@ std::vector<std::uint64_t> compute_fingerprints(FloatType type, ByteView first_e
 
 }  // namespace
 
+IndexedBlock create_index_entry(const InputBlock& block, std::uint32_t crc) {
+  IndexedBlock entry{block.key, block.offset, static_cast<std::uint32_t>(block.bytes.size()), crc};
+  if (block.matched_base)
+    entry.anchors = compute_anchors({block.bytes.get_view(), get_element_bytes(*block.type)}, block.offset);
+  return entry;
+}
+
 InputBlock BlockReader::read_block() {
-  start_region_if_due();
-  return region_.tensor ? read_tensor_block() : read_other_block();
+  while (true) {
+    start_region_if_due();
+    if (region_.tensor) return read_tensor_block();
+    if (std::optional<FoundMatrix> matrix = cutter_.cut_matrix(input_, unread_bytes_))
+      return read_found_block(*std::move(matrix));
+    if (InputBlock block = read_other_block(); !block.bytes.empty()) return block;
+  }
 }
 
 void BlockReader::start_region_if_due() {
   if (unread_bytes_ > 0) return;
+  cutter_.end_run();
   region_ = parser_.parse_region();
   unread_bytes_ = region_.size_bytes;
   if (region_.tensor && unread_bytes_ < kMinimumFloatCount * get_element_bytes(*region_.tensor))
@@ -67,17 +83,48 @@ InputBlock BlockReader::read_other_block() {
   InputBlock block{.offset = input_.get_offset(), .key = input_.get_offset()};
   const Buffer buffer = Buffer::allocate(other_block_bytes_);
   std::size_t size = 0;
-  while (size < buffer.size() && !input_.is_at_end()) {
+  std::size_t region_start = 0;  // Within the buffer.
+  for (bool has_found_floats = false; !has_found_floats && size < buffer.size() && !input_.is_at_end();) {
+    if (unread_bytes_ == 0) region_start = size;
     start_region_if_due();
     if (region_.tensor) break;
-    const std::size_t count =
-        input_.read_bytes(buffer.get_view().subspan(size, std::min(unread_bytes_, buffer.size() - size)));
-    size += count;
+    const std::size_t step_bytes =
+        std::clamp<std::uint64_t>(input_.get_offset() - search_start_, kMinimumSearchBytes, kByteBlockBytes);
+    const std::size_t count = input_.read_bytes(
+        buffer.get_view().subspan(size, std::min({unread_bytes_, buffer.size() - size, step_bytes})));
     unread_bytes_ -= count;
+    const std::size_t begin = std::max(region_start, subtract_saturating(size, kMinimumSearchBytes));
+    has_found_floats =
+        region_.is_unknown && return_float_run(buffer.get_view().subspan(begin, size + count - begin));
+    size = input_.get_offset() - block.offset;
   }
   // A short slice would keep the whole buffer allocated.
   block.bytes =
       size < buffer.size() / 2 ? Buffer::copy_from(buffer.get_view().first(size)) : buffer.get_slice(0, size);
+  return block;
+}
+
+// `bytes` were read last. If a run of floats starts in them, it goes back to the stream.
+bool BlockReader::return_float_run(ByteView bytes) {
+  const std::optional<FloatRun> run = find_float_run(bytes);
+  if (!run) return false;
+  input_.unread_bytes(bytes.subspan(run->offset));
+  unread_bytes_ += bytes.size() - run->offset;
+  cutter_.begin_run(run->type);
+  return true;
+}
+
+InputBlock BlockReader::read_found_block(FoundMatrix matrix) {
+  InputBlock block{.offset = input_.get_offset(),
+                   .bytes = Buffer::allocate_aligned(matrix.element_count * get_element_bytes(matrix.type)),
+                   .key = input_.get_offset(),
+                   .is_tensor = true,
+                   .type = matrix.type,
+                   .column_count = matrix.column_count > 0 ? matrix.column_count : kFlatColumnCount,
+                   .matched_base = std::move(matrix.base)};
+  match_twin(block, matrix.element_count);
+  unread_bytes_ -= input_.read_bytes(block.bytes.get_view());
+  search_start_ = input_.get_offset();
   return block;
 }
 
@@ -92,7 +139,7 @@ InputBlock BlockReader::read_tensor_block() {
   std::size_t size = std::min(unread_bytes_, maximum_count * element_bytes);
   if (block.type && size >= kMinimumFloatCount * element_bytes)
     size = match_twin(block, size / element_bytes) * element_bytes;
-  block.bytes = Buffer::allocate(size);
+  block.bytes = Buffer::allocate_aligned(size);
   size = input_.read_bytes(block.bytes.get_view());
   block.bytes = block.bytes.get_slice(0, size);
   unread_bytes_ -= size;
@@ -108,7 +155,8 @@ std::size_t BlockReader::match_twin(InputBlock& block, std::size_t element_count
   for (const std::uint64_t fingerprint : fingerprints) {
     if (!twins_.contains(fingerprint)) continue;
     const Twin& twin = twins_.at(fingerprint);
-    const bool can_cut = region_.tensor->shape.size() == 1 && twin.offset != last_twin_offset_ &&
+    const bool can_cut = region_.tensor && region_.tensor->shape.size() == 1 &&
+                         twin.offset != last_twin_offset_ &&
                          twin.element_count * element_bytes <= unread_bytes_;
     if (twin.element_count != element_count && !can_cut) continue;
     block.twin_offset = last_twin_offset_ = twin.offset;

@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "content/containers/container_parser.h"
-#include "content/payload/block_format.h"
+#include "content/payload/float_run_cutter.h"
 
 namespace obt {
 
@@ -22,17 +22,25 @@ struct InputBlock {
   // A guess, from the first elements. The twin has no twin itself.
   std::optional<std::uint64_t> twin_offset;
   FloatType twin_type = FloatType::kBf16;
+  // Present for floats that no container describes, whose key means nothing. Its bytes may be empty.
+  std::optional<BaseRange> matched_base;
 };
+
+IndexedBlock create_index_entry(const InputBlock& block, std::uint32_t crc);
 
 class BlockReader {
  public:
-  // other_block_bytes is the size of the blocks outside tensors.
-  BlockReader(ByteSource source, std::size_t other_block_bytes)
-      : input_(std::move(source)), other_block_bytes_(other_block_bytes) {}
+  // other_block_bytes is the size of the blocks outside tensors. `base` is null, or outlives the reader.
+  BlockReader(ByteSource source, std::size_t other_block_bytes, const EncodingBase* base = nullptr,
+              std::string file_name = "")
+      : input_(std::move(source)),
+        parser_(input_, std::move(file_name)),
+        other_block_bytes_(other_block_bytes),
+        cutter_(base) {}
 
   bool is_at_end() { return input_.is_at_end(); }
   InputBlock read_block();  // Requires !is_at_end().
-  bool has_found_container() const { return parser_.has_found_container(); }
+  const std::string& get_notice() const { return parser_.get_notice(); }
 
  private:
   struct Twin {
@@ -43,12 +51,16 @@ class BlockReader {
 
   void start_region_if_due();
   InputBlock read_other_block();
+  bool return_float_run(ByteView bytes);
   InputBlock read_tensor_block();
+  InputBlock read_found_block(FoundMatrix matrix);
   std::size_t match_twin(InputBlock& block, std::size_t element_count);
 
   InputStream input_;
-  ContainerParser parser_{input_};
+  ContainerParser parser_;
   const std::size_t other_block_bytes_;
+  FloatRunCutter cutter_;
+  std::uint64_t search_start_ = 0;  // The offset after the last run of floats.
   Region region_;
   std::uint64_t unread_bytes_ = 0;  // Of region_.
   std::uint64_t tensor_key_ = 0;

@@ -3,30 +3,14 @@
 #pragma once
 
 #include "content/bulk_file.h"
-#include "content/payload/block_format.h"
+#include "content/payload/block_index.h"
 #include "manifest/hash_chain.h"
 #include "manifest/manifest.h"
 
 namespace obt {
 
-struct IndexedBlock {
-  std::uint64_t key = 0;
-  std::uint64_t offset = 0;
-  std::uint32_t size_bytes = 0;
-  std::uint32_t crc = 0;
-  std::uint64_t payload_offset = 0;
-
-  OBT_FIELDS(key, offset, size_bytes, crc, payload_offset)
-};
-
-// An earlier version of the file. A block that cannot be read, or fails its CRC, is not used.
-struct EncodingBase {
-  std::vector<IndexedBlock> index;
-  RangeReader read_range;
-};
-
-// Where the encoder keeps a checkpoint's bytes, to read twins back. Both are thread-safe. A write that fails
-// must not throw: it costs only the ratio.
+// Where the encoder keeps the bytes of a file that turns out to have float tensors. Both are thread-safe. A
+// write that fails must not throw: it costs only the ratio.
 struct FileCopy {
   std::function<void(std::uint64_t offset, ByteView bytes)> write_range;
   RangeReader read_range;
@@ -36,13 +20,15 @@ struct EncoderOptions {
   BlockMethod other_method = BlockMethod::kZstd;  // For data outside tensors.
   int thread_count = 0;                           // 0: only the caller's thread.
   std::optional<EncodingBase> base;
-  std::optional<FileCopy> copy;
+  std::optional<FileCopy> copy;  // Needs PayloadSink::read_range, to get the bytes before the first tensor.
+  std::string file_name;         // For EncodedFile::notice.
 };
 
 struct PayloadSink {
   ByteSink append_bytes;
   // The hasher of the payload so far. While the payload equals the file, it spares a second SHA-256.
   std::function<Sha256Hasher()> copy_hasher;
+  RangeReader read_range;  // Of appended bytes. Without it or a copy, no block has a twin.
 };
 
 struct EncodedFile {
@@ -51,10 +37,13 @@ struct EncodedFile {
   std::optional<Sha256Digest> sha256;  // Absent if the payload is the file.
   bool uses_base = false;
   std::uint64_t zstd_body_bytes = 0;
-  std::vector<IndexedBlock> index;  // Empty unless the file has float tensors and no verbatim prefix.
+  std::vector<IndexedBlock> index;  // Empty unless the file can be a base.
+  std::uint64_t saved_bytes = 0;    // An estimate of how much larger the payload would be without the base.
+  std::string notice;               // For the user, if the file's own compression hides its tensors.
 };
 
-// Rethrows the exceptions of `source` and `sink`, which it calls on the caller's thread only.
+// Rethrows the exceptions of `source` and `sink`, which it calls on the caller's thread only, except for
+// sink.read_range.
 EncodedFile encode_file(const ByteSource& source, const PayloadSink& sink, EncoderOptions options);
 
 // Sets the sizes, hashes and compression, and clears a base that was not used.

@@ -9,6 +9,7 @@
 
 #include "config/text_values.h"
 #include "object_store/s3/curl_handle.h"
+#include "object_store/s3/request_signature.h"
 
 namespace obt {
 namespace {

@@ -61,9 +61,10 @@ void BaseCache::remove_unknown_files() {
 std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
                                                     std::optional<std::uint64_t> unreserved_bytes) {
   if (!context_.cluster.get_node(context_.self).uses_compression) return std::nullopt;
-  EncodingPlan plan{encoder_thread_count_};
+  EncodingPlan plan{.thread_count = encoder_thread_count_, .file_name = manifest.name};
   const std::uint64_t size_bytes = manifest.content->size_bytes;
   if (unreserved_bytes && size_bytes < kMinimumCopyBytes) return plan;
+  if (policy_.is_suspended(manifest.stream, size_bytes)) return plan;
   if (Copy* base = select_base(manifest.stream, unreserved_bytes)) {
     add_dependent(manifest.id, *base);
     manifest.content->base = base->file;
@@ -90,15 +91,26 @@ BaseCache::Copy* BaseCache::select_base(const std::string& stream,
   return nullptr;
 }
 
-void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> index) {
+void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> index,
+                              const std::optional<BaseFile>& offered_base, std::uint64_t saved_bytes) {
   Content& content = *manifest.content;
   if (!content.base) remove_dependent(manifest.id);
   for (const Copy* copy : list_committed_copies(manifest.stream)) {
     if (copy->file.sequence != 0 && copy->may_be_used()) content.oldest_base_sequence = copy->file.sequence;
   }
+  bool is_useful = !index.empty() && content.size_bytes >= kMinimumCopyBytes;
+  if (is_useful &&
+      !policy_.record_checkpoint(manifest.stream, content.size_bytes, offered_base, saved_bytes)) {
+    is_useful = false;
+    retire_stream(manifest.stream);
+    if (offered_base) {
+      spdlog::info("event=bases_suspended stream={} size_bytes={} saved_bytes={}", manifest.stream,
+                   content.size_bytes, saved_bytes);
+    }
+  }
   if (!copies_.contains(manifest.id)) return;
   Copy& copy = copies_.at(manifest.id);
-  if (index.empty() || copy.files->is_discarded() || content.size_bytes < kMinimumCopyBytes ||
+  if (!is_useful || copy.files->is_discarded() ||
       content.size_bytes > storage_.get_capacity_bytes() / kRequiredShareDivisor) {
     return remove_copy(manifest.id);
   }
@@ -171,9 +183,20 @@ bool BaseCache::may_use_base(const BaseKey& key) const {
 void BaseCache::retire_base(const TransferId& id) {
   if (!copies_.contains(id)) return;
   Copy& copy = copies_.at(id);
+  if (copy.usability == Usability::kUsable) policy_.record_deletion(copy.stream);
+  retire_copy(copy);
+}
+
+void BaseCache::retire_copy(Copy& copy) {
   copy.usability = Usability::kUnusable;
   copy.is_retired = true;
-  if (copy.dependent_count == 0) remove_copy(id);
+  if (copy.dependent_count == 0) remove_copy(copy.id);
+}
+
+void BaseCache::retire_stream(const std::string& stream) {
+  for (Copy* copy : list_committed_copies(stream)) {
+    if (!is_missing_from_archive(*copy)) retire_copy(*copy);
+  }
 }
 
 void BaseCache::mark_archived(const BaseKey& key) {

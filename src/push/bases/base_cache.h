@@ -5,6 +5,7 @@
 
 #include "custody/storage_budget.h"
 #include "manifest/base_key.h"
+#include "push/bases/base_policy.h"
 #include "push/source/push_writer.h"
 #include "status/catalog.h"
 
@@ -19,8 +20,10 @@ class BaseCache final : private StorageCache {
   // Sets the base that the content may use. Returns nullopt if the node does not compress. unreserved_bytes
   // is how much storage the payload may still need, if that is known.
   std::optional<EncodingPlan> begin_upload(Manifest& manifest, std::optional<std::uint64_t> unreserved_bytes);
-  // Keeps the upload's copy if it can become a base, and says so in the content.
-  void commit_upload(Manifest& manifest, std::vector<IndexedBlock> index);
+  // Keeps the upload's copy if it can become a base, and says so in the content. The last two
+  // parameters are those of BasePolicy::record_checkpoint().
+  void commit_upload(Manifest& manifest, std::vector<IndexedBlock> index,
+                     const std::optional<BaseFile>& offered_base, std::uint64_t saved_bytes);
   void release_transfer(const TransferId& id);
   void mark_visible(const TransferId& id, std::uint64_t sequence);
 
@@ -78,6 +81,8 @@ class BaseCache final : private StorageCache {
   void add_dependent(const TransferId& id, Copy& base);
   void remove_dependent(const TransferId& id);
   void remove_superseded_copies(const std::string& stream);
+  void retire_copy(Copy& copy);
+  void retire_stream(const std::string& stream);
   void remove_copy(TransferId id);
 
   NodeContext& context_;
@@ -86,6 +91,7 @@ class BaseCache final : private StorageCache {
   const Catalog& catalog_;
   const int encoder_thread_count_;
   const Path directory_;
+  BasePolicy policy_;
   std::map<TransferId, Copy> copies_;
   std::map<TransferId, TransferId> base_ids_;  // By the upload or pending push that depends on the base.
   std::uint64_t required_bytes_ = 0;

@@ -57,7 +57,7 @@ std::optional<EncodingBase> BaseCopy::open_base() const {
         create_range_reader(file_system_.open_file(path_, OpenMode::kRead, CacheMode::kBuffered));
     return EncodingBase{
         decode_stored_value<StoredIndex>(read_whole_file(file_system_, get_index_path())).blocks,
-        std::move(reader)};
+        std::move(reader), /*has_cheap_partial_reads=*/true};
   } catch (const Error& error) {
     spdlog::warn("event=base_unreadable path={} error=\"{}\"", path_.string(), error.what());
     return std::nullopt;

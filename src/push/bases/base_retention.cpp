@@ -86,8 +86,9 @@ StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, co
   }
   // This is read last, so that it covers each of `pushes`.
   const std::vector<TransferStatus> files = list_recent_files(catalog, query);
-  const auto checkpoint =
-      std::ranges::find_if(files, [](const TransferStatus& file) { return file.content->can_be_base; });
+  // A delta that cannot be a base is a checkpoint too: its node has suspended the stream's bases.
+  const auto checkpoint = std::ranges::find_if(
+      files, [](const TransferStatus& file) { return file.content->can_be_base || file.content->base; });
   StreamRetention retention{.newest_sequence = files.empty() ? 0 : files.front().sequence,
                             .has_bases = !keys.empty()};
   for (const auto& [key, push] : pushes) {

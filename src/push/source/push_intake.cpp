@@ -70,12 +70,12 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
   auto [submission, manifest] = std::move(uploads_.extract(writer).mapped());
   storage_.set_upload_bytes(manifest.id, 0);
-  manifest.content = writer->get_content();
+  const std::optional<BaseFile> offered_base = std::exchange(*manifest.content, writer->get_content()).base;
   if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback))
     return bases_.release_transfer(manifest.id);
 
   stale_pushes_.abandon_stale_pushes(submission);  // In the same commit as the new push.
-  bases_.commit_upload(manifest, writer->take_index());
+  bases_.commit_upload(manifest, writer->take_index(), offered_base, writer->get_saved_bytes());
   context_.counters.pushed_file_bytes += manifest.content->size_bytes;
   context_.counters.pushed_payload_bytes += manifest.content->payload_bytes;
   context_.store.adopt_payload(writer->get_payload());

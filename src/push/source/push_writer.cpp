@@ -11,15 +11,13 @@ constexpr std::uint64_t kMaximumFileBytesPerRequest = 32 * kMebibyte;
 
 void PushWriter::write_file(const ByteSource& source, const StorageRequester& request_storage) {
   request_storage_ = request_storage;
-  EncodedFile file;
   try {
-    file = plan_ ? encode_file(source) : copy_file(source);
+    file_ = plan_ ? encode_file(source) : copy_file(source);
   } catch (const Refusal&) {
     return;
   }
   payload_->finish_writing();
-  describe_payload(content_, file, payload_bytes_, payload_->get_sha256());
-  index_ = std::move(file.index);
+  describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
 }
 
 EncodedFile PushWriter::copy_file(const ByteSource& source) {
@@ -32,7 +30,7 @@ EncodedFile PushWriter::copy_file(const ByteSource& source) {
 }
 
 EncodedFile PushWriter::encode_file(const ByteSource& source) {
-  EncoderOptions options{.thread_count = plan_->thread_count};
+  EncoderOptions options{.thread_count = plan_->thread_count, .file_name = plan_->file_name};
   if (plan_->base) options.base = plan_->base->open_base();
   if (plan_->copy) {
     options.copy = {std::bind_front(&BaseCopy::write_range, plan_->copy),
@@ -47,7 +45,9 @@ EncodedFile PushWriter::encode_file(const ByteSource& source) {
     reserve_storage(0, bytes.size());
     payload_->append_bytes(bytes);
   };
-  return obt::encode_file(read_file, {append_payload, [this] { return payload_->copy_hasher(); }},
+  return obt::encode_file(read_file,
+                          {append_payload, [this] { return payload_->copy_hasher(); },
+                           std::bind_front(&IngestWriter::read_range, payload_)},
                           std::move(options));
 }
 

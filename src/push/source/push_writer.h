@@ -14,6 +14,7 @@ struct EncodingPlan {
   int thread_count = 0;
   std::shared_ptr<BaseCopy> base;  // Either may be null.
   std::shared_ptr<BaseCopy> copy;
+  std::string file_name;
 };
 
 class PushWriter {
@@ -36,7 +37,9 @@ class PushWriter {
   // Valid after write_file(), on any thread.
   const Content& get_content() const { return content_; }
   const std::shared_ptr<IngestWriter>& get_payload() const { return payload_; }
-  std::vector<IndexedBlock> take_index() { return std::move(index_); }
+  const std::string& get_notice() const { return file_.notice; }
+  std::uint64_t get_saved_bytes() const { return file_.saved_bytes; }
+  std::vector<IndexedBlock> take_index() { return std::move(file_.index); }
 
  private:
   struct Refusal : std::exception {};
@@ -54,7 +57,7 @@ class PushWriter {
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t file_bytes_since_request_ = 0;
-  std::vector<IndexedBlock> index_;
+  EncodedFile file_;
 };
 
 }  // namespace obt

@@ -5,6 +5,9 @@
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+#include <ranges>
+
+#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -58,7 +61,10 @@ void IngestPipeline::append_source(const ByteSource& source) {
     if (count == 0) return;
     // A full chunk waits for the next byte, because the last chunk is hashed differently.
     if (is_full && buffered_bytes_ > 0) submit_chunk();
-    buffer_ = buffer;
+    if (is_full) {
+      const std::scoped_lock lock(unwritten_mutex_);
+      buffer_ = unwritten_buffers_[chunk_offset_] = buffer;
+    }
     buffered_bytes_ += count;
   }
 }
@@ -75,6 +81,28 @@ Sha256Hasher IngestPipeline::copy_hasher() {
   Sha256Hasher hasher = chain_.get_hasher();
   hasher.append_bytes(buffer_.get_view().first(buffered_bytes_));
   return hasher;
+}
+
+void IngestPipeline::read_range(std::uint64_t offset, MutableByteView bytes) const {
+  {
+    const std::scoped_lock lock(unwritten_mutex_);
+    for (const auto& [chunk_offset, buffer] : unwritten_buffers_ | std::views::reverse) {
+      const std::uint64_t begin = std::max(offset, chunk_offset);
+      if (begin >= offset + bytes.size()) continue;
+      const MutableByteView part = bytes.subspan(begin - offset);
+      std::copy_n(buffer.get_slice(begin - chunk_offset, part.size()).data(), part.size(), part.data());
+      bytes = bytes.first(begin - offset);
+    }
+  }
+  if (bytes.empty()) return;
+  const std::size_t misalignment = offset % kDirectIoAlignment;
+  const Buffer blocks =
+      Buffer::allocate_aligned(round_up_to_multiple(misalignment + bytes.size(), kDirectIoAlignment));
+  if (files_.open_file(PayloadFile::kData)->read_at(offset - misalignment, blocks.get_view()) <
+      misalignment + bytes.size())
+    throw Error(ErrorCode::kIo, "{} ends before offset {}", files_.get_path(PayloadFile::kData).string(),
+                offset + bytes.size());
+  std::copy_n(blocks.data() + misalignment, bytes.size(), bytes.data());
 }
 
 void IngestPipeline::finish_writing() {
@@ -163,6 +191,8 @@ void IngestPipeline::write_chunk(const Fragment& chunk) {
   }
   files_.write_data(chunk.offset, {chunk.data.get_view()});
   files_.write_records(chunk.offset / segment_bytes, records);
+  const std::scoped_lock lock(unwritten_mutex_);
+  unwritten_buffers_.erase(chunk.offset);
 }
 
 void IngestPipeline::write_parity(std::uint64_t stripe_index) {

@@ -3,6 +3,8 @@
 
 #include <deque>
 #include <future>
+#include <map>
+#include <mutex>
 
 #include "manifest/hash_chain.h"
 #include "store/payload/inline_storage.h"
@@ -20,6 +22,7 @@ class IngestPipeline final : public IngestWriter {
   void append_bytes(ByteView bytes) override;
   void append_source(const ByteSource& source) override;
   Sha256Hasher copy_hasher() override;
+  void read_range(std::uint64_t offset, MutableByteView bytes) const override;
   void finish_writing() override;
   PayloadDescriptor get_descriptor() const override;
   Sha256Digest get_sha256() const override { return chain_.get_digest(); }
@@ -47,6 +50,9 @@ class IngestPipeline final : public IngestWriter {
   const PayloadFiles files_;
   const bool use_threads_;
   const std::function<void()> defer_removal_;
+
+  mutable std::mutex unwritten_mutex_;
+  std::map<std::uint64_t, Buffer> unwritten_buffers_;  // By offset: the chunks that the data file lacks.
 
   // Used by the caller's thread.
   Buffer ring_;    // The buffers of successive chunks.
