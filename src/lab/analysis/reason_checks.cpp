@@ -136,7 +136,8 @@ class ReasonChecker {
     if (!index) return true;
     const ScenarioTransfer& predecessor = run_.scenario.transfers[*index];
     const auto is_known_to_be_visible = [&](const ObservedFile* file) {
-      return !run_.find_file_loss(*file) && !run_.find_submission_loss(*index) &&
+      return !run_.find_file_loss(*file) && !run_.find_commit_loss(*file, period.end) &&
+             !run_.find_submission_loss(*index) &&
              run_.faults.has_converged({file->time, period.end}, transfer.node);
     };
     return std::tie(predecessor.node, predecessor.direction, predecessor.stream) ==

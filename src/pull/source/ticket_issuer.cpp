@@ -257,8 +257,7 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (catalog_.has_final_status(request.id)) {
     // The store may have lost the outcome. If a later record has it, that cancels this proposal.
     const TransferStatus status = *catalog_.find_status(request.id);
-    if (ticket.number <= get_epoch_base())
-      add_outcome(request, status.state, status.sequence, *status.final_time);
+    if (get_epoch_base() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
     return;
   }
   CustodyEntry* entry = ledger_.ensure_entry(request.id, orbital_node_, Direction::kPull);
