@@ -44,3 +44,9 @@ restore undid the epoch, and the loss was never noticed. The code had the same f
 No receipt covers a batch between its intent and its commit. The simulator restored a directory at that point, and the commit then
 named a file that the store lacked. A gateway now rereads the intent before the commit. On S3 it does not, because that would add a round trip
 to each batch, and a bucket is not restored atomically. The manual says to stop the gateways for a restore.
+
+## The cost of receipts
+
+Each final notice carries a receipt. In `scenarios/small_files` (10,004 files, simulated) feedback rose from 8.2% to 11.2% of the uplink,
+with the same downlink efficiency. The cost is for each file, so a checkpoint does not notice it. One receipt for each batch of notices would
+save most of it, but a notice that arrives without its receipt could not be acted on. We kept the simpler form.

@@ -52,7 +52,7 @@ bool SocketStream::is_connected() const {
 void SocketStream::close_output() {
   if (tls_) {
     // SSL_shutdown() returns 0 once it has sent close_notify. The client's own is not awaited.
-    run_tls_call([this] { return SSL_shutdown(tls_.get()) >= 0 ? 1 : -1; }, std::nullopt);
+    std::ignore = run_tls_call([this] { return SSL_shutdown(tls_.get()) >= 0 ? 1 : -1; }, std::nullopt);
     tls_.reset();
     fcntl(socket_, F_SETFL, 0);
   }

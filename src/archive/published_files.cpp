@@ -166,7 +166,7 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
     return page.statuses.empty() ? std::nullopt : std::optional(page.statuses.back());
   };
   // The pending pushes are read first, so that one which is published meanwhile is found either way.
-  const auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
+  auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
   std::optional<TransferStatus> file =
       path.sequence ? find_match(*path.sequence, {})
                     : find_newest_push({path.node_name, Direction::kPush, path.stream});

@@ -5,19 +5,19 @@ namespace {
 
 constexpr std::size_t kSampledTransferCount = 256;
 
-std::vector<ObservedTransfer> fetch_transfers(ApiClient& client, const std::string& node,
+std::vector<MeasuredTransfer> fetch_transfers(ApiClient& client, const std::string& node,
                                               const std::string& direction) {
   const Json listing = client.get_json("/v1/status", {{"node", node},
                                                       {"direction", direction},
                                                       {"state", "queued,active,visible"},
                                                       {"limit", std::to_string(kSampledTransferCount)}});
-  std::vector<ObservedTransfer> transfers;
+  std::vector<MeasuredTransfer> transfers;
   for (const Json& transfer : listing.at("transfers")) {
     if (!transfer.at("payload_bytes").is_null())
       transfers.push_back({transfer.at("submit_time").get<WallTime>(), transfer.at("size_bytes"),
                            transfer.at("payload_bytes")});
   }
-  std::ranges::sort(transfers, {}, &ObservedTransfer::submit_time);
+  std::ranges::sort(transfers, {}, &MeasuredTransfer::submit_time);
   return transfers;
 }
 

@@ -17,29 +17,29 @@ constexpr double kMinimumFractionOfExpected = 0.01;
 constexpr int kMaximumSilentIntervalCount = 3;  // After that, the job that pushed has probably ended.
 constexpr double kDeviationPerMedianDeviation = 1.4826;  // For a normal distribution.
 
-std::optional<double> compute_compression_ratio(std::span<const ObservedTransfer> transfers) {
+std::optional<double> compute_compression_ratio(std::span<const MeasuredTransfer> transfers) {
   double size_bytes = 0;
   double payload_bytes = 0;
-  for (const ObservedTransfer& transfer : transfers) {
+  for (const MeasuredTransfer& transfer : transfers) {
     size_bytes += transfer.size_bytes;
     payload_bytes += transfer.payload_bytes;
   }
   return std::min(size_bytes, payload_bytes) > 0 ? std::optional(size_bytes / payload_bytes) : std::nullopt;
 }
 
-std::vector<ObservedTransfer> list_recent_checkpoints(std::span<const ObservedTransfer> pushes,
+std::vector<MeasuredTransfer> list_recent_checkpoints(std::span<const MeasuredTransfer> pushes,
                                                       const NodeDemand& expected) {
   const Duration maximum_gap = expected.push_interval / kIntervalPerFileGap;
   double minimum_bytes = kMinimumFractionOfExpected * expected.push_bytes;
-  std::vector<ObservedTransfer> checkpoints;
-  for (const ObservedTransfer& push : pushes) {
+  std::vector<MeasuredTransfer> checkpoints;
+  for (const MeasuredTransfer& push : pushes) {
     if (checkpoints.empty() || push.submit_time - checkpoints.back().submit_time > maximum_gap)
       checkpoints.push_back({push.submit_time});
     checkpoints.back().size_bytes += push.size_bytes;
     minimum_bytes = std::max(minimum_bytes, kMinimumFractionOfLargest * checkpoints.back().size_bytes);
   }
   std::erase_if(checkpoints,
-                [&](const ObservedTransfer& checkpoint) { return checkpoint.size_bytes < minimum_bytes; });
+                [&](const MeasuredTransfer& checkpoint) { return checkpoint.size_bytes < minimum_bytes; });
   return {checkpoints.end() - std::min(checkpoints.size(), kMaximumCheckpointCount), checkpoints.end()};
 }
 
@@ -48,7 +48,7 @@ double compute_median(std::vector<double> values) {
   return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
-void apply_push_times(NodeDemand& demand, std::span<const ObservedTransfer> checkpoints, WallTime now) {
+void apply_push_times(NodeDemand& demand, std::span<const MeasuredTransfer> checkpoints, WallTime now) {
   std::vector<double> intervals;
   std::vector<double> sizes;
   for (std::size_t index = 1; index < checkpoints.size(); ++index) {
@@ -77,7 +77,7 @@ void apply_measurements(NodeDemand& demand, const NodeMeasurements& measurements
   apply_compression_ratios(demand, measurements);
   demand.push_backlog_bytes = measurements.push_backlog_bytes;
   demand.pull_backlog_bytes = measurements.pull_backlog_bytes;
-  const std::vector<ObservedTransfer> checkpoints = list_recent_checkpoints(measurements.pushes, demand);
+  const std::vector<MeasuredTransfer> checkpoints = list_recent_checkpoints(measurements.pushes, demand);
   if (checkpoints.size() >= kMinimumCheckpointCount) apply_push_times(demand, checkpoints, now);
 }
 

@@ -5,15 +5,15 @@
 
 namespace obt {
 
-struct ObservedTransfer {
+struct MeasuredTransfer {
   WallTime submit_time;
   double size_bytes = 0;
   double payload_bytes = 0;
 };
 
 struct NodeMeasurements {
-  std::vector<ObservedTransfer> pushes;  // The most recent, sorted by time.
-  std::vector<ObservedTransfer> pulls;
+  std::vector<MeasuredTransfer> pushes;  // The most recent, sorted by time.
+  std::vector<MeasuredTransfer> pulls;
   double push_backlog_bytes = 0;
   double pull_backlog_bytes = 0;
   bool has_outdated_plan = false;

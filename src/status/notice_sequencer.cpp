@@ -43,8 +43,8 @@ void NoticeSequencer::handle_notice(NodeId gateway, const FinalNotice& notice) {
   auto position = queue.find({entry->submission_index, notice.id});
   position->second = notice;
   std::vector<TransferId> ids;
-  while (position != queue.begin() && !(--position)->second && ids.size() < kMaximumIdsPerMessage)
-    queried_gateways_[ids.emplace_back(position->first.second)] = gateway;
+  while (position != queue.begin() && !std::prev(position)->second && ids.size() < kMaximumIdsPerMessage)
+    queried_gateways_[ids.emplace_back((--position)->first.second)] = gateway;
   std::ranges::reverse(ids);
   if (!ids.empty()) auditor_.send_query(gateway, ids);
   changed_streams_.insert(entry->manifest->stream);

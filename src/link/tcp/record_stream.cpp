@@ -57,10 +57,10 @@ void RecordStream::append_record(RecordHeader header,
   send_number_ += 1 + header.size_bytes / kBytesPerPacketNumber;
   output_.add_bytes(record.size());
   appended_offset_ += record.size();
-  if (header.type < RecordType::kBundleStart) status_.sent_feedback_bytes += record.size();
+  if (header.type < StreamRecordType::kBundleStart) status_.sent_feedback_bytes += record.size();
 }
 
-void RecordStream::append_record(RecordType type, ByteView content) {
+void RecordStream::append_record(StreamRecordType type, ByteView content) {
   append_record({type, content.size()},
                 [&](MutableByteView output) { std::copy_n(content.data(), content.size(), output.begin()); });
 }
@@ -76,7 +76,7 @@ bool RecordStream::flush_output() {
 std::optional<RecordHeader> RecordStream::receive_header() {
   if (!fill_input(kHeaderBytes)) return std::nullopt;
   const ByteView bytes = input_.get_bytes();
-  const RecordHeader header{static_cast<RecordType>(bytes[0]), boost::endian::load_big_u24(&bytes[1])};
+  const RecordHeader header{static_cast<StreamRecordType>(bytes[0]), boost::endian::load_big_u24(&bytes[1])};
   if (header.size_bytes > kMaximumRecordBytes) {
     throw Error(ErrorCode::kMalformedData, "a record has size_bytes={}, above {}", header.size_bytes,
                 kMaximumRecordBytes);

@@ -9,10 +9,16 @@ namespace obt {
 
 inline constexpr std::size_t kMaximumRecordBytes = kMaximumControlMessageBytes;
 
-enum class RecordType : std::uint8_t { kConfirmation, kStatus, kControlMessage, kBundleStart, kBundleData };
+enum class StreamRecordType : std::uint8_t {
+  kConfirmation,
+  kStatus,
+  kControlMessage,
+  kBundleStart,
+  kBundleData
+};
 
 struct RecordHeader {
-  RecordType type = RecordType::kConfirmation;
+  StreamRecordType type = StreamRecordType::kConfirmation;
   std::size_t size_bytes = 0;
 };
 
@@ -28,7 +34,7 @@ class RecordStream {
   std::optional<int> receive_hello();
 
   void append_record(RecordHeader header, const std::function<void(MutableByteView)>& write_content);
-  void append_record(RecordType type, ByteView content);
+  void append_record(StreamRecordType type, ByteView content);
   bool flush_output();  // Returns whether the socket has taken all of it.
   std::size_t get_unflushed_bytes() const { return output_.get_size(); }
   StreamSocket& get_socket() { return *socket_; }  // For its options.

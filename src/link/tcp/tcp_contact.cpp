@@ -45,7 +45,7 @@ TcpContact::TcpContact(EventLoop& loop, ShardClient& client, LinkStatus& status,
 }
 
 void TcpContact::add_control_message(ByteView message) {
-  stream_->append_record(RecordType::kControlMessage, message);
+  stream_->append_record(StreamRecordType::kControlMessage, message);
   message_time_ = loop_.get_time();
 }
 
@@ -90,12 +90,12 @@ bool TcpContact::receive_records() {
 }
 
 void TcpContact::handle_record(RecordHeader header) {
-  if (header.type == RecordType::kBundleData) return handle_bundle_data(header.size_bytes);
+  if (header.type == StreamRecordType::kBundleData) return handle_bundle_data(header.size_bytes);
   const Bytes content = stream_->take_content(header);
-  if (header.type == RecordType::kStatus) return handle_status(content);
-  if (header.type == RecordType::kControlMessage)
+  if (header.type == StreamRecordType::kStatus) return handle_status(content);
+  if (header.type == StreamRecordType::kControlMessage)
     return client_.handle_control_message(status_.peer, content);
-  if (header.type != RecordType::kBundleStart) return;
+  if (header.type != StreamRecordType::kBundleStart) return;
   const auto size_bytes = decode_value<std::uint64_t>(content);
   if (!inbound_.empty() || size_bytes > kMaximumBundleBytes) {
     throw Error(ErrorCode::kMalformedData, "a bundle of size_bytes={} is too large or interrupts another",
@@ -151,10 +151,11 @@ bool TcpContact::append_bundle_record() {
     if (!outbound_) return false;
     may_have_bundle_ = true;
     outbound_offset_ = 0;
-    stream_->append_record(RecordType::kBundleStart, encode_value<std::uint64_t>(outbound_->bundle.size()));
+    stream_->append_record(StreamRecordType::kBundleStart,
+                           encode_value<std::uint64_t>(outbound_->bundle.size()));
   }
   const std::size_t size_bytes = std::min(get_record_bytes(), outbound_->bundle.size() - outbound_offset_);
-  stream_->append_record({RecordType::kBundleData, size_bytes}, [this](MutableByteView content) {
+  stream_->append_record({StreamRecordType::kBundleData, size_bytes}, [this](MutableByteView content) {
     outbound_->bundle.copy_bytes(outbound_offset_, content);
   });
   outbound_offset_ += size_bytes;
@@ -199,8 +200,8 @@ void TcpContact::append_status() {
   announced_demand_ = demand_;
   is_acknowledgment_due_ = false;
   const auto hold_microseconds = static_cast<std::uint32_t>((last_status_time_ - record_time_) / 1us);
-  stream_->append_record(RecordType::kStatus, encode_tagged(StatusRecord{stream_->get_taken_offset(),
-                                                                         hold_microseconds, demand_}));
+  stream_->append_record(StreamRecordType::kStatus, encode_tagged(StatusRecord{stream_->get_taken_offset(),
+                                                                               hold_microseconds, demand_}));
 }
 
 void TcpContact::update_rates() {

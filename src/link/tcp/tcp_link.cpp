@@ -193,7 +193,7 @@ std::optional<TcpLink::Confirmation> TcpLink::advance_handshake(Handshake& hands
 
 void TcpLink::send_confirmation(RecordStream& stream, bool is_rejection) {
   stream.append_record(
-      RecordType::kConfirmation,
+      StreamRecordType::kConfirmation,
       encode_tagged(Confirmation{environment_.boot_id, status_.contact_number, is_rejection}));
   stream.flush_output();
 }

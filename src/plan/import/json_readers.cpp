@@ -65,7 +65,7 @@ BitRate get_hdtn_rate(const json& record) {
   const bool uses_mbps = !has_value(record, "rateBitsPerSec") && has_value(record, "rate");
   const BitRate rate = uses_mbps ? parse_rate(get_text(record, "rate"), kMegabitsPerSecond)
                                  : parse_rate(get_text(record, "rateBitsPerSec"), {"bit/s", 1});
-  return rate == BitRate{} ? kUnlimitedRate : rate;
+  return rate == BitRate{} ? kUnspecifiedRate : rate;
 }
 
 WallTime get_aws_time(const json& record, const std::string& key) {

@@ -87,8 +87,8 @@ void add_one_way_contacts(PlanBuilder& builder, const std::vector<OneWayContact>
       std::swap(node, station);
     if (!is_ordered) builder.warn_of_assumed_roles(node, station);
     for (PlanRow& row : merge_directions(builder, node, station, pair_contacts)) {
-      if (row.downlink == kUnlimitedRate) row.downlink = builder.get_default_downlink();
-      if (row.uplink == kUnlimitedRate) row.uplink = builder.get_default_uplink();
+      if (row.downlink == kUnspecifiedRate) row.downlink = builder.get_default_downlink();
+      if (row.uplink == kUnspecifiedRate) row.uplink = builder.get_default_uplink();
       builder.add_row(std::move(row));
     }
   }

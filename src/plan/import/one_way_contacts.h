@@ -5,7 +5,7 @@
 
 namespace obt {
 
-inline constexpr BitRate kUnlimitedRate{UINT64_MAX};
+inline constexpr BitRate kUnspecifiedRate{UINT64_MAX};
 
 struct OneWayContact {
   std::string from;

@@ -20,12 +20,12 @@ MutableByteView select_range(MutableByteView bytes, Range range) {
   return bytes.subspan(range.begin, range.size());
 }
 
-std::uint32_t compute_header_crc(const FrameHeader& header, LogPosition position) {
+std::uint32_t compute_header_crc(const FrameHeader& header, JournalPosition position) {
   return compute_crc32c(get_memory<FrameHeader>({&header, 1}).first(offsetof(FrameHeader, header_crc)),
                         compute_crc32c(encode_value(position)));
 }
 
-void write_header(FrameHeader header, FramePart part, LogPosition position, MutableByteView output) {
+void write_header(FrameHeader header, FramePart part, JournalPosition position, MutableByteView output) {
   header.magic = kFrameMagic;
   header.version = kJournalFormatVersion;
   header.part = part;
@@ -95,7 +95,7 @@ std::uint64_t FrameHeader::get_frame_bytes() const {
                                   : round_up_to_multiple(get_parity_range().end, kDiskBlockBytes);
 }
 
-std::optional<std::uint16_t> decode_frame_version(ByteView bytes, LogPosition position) {
+std::optional<std::uint16_t> decode_frame_version(ByteView bytes, JournalPosition position) {
   FrameHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != kFrameMagic || header.header_crc != compute_header_crc(header, position))
@@ -109,7 +109,7 @@ std::uint64_t compute_frame_bytes(std::size_t entry_bytes, std::size_t blob_byte
       .get_frame_bytes();
 }
 
-Buffer encode_frame(LogPosition position, std::uint64_t sequence, ByteView entries, ByteView blobs) {
+Buffer encode_frame(JournalPosition position, std::uint64_t sequence, ByteView entries, ByteView blobs) {
   const Bytes checksums = compute_block_checksums(blobs);
   const FrameHeader header{.sequence = sequence,
                            .blob_bytes = static_cast<std::uint32_t>(blobs.size()),
@@ -130,7 +130,7 @@ Buffer encode_frame(LogPosition position, std::uint64_t sequence, ByteView entri
   return buffer;
 }
 
-Buffer encode_seal(LogPosition position, std::uint64_t sequence) {
+Buffer encode_seal(JournalPosition position, std::uint64_t sequence) {
   Buffer block = Buffer::allocate_aligned(kDiskBlockBytes);
   std::memset(block.data(), 0, block.size());
   write_header({.sequence = sequence}, FramePart::kSeal, position, block.get_view());

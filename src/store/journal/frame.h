@@ -12,7 +12,7 @@ namespace obt {
 inline constexpr std::uint16_t kJournalFormatVersion = 2;
 
 // A position in a log or a snapshot. Their numbers start at 1.
-struct LogPosition {
+struct JournalPosition {
   std::uint64_t log_number = 0;
   std::uint64_t offset = 0;
 
@@ -47,12 +47,12 @@ struct FrameHeader {
 static_assert(sizeof(FrameHeader) == 36);
 
 // The version of the header at the start of `bytes`, or nullopt if there is no valid one.
-std::optional<std::uint16_t> decode_frame_version(ByteView bytes, LogPosition position);
+std::optional<std::uint16_t> decode_frame_version(ByteView bytes, JournalPosition position);
 
 std::uint64_t compute_frame_bytes(std::size_t entry_bytes, std::size_t blob_bytes);
 // Both results are whole blocks, aligned for direct I/O, and valid at `position` only.
-Buffer encode_frame(LogPosition position, std::uint64_t sequence, ByteView entries, ByteView blobs);
-Buffer encode_seal(LogPosition position, std::uint64_t sequence);
+Buffer encode_frame(JournalPosition position, std::uint64_t sequence, ByteView entries, ByteView blobs);
+Buffer encode_seal(JournalPosition position, std::uint64_t sequence);
 
 // Corrects one wrong block among the blobs of `frame`. Returns whether the blobs are then intact.
 bool correct_frame_blobs(const FrameHeader& header, MutableByteView frame);

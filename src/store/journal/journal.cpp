@@ -18,7 +18,7 @@ constexpr Duration kMaximumRetryDelay = 1s;
 
 // Writes and syncs a frame, then writes a seal that the next commit overwrites. The seal tells recovery that
 // a checksum error in the frame is corruption at rest and not a torn write.
-void write_sealed_frame(File& file, LogPosition position, std::uint64_t sequence, const Buffer& frame) {
+void write_sealed_frame(File& file, JournalPosition position, std::uint64_t sequence, const Buffer& frame) {
   file.write_at(position.offset, frame.get_view());
   file.sync_data();
   position.offset += frame.size();
@@ -91,7 +91,7 @@ std::vector<Journal::CommittedFile> Journal::list_committed_files() const {
 
 void Journal::append_entry(const JournalEntry& entry) { next_entries_.write(entry); }
 
-LogPosition Journal::append_blob(ByteView bytes) {
+JournalPosition Journal::append_blob(ByteView bytes) {
   const std::uint64_t offset = next_position_.offset + sizeof(FrameHeader) + next_blobs_.size();
   next_blobs_.insert(next_blobs_.end(), bytes.begin(), bytes.end());
   return {next_position_.log_number, offset};

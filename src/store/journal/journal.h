@@ -25,7 +25,7 @@ class Journal {
 
   // These add to the next commit.
   void append_entry(const JournalEntry& entry);
-  LogPosition append_blob(ByteView bytes);
+  JournalPosition append_blob(ByteView bytes);
 
   // Commits what was appended, retrying until it succeeds. Only one commit may run at a time. With nothing to
   // commit, it calls back from within the call.
@@ -43,7 +43,7 @@ class Journal {
 
  private:
   struct Commit {
-    LogPosition position;
+    JournalPosition position;
     std::uint64_t sequence = 0;
     Bytes entries;  // Without entries, it only syncs the previous commit's seal.
     Bytes blobs;
@@ -68,8 +68,8 @@ class Journal {
   const JournalFiles files_;
   const Path reserve_path_;
 
-  LogPosition committed_position_;
-  LogPosition next_position_;
+  JournalPosition committed_position_;
+  JournalPosition next_position_;
   std::uint64_t sequence_ = 0;
   Encoder next_entries_;
   Bytes next_blobs_;

@@ -172,7 +172,7 @@ void JournalFiles::quarantine_files(const Listing& listing) const {
   Quarantine(file_system_, directory_.parent_path()).link_files(paths);
 }
 
-bool JournalFiles::read_repaired_blob(LogPosition position, MutableByteView bytes) const {
+bool JournalFiles::read_repaired_blob(JournalPosition position, MutableByteView bytes) const {
   FrameFile log(file_system_, get_log_path(position.log_number), position.log_number, OpenMode::kReadWrite,
                 CacheMode::kBuffered);
   std::optional<Frame> frame = log.find_frame(0);

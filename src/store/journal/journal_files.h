@@ -57,7 +57,7 @@ class JournalFiles {
   void quarantine_files(const Listing& listing) const;
 
   // Reads a part of a frame's blobs after repairing the frame. Returns false if it cannot be repaired.
-  bool read_repaired_blob(LogPosition position, MutableByteView bytes) const;
+  bool read_repaired_blob(JournalPosition position, MutableByteView bytes) const;
 
  private:
   void replay_snapshot(std::uint64_t number, const EntryVisitor& visitor, ReplaySummary& summary) const;

@@ -16,7 +16,7 @@ class BlobCopier {
   BlobCopier(FileSystem& file_system, const JournalFiles& files, std::uint64_t first_log_number)
       : file_system_(file_system), files_(files), log_number_(first_log_number) {}
 
-  LogPosition copy_blob(LogPosition source, std::size_t size_bytes) {
+  JournalPosition copy_blob(JournalPosition source, std::size_t size_bytes) {
     if (blobs_.size() >= kLogRotationBytes) finish_log();
     const std::size_t offset = blobs_.size();
     blobs_.resize(offset + size_bytes);

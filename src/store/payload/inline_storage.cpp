@@ -20,24 +20,24 @@ BlobPositions InlineStorage::get_positions() const {
   return positions_;
 }
 
-void InlineStorage::set_position(std::uint64_t key, LogPosition position) {
+void InlineStorage::set_position(std::uint64_t key, JournalPosition position) {
   const std::scoped_lock lock(mutex_);
   positions_[key] = position;
 }
 
-LogPosition InlineStorage::get_position(std::uint64_t key) const {
+JournalPosition InlineStorage::get_position(std::uint64_t key) const {
   const std::scoped_lock lock(mutex_);
   const auto found = positions_.find(key);
   if (found != positions_.end()) return found->second;
   throw Error(ErrorCode::kNotFound, "payload {} has no segment {}", to_string(get_descriptor().id), key);
 }
 
-std::shared_ptr<File> InlineStorage::open_log(LogPosition position) const {
+std::shared_ptr<File> InlineStorage::open_log(JournalPosition position) const {
   return file_cache_.open_file(journal_files_.get_log_path(position.log_number), OpenMode::kReadWrite,
                                CacheMode::kBuffered);
 }
 
-UnreadableBlocks InlineStorage::read_blob(LogPosition position, MutableByteView blob) const {
+UnreadableBlocks InlineStorage::read_blob(JournalPosition position, MutableByteView blob) const {
   return read_readable_blocks(*open_log(position), position.offset, blob);
 }
 
@@ -48,7 +48,7 @@ PayloadStorage::RawSegments InlineStorage::read_segment_blobs(Range range, const
   for (std::size_t index = 0; index < raw.records.size(); ++index) {
     const std::uint64_t offset = range.begin + index * segment_bytes;
     const MutableByteView segment = get_segment(raw.data, index, segment_bytes);
-    LogPosition position = get_position(offset / segment_bytes);
+    JournalPosition position = get_position(offset / segment_bytes);
     for (const MutableByteView part : {get_record_bytes({&raw.records[index], 1}), segment}) {
       if (const UnreadableBlocks unreadable = reader(position, part); !unreadable.ranges.empty()) {
         raw.unreadable.ranges.add_range({offset, offset + segment.size()});
@@ -65,7 +65,7 @@ PayloadStorage::RawSegments InlineStorage::read_segments(Range range) {
 }
 
 PayloadStorage::RawSegments InlineStorage::recover_segments(Range range) {
-  return read_segment_blobs(range, [this](LogPosition position, MutableByteView blob) {
+  return read_segment_blobs(range, [this](JournalPosition position, MutableByteView blob) {
     return journal_files_.read_repaired_blob(position, blob) ? UnreadableBlocks{} : read_blob(position, blob);
   });
 }
@@ -75,7 +75,7 @@ void InlineStorage::read_parity(std::uint64_t /*stripe_index*/, MutableByteView 
 }
 
 void InlineStorage::overwrite_segment(std::uint64_t offset, ByteView segment) {
-  const LogPosition position = get_position(offset / get_descriptor().segment_bytes);
+  const JournalPosition position = get_position(offset / get_descriptor().segment_bytes);
   open_log(position)->write_at(position.offset + sizeof(SegmentRecord), segment);
 }
 

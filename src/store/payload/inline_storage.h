@@ -14,7 +14,7 @@ inline constexpr std::uint64_t kMaximumInlineBytes = 256 * kKibibyte;
 inline constexpr std::uint64_t kParityBlobKey = 127;
 static_assert(kParityBlobKey >= kMaximumInlineBytes / kMinimumSegmentBytes);
 using Blobs = std::map<std::uint64_t, Bytes>;
-using BlobPositions = std::map<std::uint64_t, LogPosition>;
+using BlobPositions = std::map<std::uint64_t, JournalPosition>;
 
 Blobs create_segment_blobs(const Fragment& fragment);  // Requires inner_states.
 
@@ -29,7 +29,7 @@ class InlineStorage final : public PayloadStorage {
 
   // These two do not block.
   BlobPositions get_positions() const;
-  void set_position(std::uint64_t key, LogPosition position);
+  void set_position(std::uint64_t key, JournalPosition position);
   std::optional<Path> get_file_path() const override { return std::nullopt; }
 
  private:
@@ -38,12 +38,12 @@ class InlineStorage final : public PayloadStorage {
   void read_parity(std::uint64_t stripe_index, MutableByteView symbols) override;
   void overwrite_segment(std::uint64_t offset, ByteView segment) override;
 
-  using BlobReader = std::function<UnreadableBlocks(LogPosition, MutableByteView)>;
+  using BlobReader = std::function<UnreadableBlocks(JournalPosition, MutableByteView)>;
 
   RawSegments read_segment_blobs(Range range, const BlobReader& reader) const;
-  UnreadableBlocks read_blob(LogPosition position, MutableByteView blob) const;
-  LogPosition get_position(std::uint64_t key) const;
-  std::shared_ptr<File> open_log(LogPosition position) const;
+  UnreadableBlocks read_blob(JournalPosition position, MutableByteView blob) const;
+  JournalPosition get_position(std::uint64_t key) const;
+  std::shared_ptr<File> open_log(JournalPosition position) const;
 
   const JournalFiles& journal_files_;
   FileCache& file_cache_;

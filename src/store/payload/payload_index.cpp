@@ -94,7 +94,7 @@ void PayloadIndex::retain_log(Payload& payload, std::uint64_t log_number) {
 
 void PayloadIndex::add_blobs(Payload& payload, const Blobs& blobs) {
   for (const auto& [key, bytes] : blobs) {
-    const LogPosition position = journal_.append_blob(bytes);
+    const JournalPosition position = journal_.append_blob(bytes);
     retain_log(payload, position.log_number);
     payload.get_inline_storage()->set_position(key, position);
   }
