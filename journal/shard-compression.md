@@ -63,3 +63,42 @@ The price is latency. One run each at 20 Mbit/s, on a machine with four times mo
 | Prose, 160 MB | 2.2; 29 | 19.5; 13.5 | 20; 24 |
 
 The uplink is the scarce resource and decoding continues after the pass, so bzip3 is the default.
+
+## bzip3 moves behind the put
+
+**Problem.** With bzip3 in `put`, text went in at 10 MB/s on any number of cores, because two states were allowed for each process. The fleet needs 111.
+A 20 KB put waited 18 s for a state. uint8 masks were not compressed at all.
+
+One core of a loaded machine, in CPU time, on the first 32 MiB. The headers are `/usr/include`.
+
+| Ratio (MB/s encoded) | Prose | Headers | Tokens | Masks |
+|---|---|---|---|---|
+| zstd -3, blocks of 1 MiB | 3.05 (113) | 8.4 (273) | 2.31 (100) | 45.5 (856) |
+| zstd -9, blocks of 2 MiB | 3.47 (26) | 10.6 (59) | 2.54 (26) | 51.7 (138) |
+| **zstd -9, one stream** | 3.59 (22) | 11.1 (59) | 2.61 (25) | 51.7 (142) |
+| bzip3, 8 MiB | 4.97 (5.0) | 13.5 (11) | 3.40 (4.4) | 40.3 (68) |
+| **bzip3, 32 MiB** | 5.28 (5.3) | 14.2 (10) | 3.57 (4.3) | 39.5 (68) |
+
+**The fast coding** is the stream of 0.2.0. Level 3 would be four times faster, but a shard that is pulled at once would be 18% larger than in 0.2.0,
+and released nodes accept no zstd block above 2 MiB. Telling zstd the size of a small file saves its 12 MB of tables, but made some files up to
+42 bytes larger; shrinking only the window changes no size. Of 71 files from 100 bytes to 14 MB, none is larger than in 0.2.0.
+
+**Wrong guess.** Fixing the bzip3 fault was expected to shrink the masks. They are 31% larger with bzip3 than with zstd, so the job now compares.
+Version 1.2.2 rejects a block whose Burrows-Wheeler index equals its size. A gateway with 1.5 would verify such a block and send it to a node with 1.2.2, so
+the encoder reads the index and refuses the block itself. Blocks of 1.2.2 and 1.5.2 decode with the other version.
+
+**Which payload a pull gets.** A node and a station keep the first payload that they hear of, and a pull is usually requested right after its put.
+These options were compared by analysis; only the last was built.
+
+| Option | Result |
+|---|---|
+| Whatever exists when the ticket is issued | The usual pull never gets bzip3. |
+| Replace the payload in a later reply | Stations have prefetched the first one, and released ones reject the second. |
+| Issue the ticket without content, and look it up later | A second put would change the version, and two gateways could choose differently. |
+| A provisional ticket, and a final one in the pull log | One more append for each batch. Version, ETA and protection from the collector hold from the start. |
+
+The price: while a ticket is provisional, no station has its data, so an archive outage that begins then costs the pass. A request from orbit
+that must wait for its ticket is answered without one after 2 s; the first version answered at once, and so gave zstd to every request of a first contact.
+
+**Memory of 500 concurrent uploads of 1 MiB,** on 32 cores. Puts took 1,042 MiB with one permit for each core, and take 391 with 16 permits and buffers
+sized to the file. Pushes took 844 MiB, 602 with the permits, and 127 once no connection's thread kept a zstd context.
