@@ -24,7 +24,7 @@ ARM64_SYSROOT := $(CURDIR)/.cache/arm64-$(firstword $(shell cksum packaging/pack
 UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialBundleTest|CrashTest|FaultTest|S3|Fills|TenThousand|AlteredAndTruncated
 
 .NOTPARALLEL:
-.PHONY: all configure demo benchmark test test-asan test-tsan fuzz lint format install deb clean
+.PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
 .PHONY: configure-arm64 arm64 deb-arm64 test-arm64
 
 all: configure
@@ -40,6 +40,11 @@ demo: all
 benchmark: all
 	@scripts/install-packages benchmark
 	benchmarks/run_scenarios.py --runs $(RUNS) $(SCENARIOS)
+
+compare: all
+	$(if $(OLD_BINARY),,$(error Usage: make compare OLD_BINARY=PATH))
+	@scripts/install-packages benchmark
+	benchmarks/compare_binaries.py "$(OLD_BINARY)"
 
 test: configure $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bin)
 	@scripts/install-packages test

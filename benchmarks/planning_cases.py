@@ -16,6 +16,10 @@ ORIGIN = datetime.datetime(2027, 3, 1, tzinfo=datetime.UTC)
 PERIOD_S = 30 * 3600
 PUSH_INTERVAL_S = 3 * 3600
 REVOLUTIONS_PER_DAY = 15.055  # 550 km.
+PASSES_ARGUMENTS = (
+    f"passes orbits.csv --start {ORIGIN.isoformat()} --duration {PERIOD_S} --minimum-duration 6m"
+)
+SCHEDULE_ARGUMENTS = "schedule visibility.csv --demand demand.csv"
 SITES = {
     "svalbard": (78.2, 15.4),
     "troll": (-72.0, 2.5),
@@ -83,12 +87,12 @@ def write_stations(path: Path, geometry: Geometry, generator: random.Random) -> 
     write_lines(path, lines)
 
 
-def run_planner(directory: Path, output_name: str, arguments: str) -> float:
+def run_planner(directory: Path, output_name: str, arguments: str, binary: Path = OBT) -> float:
     """Returns the elapsed seconds."""
     start_time = time.monotonic()
     with (directory / output_name).open("w") as output, (directory / "log.txt").open("a") as log:
         subprocess.run(
-            [str(OBT), "plan", *arguments.split(), "--stations", "stations.csv"],
+            [str(binary), "plan", *arguments.split(), "--stations", "stations.csv"],
             cwd=directory,
             stdout=output,
             stderr=log,
@@ -98,10 +102,10 @@ def run_planner(directory: Path, output_name: str, arguments: str) -> float:
 
 
 def run_scheduler(directory: Path, output_name: str, options: str) -> float:
-    return run_planner(directory, output_name, f"schedule visibility.csv --demand demand.csv {options}")
+    return run_planner(directory, output_name, f"{SCHEDULE_ARGUMENTS} {options}")
 
 
-def write_case(directory: Path, geometry: Geometry, seed: int) -> dict[str, list[float]]:
+def write_case(directory: Path, geometry: Geometry, seed: int, binary: Path = OBT) -> dict[str, list[float]]:
     """Writes stations.csv, demand.csv and visibility.csv. Returns each node's push times in the first day."""
     directory.mkdir(parents=True, exist_ok=True)
     generator = random.Random(seed)
@@ -113,9 +117,5 @@ def write_case(directory: Path, geometry: Geometry, seed: int) -> dict[str, list
         first_push = ORIGIN + datetime.timedelta(seconds=phase)
         lines.append(f"{name},{first_push.isoformat()},{PUSH_INTERVAL_S},{PUSH_BYTES},200GB")
     write_lines(directory / "demand.csv", lines)
-    run_planner(
-        directory,
-        "visibility.csv",
-        f"passes orbits.csv --start {ORIGIN.isoformat()} --duration {PERIOD_S} --minimum-duration 6m",
-    )
+    run_planner(directory, "visibility.csv", PASSES_ARGUMENTS, binary)
     return {name: list(map(float, range(phase, DAY_S, PUSH_INTERVAL_S))) for name, phase in phases.items()}
