@@ -9,12 +9,14 @@ import subprocess
 from pathlib import Path
 
 from node_processes import OBT
-from scenario_files import TRANSFER_HEADER, format_node, read_rows, write_contacts, write_lines
+from scenario_files import TRANSFER_HEADER, format_node, read_rows, write_contacts, write_lines, write_rows
 
 COMMON_OPTIONS = "--file-size-scale 0.5"
 # Submissions end at 72 s. The passes after that let every push finish.
 FLEET_OPTIONS = "--duration 240s --submission-fraction 0.3 --bandwidth-scale 0.1"
 SCALING_OPTIONS = "--duration 30s --submission-fraction 0.6 --bandwidth-scale 0.02"
+SUBMISSION_SECONDS = 30
+REAL_PASS_OPTIONS = "--duration 600s --time-scale 1 --bandwidth-scale 0.01"
 LARGEST_OPTIONS = f"{SCALING_OPTIONS} --orbital-count 1024 --station-count 128 --archive-count 8"
 
 
@@ -24,7 +26,39 @@ def generate_fleet(directory: Path, options: str) -> Path:
     )
     settings = (directory / "scenario.toml").read_text().splitlines()
     write_lines(directory / "scenario.toml", [f'name = "{directory.name}"', *settings[1:]])
+    rows = read_rows(directory / "transfers.csv")
+    for row in rows:
+        if row["direction"] == "push":
+            row["content"] = "checkpoint"
+    write_rows(directory / "transfers.csv", rows)
     return directory
+
+
+def saturate_passes(directory: Path) -> None:
+    """Replaces the workload with incompressible files that exceed each node's passes in both directions.
+
+    The passes start after those have been submitted, and the backhauls become uneven.
+    """
+    for path in (directory / "plan.csv", directory / "contacts.csv"):
+        rows = [row for row in read_rows(path) if float(row["end"]) > SUBMISSION_SECONDS]
+        write_rows(path, [row | {"start": str(max(float(row["start"]), SUBMISSION_SECONDS))} for row in rows])
+    generator = random.Random(1)
+    settings = directory / "scenario.toml"
+    settings.write_text(
+        re.sub(
+            r"(?<=backhaul_mbps = ).*", lambda _: str(generator.choice([10, 20, 50])), settings.read_text()
+        )
+    )
+    capacities: dict[tuple[str, str], float] = collections.defaultdict(float)
+    for row in read_rows(directory / "contacts.csv"):
+        for direction, column in (("push", "downlink_mbps"), ("pull", "uplink_mbps")):
+            megabits = (float(row["end"]) - float(row["start"])) * float(row[column])
+            capacities[row["node"], direction] += megabits * 1e6 / 8
+    transfers = [
+        f"0,{node},{direction},{direction},{round(size_bytes / 4)}"
+        for (node, direction), size_bytes in capacities.items()
+    ]
+    write_lines(directory / "transfers.csv", [TRANSFER_HEADER, *transfers * 4])
 
 
 def isolate_links(directory: Path) -> None:
@@ -120,6 +154,7 @@ def main() -> None:
     generate_fleet(root / "fleet", FLEET_OPTIONS)
     isolate_links(generate_fleet(root / "fleet_isolated_links", FLEET_OPTIONS))
     destroy_machines(generate_fleet(root / "fleet_destroyed", f"{FLEET_OPTIONS} --push-load 2"))
+    saturate_passes(generate_fleet(root / "fleet_real_passes", REAL_PASS_OPTIONS))
     generate_fleet(root / "scaling_48", SCALING_OPTIONS)
     generate_fleet(root / "scaling_1024", LARGEST_OPTIONS)
     for protocol in ("tcp", "compact"):

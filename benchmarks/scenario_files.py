@@ -15,6 +15,10 @@ def write_lines(path: Path, lines: list[str]) -> None:
     path.write_text("\n".join(lines) + "\n")
 
 
+def write_rows(path: Path, rows: list[dict[str, str]]) -> None:
+    write_lines(path, [",".join(rows[0]), *(",".join(row.values()) for row in rows)])
+
+
 def format_node(name: str, role: str) -> str:
     return f'[[nodes]]\nname = "{name}"\nrole = "{role}"'
 
