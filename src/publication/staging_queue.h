@@ -22,6 +22,7 @@ inline constexpr std::size_t kMaximumRunningSmallUploadJobs = 128;
 struct StagingRank {
   std::int64_t negated_priority = 0;
   MonotonicTime nominal_finish_time;
+  NodeId orbital_node = kNoNode;
 
   auto operator<=>(const StagingRank&) const = default;
 };
@@ -37,6 +38,9 @@ class StagingQueue {
   // Like EventLoop::submit_work(). The lowest rank starts first.
   void submit_work(const StagingRank& rank, std::function<void()> work, EventLoop::Completion completion,
                    std::uint64_t memory_bytes = 0);
+  // Add it to the start time of the node's next file, so that other nodes' files overtake that node's
+  // backlog.
+  Duration get_backlog_delay(NodeId orbital_node) const;
   std::size_t get_maximum_running_job_count() const { return maximum_running_job_count_; }
 
  private:
@@ -52,6 +56,7 @@ class StagingQueue {
   const WorkLane lane_;
   const std::size_t maximum_running_job_count_;
   std::multimap<StagingRank, Job> waiting_jobs_;
+  std::map<NodeId, std::int64_t> waiting_job_counts_;
   std::size_t running_job_count_ = 0;
   std::uint64_t running_memory_bytes_ = 0;
 };

@@ -37,7 +37,10 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
       is_resent_base_(is_supply_stream(manifest.stream) &&
                       manifest.stream.ends_with(format_hex(content_.sha256))),
       known_base_damage_(context.base_damage),
-      rank_(compute_staging_rank(manifest, environment_.loop.get_time())),
+      rank_(compute_staging_rank(manifest,
+                                 environment_.loop.get_time() +
+                                     context.bulk_queue.get_backlog_delay(manifest.orbital_node) +
+                                     context.small_upload_queue.get_backlog_delay(manifest.orbital_node))),
       source_(std::move(source)),
       staging_name_(object_store_.create_staging_name()),
       copy_staging_name_(retained_sequence_ == 0 ? "" : object_store_.create_staging_name()),

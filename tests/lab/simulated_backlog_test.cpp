@@ -15,6 +15,20 @@ TEST_P(SimulatedBacklogTest, AuditsOfIdlePushesTakeLittleUplink) {
   EXPECT_LT(expect_all_visible().feedback_fraction.value(), 0.012);
 }
 
+TEST_P(SimulatedBacklogTest, LongQueueWithDistantDeadlinesSharesTheBackhaul) {
+  constexpr NodeId kOtherSatellite = kArchive + 1;
+  scenario.nodes.push_back({"sat-2", Role::kOrbital});
+  scenario.nodes[kStation - 1].backhaul = BitRate::from_mbps(1);
+  add_pass(kStation, 1s, 12s);
+  for (std::vector<ScenarioContact>* rows : {&scenario.plan, &scenario.contacts})
+    rows->emplace_back(ScenarioContact(rows->front())).node = kOtherSatellite;
+  scenario.transfers.assign(600, {0s, kSatellite, Direction::kPush, "stream", 10'000, 2h});
+  scenario.transfers.push_back({8s, kOtherSatellite, Direction::kPush, "stream", 1000});
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows.back().state, RowState::kVisible);
+  EXPECT_NE(report.rows[599].state, RowState::kVisible);
+}
+
 TEST_P(SimulatedBacklogTest, PullsBehindFullInboxNameStorageAsTheirReason) {
   scenario.nodes.front().storage_bytes = 400'000;
   add_pass(kStation, 1s, 10s);

@@ -14,6 +14,27 @@ StagingRank rank_file(std::uint64_t size_bytes, Duration start_time, std::int32_
   return compute_staging_rank(manifest, MonotonicTime(start_time));
 }
 
+TEST(StagingQueueTest, AnotherNodesFileOvertakesABacklog) {
+  VirtualScheduler scheduler;
+  SimulatedEventLoop loop(scheduler);
+  StagingQueue queue(loop, WorkLane::kArchive, kMaximumRunningStagingJobs);
+  std::map<NodeId, int> finished_counts;
+  const auto submit_file = [&](NodeId node) {
+    Manifest manifest{.content = Content{.size_bytes = 1000}};
+    manifest.orbital_node = node;
+    queue.submit_work(
+        compute_staging_rank(manifest, loop.get_time() + queue.get_backlog_delay(node)), [] {},
+        [&, node](const std::optional<Error>&) { ++finished_counts[node]; });
+  };
+  for (int count = 0; count < 3000; ++count) submit_file(1);
+  submit_file(2);
+  scheduler.run_until([&] { return finished_counts[2] == 1; }, 10s);
+  EXPECT_LT(finished_counts[1], 100);
+  scheduler.run_for(10s);
+  EXPECT_EQ(finished_counts[1], 3000);
+  EXPECT_EQ(queue.get_backlog_delay(1), 0s);
+}
+
 TEST(StagingQueueTest, SmallAndUrgentFilesOvertakeWithoutStarvingALargeOne) {
   const StagingRank checkpoint = rank_file(40 * kGibibyte, 0s);
   EXPECT_LT(rank_file(kMebibyte, 1min), checkpoint);

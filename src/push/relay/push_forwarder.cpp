@@ -17,6 +17,7 @@ constexpr Duration kFullPinInterval = 1s;
 constexpr std::uint64_t kMinimumPinnedRunSegments = 32;
 constexpr std::size_t kLongQueueLength = 128;
 constexpr std::size_t kSharesPerLongQueue = 16;
+constexpr Duration kDistantDeadlineMargin = 10min;
 constexpr std::size_t kFragmentedRangeCount = 16;
 
 // A fast lossy pass completes fragments out of order. Its gaps close within a few round trips, and waiting
@@ -150,7 +151,13 @@ SendRank PushForwarder::get_rank(const CustodyEntry& entry) const {
   SendRank rank{.finish_tag = shares_.get_finish_tag(entry.id)};
   if (!entry.manifest) return rank;
   rank.level = -std::int64_t{entry.manifest->priority};
-  if (entry.manifest->deadline) rank.deadline = WallTime::min();
+  if (!entry.manifest->deadline) return rank;
+  // A long queue cannot take the backhaul with deadlines that even the end of the backlog would meet.
+  const bool is_deadline_distant =
+      ledger_.count_entries(entry.orbital_node) > kLongQueueLength &&
+      *entry.manifest->deadline >
+          context_.get_wall_time() + kDistantDeadlineMargin + 2 * estimate_forwarding_delay().value_or(0s);
+  if (!is_deadline_distant) rank.deadline = WallTime::min();
   return rank;
 }
 
