@@ -46,10 +46,7 @@ void BundleReceiver::handle_partial_bundle(NodeId peer, const PartialBundle& bun
 }
 
 std::size_t BundleReceiver::count_active_senders(NodeId peer) const {
-  const MonotonicTime now = context_.loop.get_time();
-  return 1 + std::ranges::count_if(last_fragment_times_, [&](const auto& item) {
-           return item.first != peer && now - item.second < 1s;
-         });
+  return push_senders_.count_senders(peer, context_.loop.get_time());
 }
 
 bool BundleReceiver::has_room_for_entry(NodeId orbital_node) const {
@@ -80,7 +77,7 @@ void BundleReceiver::handle_fragment(NodeId peer, Fragment fragment) {
     ++context_.counters.invalid_messages;
     return;
   }
-  if (descriptor.direction == Direction::kPush) last_fragment_times_[peer] = context_.loop.get_time();
+  if (descriptor.direction == Direction::kPush) push_senders_.record_activity(peer, context_.loop.get_time());
   CustodyEntry* entry = ledger_.find_entry(descriptor.id);
   if (entry == nullptr && context_.policy->is_released(descriptor.id)) {
     signals_.schedule_signal(peer, descriptor.id);

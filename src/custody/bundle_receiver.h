@@ -1,6 +1,7 @@
 // Takes fragments and manifests into custody.
 #pragma once
 
+#include "custody/active_senders.h"
 #include "custody/signal_sender.h"
 
 namespace obt {
@@ -39,7 +40,7 @@ class BundleReceiver {
   MessageRouter& router_;
   Ledger& ledger_;
   SignalSender& signals_;
-  std::map<NodeId, MonotonicTime> last_fragment_times_;
+  mutable ActiveSenders push_senders_;
   std::map<NodeId, std::size_t> unverified_manifest_counts_;  // By peer.
   std::map<NodeId, std::uint64_t> unconfirmed_work_counts_;
 };

@@ -11,15 +11,21 @@ namespace {
 constexpr std::uint64_t kMaximumChunkBytes = 4 * kMebibyte;
 constexpr std::uint64_t kChunksPerReadAhead = 8;
 constexpr std::size_t kMaximumChunkCount = 1024;
+constexpr std::uint64_t kMaximumReadAheadBytes = 96 * kMebibyte;
+constexpr Duration kMaximumReadAheadTime = 600ms;  // With more, OutboundFlow would consider the link lagging.
 constexpr Duration kDeferralTime = 200ms;
 constexpr std::size_t kManifestsPerBundle = 16;
 constexpr std::uint64_t kPayloadBytesPerManifestBundle = 128 * kKibibyte;
 constexpr SendRank kFallbackRank{INT64_MAX};
 
-// Covers a read that waits behind other processes' syncs. Above 1.3 Gbit/s, memory limits the duration.
-std::uint64_t compute_read_ahead_bytes(BitRate rate) {
-  return std::min(compute_capacity_bytes(rate, 150ms),
-                  std::clamp(compute_capacity_bytes(rate, 40ms), 24 * kMebibyte, 48 * kMebibyte));
+// Covers a read that waits behind other processes' syncs, and twice `read_latency` on a disk that is slower
+// than that. Above 1.3 Gbit/s, memory limits the duration.
+std::uint64_t compute_read_ahead_bytes(BitRate rate, Duration read_latency) {
+  const std::uint64_t minimum_bytes =
+      std::min(compute_capacity_bytes(rate, 150ms),
+               std::clamp(compute_capacity_bytes(rate, 40ms), 24 * kMebibyte, 48 * kMebibyte));
+  return std::clamp(compute_capacity_bytes(rate, std::min(2 * read_latency, kMaximumReadAheadTime)),
+                    minimum_bytes, kMaximumReadAheadBytes);
 }
 
 // The part index goes first, because the destination needs it to decode parts in any order.
@@ -99,7 +105,9 @@ void SendQueue::start_reads(std::uint64_t credit_bytes) {
   const LinkStatus link = link_.get_status(peer_);
   const std::uint64_t fragment_bytes =
       std::max<std::uint64_t>(link.preferred_fragment_bytes, kMaximumSegmentBytes);
-  const std::uint64_t target_bytes = std::max(2 * fragment_bytes, compute_read_ahead_bytes(link.send_rate));
+  const std::uint64_t target_bytes =
+      std::max(2 * fragment_bytes,
+               compute_read_ahead_bytes(link.send_rate, read_latency_.get_latency(context_.get_time())));
   const std::uint64_t chunk_bytes =
       std::min(kMaximumChunkBytes, round_up_to_multiple(target_bytes / kChunksPerReadAhead, fragment_bytes));
   // A transfer that outranks everything that has been read ahead does not wait for that to be sent.
@@ -160,16 +168,19 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
   if (policy.read_external_fragment(*entry, range, finish)) return true;
   const IntervalSet held = IntervalSet(range) & ledger_.get_held_ranges(*entry);
   entry->freed -= held;
-  context_.store.read_fragment(
-      entry->id, range, [this, finish, held, id = entry->id](std::optional<Fragment> fragment) {
-        CustodyEntry* failed_entry = fragment ? nullptr : ledger_.find_entry(id);
-        if (failed_entry != nullptr) {
-          ledger_.record_release(*failed_entry,
-                                 held - failed_entry->freed - ledger_.get_held_ranges(*failed_entry),
-                                 TraceEventType::kDiscarded);
-        }
-        finish(std::move(fragment));
-      });
+  context_.store.read_fragment(entry->id, range,
+                               [this, finish, held, id = entry->id,
+                                start_time = context_.get_time()](std::optional<Fragment> fragment) {
+                                 read_latency_.record_operation(start_time, context_.get_time());
+                                 CustodyEntry* failed_entry = fragment ? nullptr : ledger_.find_entry(id);
+                                 if (failed_entry != nullptr) {
+                                   ledger_.record_release(
+                                       *failed_entry,
+                                       held - failed_entry->freed - ledger_.get_held_ranges(*failed_entry),
+                                       TraceEventType::kDiscarded);
+                                 }
+                                 finish(std::move(fragment));
+                               });
   return true;
 }
 

@@ -3,6 +3,7 @@
 
 #include "custody/ledger.h"
 #include "manifest/send_rank.h"
+#include "store/peak_latency.h"
 
 namespace obt {
 
@@ -72,6 +73,7 @@ class SendQueue {
   std::set<TransferId> manifest_candidates_;
   std::set<TransferId> deferred_ids_;
   ChunkMap chunks_;
+  PeakLatency read_latency_;
   std::optional<SendRank> last_taken_rank_;
   std::uint64_t chunk_bytes_ = 0;
   std::uint64_t last_serial_number_ = 0;

@@ -41,8 +41,13 @@ SignalSender::SignalSender(NodeContext& context, LinkLayer& link, PeerTable& pee
 void SignalSender::schedule_signal(NodeId peer, const TransferId& id) {
   if (!peers_.is_open(peer)) return;
   PendingSignal& pending = pending_signals_[peer];
-  if (pending.ids.insert(id).second)
-    flush_timer_.arm_at(std::max(pending.earliest_time, context_.loop.get_time()));
+  if (pending.ids.insert(id).second) schedule_flush(peer, pending);
+}
+
+void SignalSender::schedule_flush(NodeId peer, const PendingSignal& pending) {
+  if (pending.ids.empty() || pending.is_committing) return;
+  flush_queue_.insert({pending.earliest_time, peer});
+  flush_timer_.arm_at(std::max(pending.earliest_time, context_.loop.get_time()));
 }
 
 void SignalSender::prepare_signal(NodeId recipient, std::span<const TransferId> ids,
@@ -95,7 +100,6 @@ void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySi
 std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {
   const std::uint64_t memory_bytes =
       subtract_saturating(kMaximumPendingBytes, context_.store.get_pending_bytes());
-  if (memory_bytes == 0) return 0;  // Every sender then polls, and the policy visits all of them.
   return std::min(memory_bytes, context_.policy->get_credit_bytes(peer)) / kLoadUnitBytes;
 }
 
@@ -112,16 +116,12 @@ std::map<NodeId, Duration> SignalSender::measure_silences(std::span<const NodeId
 
 void SignalSender::flush_signals() {
   const MonotonicTime now = context_.loop.get_time();
-  std::erase_if(pending_signals_, [&](const auto& item) {
-    return item.second.ids.empty() && !item.second.is_committing && item.second.earliest_time <= now;
-  });
-  for (auto& [peer, pending] : pending_signals_) {
-    if (pending.ids.empty() || pending.is_committing) continue;
-    if (pending.earliest_time <= now) {
+  while (!flush_queue_.empty()) {
+    const auto [earliest_time, peer] = *flush_queue_.begin();
+    if (earliest_time > now) return flush_timer_.arm_at(earliest_time);
+    flush_queue_.erase(flush_queue_.begin());
+    if (PendingSignal& pending = pending_signals_.at(peer); !pending.ids.empty())
       send_pending_signal(peer, pending);
-    } else {
-      flush_timer_.arm_at(pending.earliest_time);
-    }
   }
 }
 
@@ -144,7 +144,7 @@ void SignalSender::send_pending_signal(NodeId peer, PendingSignal& pending) {
                                  : std::clamp(is_space_link ? interval.value_or(kMaximumSignalInterval) : 0s,
                                               kMinimumSignalInterval, kMaximumSignalInterval);
     pending.is_committing = false;
-    flush_timer_.arm_at(std::max(pending.earliest_time, context_.loop.get_time()));
+    schedule_flush(peer, pending);
   });
 }
 

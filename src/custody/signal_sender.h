@@ -33,6 +33,7 @@ class SignalSender {
   void add_holding(NodeId recipient, const TransferId& id, CustodySignal& signal);
   std::uint64_t compute_credit_units(NodeId peer) const;
   std::map<NodeId, Duration> measure_silences(std::span<const NodeId> nodes) const;
+  void schedule_flush(NodeId peer, const PendingSignal& pending);
   void flush_signals();
   void send_pending_signal(NodeId peer, PendingSignal& pending);
   void handle_query(const MessageOrigin& origin, const CustodyQuery& query);
@@ -43,6 +44,7 @@ class SignalSender {
   MessageRouter& router_;
   Ledger& ledger_;
   std::map<NodeId, PendingSignal> pending_signals_;
+  std::set<std::pair<MonotonicTime, NodeId>> flush_queue_;  // By PendingSignal::earliest_time.
   std::map<NodeId, std::size_t> pending_query_counts_;
   std::uint64_t version_ = 0;
   Timer flush_timer_{context_.loop, [this] { flush_signals(); }};

@@ -68,6 +68,7 @@ class PosixFile final : public File {
   }
 
   void sync_file_system() {
+    std::this_thread::sleep_for(sync_delay_);
     if (syncfs(descriptor_) != 0) throw_errno("sync the file system of", path_);
   }
 

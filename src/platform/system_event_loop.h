@@ -66,7 +66,7 @@ class SystemEventLoop final : public EventLoop {
 
   // Indexed by WorkLane.
   std::array<WorkerPool, 5> pools_{
-      {{"obt-read", 4}, {"obt-write", 8}, {"obt-sync", 32}, {"obt-archive", 16}, {"obt-request", 256}}};
+      {{"obt-read", 16}, {"obt-write", 8}, {"obt-sync", 32}, {"obt-archive", 16}, {"obt-request", 256}}};
 };
 
 }  // namespace obt

@@ -238,6 +238,38 @@ TEST(DiskFaultTest, WritesWaitWhileManyPayloadsAreUnsynced) {
   EXPECT_EQ(durable_count, kPayloadCount);
 }
 
+TEST(DiskFaultTest, ManyPayloadsShareSlowSyncsAlthoughOneIsRemoved) {
+  constexpr std::uint64_t kPayloadCount = 200;
+  for (const bool removes_payload : {false, true}) {
+    SimulatedFileSystem disk;
+    StoreProcess process(disk);
+    process.loop.set_sync_delay(200ms);
+    std::uint64_t durable_count = 0;
+    for (std::uint64_t seed = 0; seed < kPayloadCount; ++seed) {
+      process.store->write_fragment(
+          slice_fragment(generate_payload(seed, kFilePayloadBytes), {0, kSegment}),
+          [&](WriteOutcome outcome) { durable_count += outcome == WriteOutcome::kDurable ? 1 : 0; });
+    }
+    if (removes_payload) process.store->remove_payload(generate_payload(7, kFilePayloadBytes).descriptor.id);
+    process.scheduler.run_for(1500ms);  // One payload sync and two commits. Separate syncs would take 3.6 s.
+    EXPECT_EQ(durable_count, kPayloadCount - (removes_payload ? 1 : 0));
+  }
+}
+
+TEST(DiskFaultTest, SlowWritesEnlargeBatchesAndDoNotLimitTheRate) {
+  constexpr Duration kFragmentInterval = 14ms;  // 600 Mbit/s.
+  SimulatedFileSystem disk;
+  StoreProcess process(disk);
+  process.loop.set_maximum_work_delay(1s);
+  const Fragment payload = generate_payload(1, kMebibyte);
+  ASSERT_EQ(process.write_fragment(payload), WriteOutcome::kDurable);
+  for (int count = 0; count < 1000; ++count) {  // Duplicates take the same batches, and no memory.
+    process.store->write_fragment(payload, [](WriteOutcome) {});
+    process.scheduler.run_for(kFragmentInterval);
+  }
+  EXPECT_LT(process.store->get_pending_bytes(), 200 * kMebibyte);
+}
+
 TEST(DiskFaultTest, FullDiskRefusesWritesUntilARemovalFreesSpace) {
   SimulatedFileSystem disk;
   StoreProcess process(disk);

@@ -53,6 +53,20 @@ std::optional<Path> FileStorage::get_file_path() const {
   return is_complete_ ? std::optional(files_.get_path(PayloadFile::kData)) : std::nullopt;
 }
 
+bool FileStorage::create_new_files() {
+  const std::scoped_lock lock(creation_mutex_);
+  if (!is_new_ || is_removed_ || are_files_prepared_) return false;
+  files_.create_pending_file();
+  for (const PayloadFile kind : {PayloadFile::kData, PayloadFile::kStates})
+    files_.open_file(kind, OpenMode::kCreateIfMissing);
+  return true;
+}
+
+void FileStorage::record_directory_sync() {
+  const std::scoped_lock lock(creation_mutex_);
+  is_directory_synced_ = true;
+}
+
 FileStorage::OpenFiles FileStorage::write_fragments(std::vector<Fragment> fragments) {
   std::ranges::sort(fragments, {}, &Fragment::offset);
   OpenFiles files = begin_writes();
@@ -64,15 +78,19 @@ FileStorage::OpenFiles FileStorage::begin_writes() {
   const std::scoped_lock lock(creation_mutex_);
   if (is_removed_)
     throw Error(ErrorCode::kNotFound, "payload {} was removed", to_string(get_descriptor().id));
-  if (files_.close_if_deleted() || !are_files_prepared_) prepare_files();
+  const bool is_deleted = files_.close_if_deleted();
+  if (is_deleted) is_directory_synced_ = false;
+  if (is_deleted || !are_files_prepared_) prepare_files();
   return {files_.open_file(PayloadFile::kData, OpenMode::kCreateIfMissing),
           files_.open_file(PayloadFile::kStates, OpenMode::kCreateIfMissing)};
 }
 
 // The files of a stored payload may have been deleted. Their ranges then fail their checksums when read.
 void FileStorage::prepare_files() {
-  if (is_new_) files_.create_pending_file();
-  files_.create_files({PayloadFile::kData, PayloadFile::kStates});
+  if (!is_directory_synced_) {
+    if (is_new_) files_.create_pending_file();
+    files_.create_files({PayloadFile::kData, PayloadFile::kStates});
+  }
   const auto data_file = files_.open_file(PayloadFile::kData);
   if (data_file->get_size() != get_descriptor().size_bytes) data_file->set_size(get_descriptor().size_bytes);
   are_files_prepared_ = true;

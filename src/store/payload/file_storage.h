@@ -22,6 +22,10 @@ class FileStorage final : public PayloadStorage {
   void set_complete(bool is_complete) { is_complete_ = is_complete; }  // Does not block.
   std::optional<Path> get_file_path() const override;
 
+  // These two let new payloads share one directory sync, which write_fragments() otherwise makes itself. Call
+  // the second after the first has returned true and the directory has been synced.
+  bool create_new_files();
+  void record_directory_sync();
   // Writes verified fragments, which are durable once the returned files are synced. They must overlap
   // neither each other nor those of concurrent calls.
   OpenFiles write_fragments(std::vector<Fragment> fragments);
@@ -51,7 +55,8 @@ class FileStorage final : public PayloadStorage {
   std::atomic<bool> is_complete_ = false;
   mutable std::atomic<bool> is_exported_ = false;  // get_file_path() may have returned the path.
   std::mutex write_mutex_;     // Concurrent writers to one file would spin on its lock in the kernel.
-  std::mutex creation_mutex_;  // Guards the next two members.
+  std::mutex creation_mutex_;  // Guards the next three members.
+  bool is_directory_synced_ = false;
   bool are_files_prepared_ = false;
   bool is_removed_ = false;
 };

@@ -11,7 +11,17 @@ constexpr Duration kBatchInterval = 25ms;
 constexpr Duration kBulkBatchInterval = 50ms;
 constexpr std::uint64_t kBulkBatchBytes = 2 * kMebibyte;
 constexpr std::uint64_t kFullBatchBytes = 12 * kMebibyte;
-constexpr std::size_t kMaximumBatchFiles = 8;  // Each new one costs a directory sync.
+// Writes to one file are serial, so a disk with a higher latency than this gets proportionally larger
+// batches.
+constexpr Duration kFullBatchLatency = 80ms;
+constexpr double kMaximumBatchScale = 5;
+constexpr std::size_t kMaximumBatchFiles = 64;
+// With many files, each one's fragments accumulate for a while, which bounds the writes and syncs per second.
+constexpr Duration kCoalescingDelayPerFile = 500us;
+constexpr Duration kMaximumCoalescingDelay = 200ms;
+constexpr std::uint64_t kMaximumCoalescingBytes = 64 * kMebibyte;
+// With fewer files, FileSystem::sync_paths() would sync one after another.
+constexpr std::size_t kMinimumGroupPayloads = 33;
 constexpr std::size_t kMaximumRunningBatches = 4;
 constexpr std::size_t kMaximumRunningSyncs =
     24;  // Fewer than the lane's threads, so that commits do not wait.
@@ -19,6 +29,15 @@ constexpr std::size_t kMaximumRunningSyncs =
 constexpr std::size_t kMaximumUnsyncedParts = 256;
 constexpr std::uint64_t kUnsyncedAllowanceBytes =
     512 * kMebibyte;  // More counts as pending, which slows the senders.
+
+std::optional<Error> capture_disk_error(const auto& operation) {
+  try {
+    operation();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  }
+}
 
 void sync_each_file_once(const FileStorage::OpenFiles& files) {
   for (auto file = files.begin(); file != files.end(); ++file) {
@@ -50,14 +69,17 @@ void FragmentWriter::write_fragment(Fragment fragment, std::function<void(WriteO
   if (!payload) payload = index_.create_empty_payload(descriptor);
 
   PayloadQueue& queue = queues_[payload.get()];
-  queue.payload = payload;
+  if (!std::exchange(queue.payload, payload) && payload->get_file_storage()) ++file_queue_count_;
   IntervalSet reserved_ranges = IntervalSet(range) - payload->stored_ranges - queue.reserved_ranges;
   queue.reserved_ranges |= reserved_ranges;
   reserved_bytes_ += reserved_ranges.count_bytes();
   unwritten_bytes_ += range.size();
   queued_bytes_ += range.size();
   ++queue.unfinished_count;
-  if (queue.writes.empty()) waiting_queues_.push_back(&queue);
+  if (queue.writes.empty()) {
+    queue.enqueue_time = loop_.get_time();
+    waiting_queues_.push_back(&queue);
+  }
   queue.writes.push_back(
       {sequence, range, std::move(fragment), std::move(callback), std::move(reserved_ranges)});
   // A file's last bytes do not wait. Small files do, because they share one commit.
@@ -99,28 +121,47 @@ void FragmentWriter::start_batches() {
   bool has_collected = false;
   while (queued_bytes_ >= (is_due ? 1 : kFullBatchBytes)) {
     if (running_batch_count_ == kMaximumRunningBatches) return;  // handle_written_batch() continues.
-    if (unsynced_part_count_ >= kMaximumUnsyncedParts) return;   // handle_sync_result() continues.
+    if (unsynced_part_count_ >= kMaximumUnsyncedParts) return;   // The end of a sync continues.
+    if (const MonotonicTime time = compute_write_time(*waiting_queues_.front()); time > loop_.get_time()) {
+      next_batch_time_ = std::min(time, loop_.get_time() + kBatchInterval);
+      break;
+    }
     has_collected = true;
     const auto batch = std::make_shared<Batch>(collect_batch());
     if (batch->empty()) break;
     ++running_batch_count_;
     loop_.submit_work(
         WorkLane::kWrite, [this, batch] { process_batch(*batch); },
-        [this, batch](const std::optional<Error>&) { handle_written_batch(std::move(*batch)); });
+        [this, batch, start_time = loop_.get_time()](const std::optional<Error>&) {
+          write_latency_.record_operation(start_time, loop_.get_time());
+          handle_written_batch(std::move(*batch));
+        });
   }
   if (has_collected) next_batch_time_ = loop_.get_time() + interval;
   if (queued_bytes_ > 0) timer_.arm_at(next_batch_time_);
 }
 
+MonotonicTime FragmentWriter::compute_write_time(const PayloadQueue& queue) const {
+  if (file_queue_count_ <= kMaximumRunningSyncs || queued_bytes_ >= kMaximumCoalescingBytes)
+    return queue.enqueue_time;
+  const auto excess_count = static_cast<std::int64_t>(file_queue_count_ - kMaximumRunningSyncs);
+  return queue.enqueue_time + std::min(excess_count * kCoalescingDelayPerFile, kMaximumCoalescingDelay);
+}
+
 FragmentWriter::Batch FragmentWriter::collect_batch() {
+  const MonotonicTime now = loop_.get_time();
+  const double scale = to_seconds(write_latency_.get_latency(now)) / to_seconds(kFullBatchLatency);
+  const auto limit_bytes =
+      static_cast<std::uint64_t>(kFullBatchBytes * std::clamp(scale, 1.0, kMaximumBatchScale));
   Batch batch;
   std::uint64_t batch_bytes = 0;
   std::size_t file_count = 0;
   for (std::size_t remaining = waiting_queues_.size();
-       remaining > 0 && batch_bytes < kFullBatchBytes && file_count < kMaximumBatchFiles; --remaining) {
+       remaining > 0 && batch_bytes < limit_bytes && file_count < kMaximumBatchFiles; --remaining) {
     PayloadQueue& queue = *waiting_queues_.front();
+    if (compute_write_time(queue) > now) break;
     waiting_queues_.pop_front();
-    PayloadBatch part = collect_writes(queue, batch_bytes);
+    PayloadBatch part = collect_writes(queue, limit_bytes, batch_bytes);
     if (!queue.writes.empty()) waiting_queues_.push_back(&queue);
     if (part.writes.empty()) continue;
     if (part.payload->get_file_storage()) ++file_count;
@@ -131,12 +172,12 @@ FragmentWriter::Batch FragmentWriter::collect_batch() {
 }
 
 // Stored bytes are never overwritten, so a write stays queued while a worker writes or frees its range.
-FragmentWriter::PayloadBatch FragmentWriter::collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes) {
+FragmentWriter::PayloadBatch FragmentWriter::collect_writes(PayloadQueue& queue, std::uint64_t limit_bytes,
+                                                            std::uint64_t& batch_bytes) {
   Payload& payload = *queue.payload;
   PayloadBatch part{queue.payload, queue.sync_failure_count};
   if (payload.punch_job_count > 0) return part;
-  for (std::size_t remaining = queue.writes.size(); remaining > 0 && batch_bytes < kFullBatchBytes;
-       --remaining) {
+  for (std::size_t remaining = queue.writes.size(); remaining > 0 && batch_bytes < limit_bytes; --remaining) {
     QueuedWrite write = std::move(queue.writes.front());
     queue.writes.pop_front();
     write.new_ranges = IntervalSet(write.fragment.get_range()) - payload.stored_ranges;
@@ -163,11 +204,32 @@ void FragmentWriter::process_batch(Batch& batch) const {
     for (QueuedWrite& write : part.writes) {
       write.outcome = *is_valid++ ? WriteOutcome::kDurable : WriteOutcome::kCorrupt;
     }
-    try {
-      store_writes(part);
-    } catch (const Error& error) {
-      part.error = error;
-    }
+  }
+  create_files(batch);
+  for (PayloadBatch& part : batch) {
+    if (!part.error) part.error = capture_disk_error([&] { store_writes(part); });
+  }
+}
+
+// One directory sync covers the new payloads of `batch`.
+void FragmentWriter::create_files(Batch& batch) const {
+  std::vector<PayloadBatch*> new_parts;
+  for (PayloadBatch& part : batch) {
+    FileStorage* storage = part.payload->get_file_storage();
+    const bool has_data = std::ranges::any_of(part.writes, [](const QueuedWrite& write) {
+      return write.outcome == WriteOutcome::kDurable && !write.new_ranges.empty();
+    });
+    if (storage == nullptr || !has_data) continue;
+    part.error = capture_disk_error([&] {
+      if (storage->create_new_files()) new_parts.push_back(&part);
+    });
+  }
+  if (new_parts.empty()) return;
+  const std::optional<Error> error =
+      capture_disk_error([&] { file_system_.sync_directory(PayloadFiles::get_directory(data_directory_)); });
+  for (PayloadBatch* part : new_parts) {
+    part->error = error;
+    if (!error) part->payload->get_file_storage()->record_directory_sync();
   }
 }
 
@@ -211,25 +273,51 @@ void FragmentWriter::schedule_sync(PayloadQueue& queue) {
 }
 
 void FragmentWriter::start_syncs() {
-  for (; !unsynced_queues_.empty() && running_sync_count_ < kMaximumRunningSyncs;
-       unsynced_queues_.pop_front()) {
-    PayloadQueue& queue = *unsynced_queues_.front();
-    const auto parts = std::make_shared<Batch>(std::exchange(queue.unsynced_parts, {}));
+  while (!unsynced_queues_.empty() && running_sync_count_ < kMaximumRunningSyncs)
+    start_sync(unsynced_queues_.size() >= kMinimumGroupPayloads ? unsynced_queues_.size() : 1);
+}
+
+void FragmentWriter::start_sync(std::size_t payload_count) {
+  const auto group = std::make_shared<SyncGroup>();
+  for (; group->size() < payload_count; unsynced_queues_.pop_front())
+    group->push_back({unsynced_queues_.front(), std::exchange(unsynced_queues_.front()->unsynced_parts, {})});
+  ++running_sync_count_;
+  loop_.submit_work(
+      WorkLane::kSync, [this, group] { sync_payloads(*group); },
+      [this, group](const std::optional<Error>& error) {
+        --running_sync_count_;
+        const bool were_batches_blocked = unsynced_part_count_ >= kMaximumUnsyncedParts;
+        for (PayloadSync& sync : *group)
+          handle_sync_result(*sync.queue, std::move(sync.parts), error ? error : sync.error);
+        start_syncs();
+        if (were_batches_blocked) start_batches();
+      });
+}
+
+// Runs on a worker thread. Throws an error that may concern any payload of `group`.
+void FragmentWriter::sync_payloads(SyncGroup& group) const {
+  if (group.size() > 1) {
+    std::vector<Path> paths;
+    for (const PayloadSync& sync : group) {
+      for (const PayloadFile kind : {PayloadFile::kData, PayloadFile::kStates})
+        paths.push_back(sync.parts.front().payload->get_file_storage()->get_files().get_path(kind));
+    }
+    try {
+      return file_system_.sync_paths(paths, {});
+    } catch (const Error& error) {
+      // A payload that was removed meanwhile has no path, which must not fail the other payloads.
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+  }
+  for (PayloadSync& sync : group) {
     FileStorage::OpenFiles files;
-    for (PayloadBatch& part : *parts) std::ranges::move(part.unsynced_files, std::back_inserter(files));
-    ++running_sync_count_;
-    loop_.submit_work(
-        WorkLane::kSync, [files = std::move(files)] { sync_each_file_once(files); },
-        [this, &queue, parts](const std::optional<Error>& error) {
-          handle_sync_result(queue, std::move(*parts), error);
-        });
+    for (PayloadBatch& part : sync.parts) std::ranges::move(part.unsynced_files, std::back_inserter(files));
+    sync.error = capture_disk_error([&] { sync_each_file_once(files); });
   }
 }
 
 // A failed sync may have discarded any write that had started by its end.
 void FragmentWriter::handle_sync_result(PayloadQueue& queue, Batch parts, const std::optional<Error>& error) {
-  --running_sync_count_;
-  const bool were_batches_blocked = unsynced_part_count_ >= kMaximumUnsyncedParts;
   unsynced_part_count_ -= parts.size();
   if (error) ++queue.sync_failure_count;
   for (PayloadBatch& part : parts) {
@@ -240,8 +328,6 @@ void FragmentWriter::handle_sync_result(PayloadQueue& queue, Batch parts, const 
   queue.is_sync_scheduled = false;
   schedule_sync(queue);
   finish_parts(std::move(parts));
-  start_syncs();
-  if (were_batches_blocked) start_batches();
 }
 
 void FragmentWriter::finish_parts(Batch parts) {
@@ -283,6 +369,7 @@ void FragmentWriter::update_index(const PayloadBatch& part) {
   }
   queue.unfinished_count -= part.writes.size();
   if (queue.unfinished_count > 0) return;
+  if (payload.get_file_storage()) --file_queue_count_;
   queues_.erase(&payload);
   // The descriptor of fragments that were all rejected must not conflict with later ones.
   if (!payload.is_removed && !payload.is_recorded) index_.remove_payload(payload.get_descriptor().id);

@@ -1,11 +1,12 @@
 // Groups received fragments into batches that a worker verifies and writes. One sync then covers all batches
 // of a payload that were written meanwhile, so a slow sync delays acknowledgments but does not limit the
-// rate.
+// rate. When more payloads await a sync than there are threads, one sync covers all of them.
 #pragma once
 
 #include <deque>
 
 #include "store/payload/payload_index.h"
+#include "store/peak_latency.h"
 
 namespace obt {
 
@@ -54,6 +55,7 @@ class FragmentWriter {
   struct PayloadQueue {
     SharedPayload payload;
     std::deque<QueuedWrite> writes;
+    MonotonicTime enqueue_time;  // When `writes` last became non-empty.
     IntervalSet reserved_ranges;
     std::size_t unfinished_count = 0;
     std::vector<PayloadBatch> unsynced_parts;
@@ -61,16 +63,26 @@ class FragmentWriter {
     std::uint64_t sync_failure_count = 0;
   };
   using Batch = std::vector<PayloadBatch>;
+  struct PayloadSync {
+    PayloadQueue* queue = nullptr;
+    Batch parts;
+    std::optional<Error> error;
+  };
+  using SyncGroup = std::vector<PayloadSync>;
 
   void reject_fragment(std::uint64_t sequence, std::function<void(WriteOutcome)> callback);
   void start_batches();
+  MonotonicTime compute_write_time(const PayloadQueue& queue) const;
   Batch collect_batch();
-  PayloadBatch collect_writes(PayloadQueue& queue, std::uint64_t& batch_bytes);
+  PayloadBatch collect_writes(PayloadQueue& queue, std::uint64_t limit_bytes, std::uint64_t& batch_bytes);
   void process_batch(Batch& batch) const;
+  void create_files(Batch& batch) const;
   void store_writes(PayloadBatch& part) const;
   void handle_written_batch(Batch batch);
   void schedule_sync(PayloadQueue& queue);
   void start_syncs();
+  void start_sync(std::size_t payload_count);
+  void sync_payloads(SyncGroup& group) const;
   void handle_sync_result(PayloadQueue& queue, Batch parts, const std::optional<Error>& error);
   void finish_parts(Batch parts);
   void update_index(const PayloadBatch& part);
@@ -92,6 +104,8 @@ class FragmentWriter {
   std::uint64_t unwritten_bytes_ = 0;
   std::uint64_t unsynced_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
+  std::size_t file_queue_count_ = 0;  // Queues of payloads that are not inline.
+  PeakLatency write_latency_;
   std::size_t running_batch_count_ = 0;
   std::size_t running_sync_count_ = 0;
   std::size_t unsynced_part_count_ = 0;  // Those of running syncs included.
