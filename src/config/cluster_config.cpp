@@ -106,6 +106,12 @@ TransmitPolicy parse_transmit_policy(std::string_view text) {
   return parse_enum<TransmitPolicy, kTransmitPolicyNames>(text);
 }
 
+std::uint32_t parse_traffic_weight(std::string_view text) {
+  const auto weight = parse_integer<std::uint32_t>(text);
+  if (weight == 0) throw Error(ErrorCode::kInvalidArgument, "must be greater than 0");
+  return weight;
+}
+
 std::size_t parse_mtu(std::string_view text) {
   const std::size_t mtu = parse_integer<std::uint16_t>(text);
   if (mtu < kMinimumMtu) throw Error(ErrorCode::kInvalidArgument, "{} is below {}", mtu, kMinimumMtu);

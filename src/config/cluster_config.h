@@ -28,6 +28,8 @@ struct NodeConfig {
   bool uses_compression = true;  // Of an orbital node's pushes.
   std::string api_scheme;        // "http", "https", or empty if `api` was written without one.
   std::string api_url;           // Where clients reach the API, such as a reverse proxy. Empty: at `api`.
+  std::uint32_t traffic_weight =
+      1;  // An orbital node's traffic relative to the others, for balancing gateways.
 
   bool serves_tls() const;          // By default, unless `api` is a loopback address.
   std::string get_api_url() const;  // Without a trailing slash.
@@ -90,6 +92,7 @@ LinkProtocol parse_link_protocol(std::string_view text);
 LinkProtocol parse_space_protocol(std::string_view text);
 LinkProtocol parse_ground_protocol(std::string_view text);
 TransmitPolicy parse_transmit_policy(std::string_view text);
+std::uint32_t parse_traffic_weight(std::string_view text);
 std::size_t parse_mtu(std::string_view text);
 HostPort parse_host_port(std::string_view text);
 ApiUrl parse_api_url(std::string_view text);

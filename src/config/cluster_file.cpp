@@ -99,9 +99,9 @@ class ClusterReader {
   }
 
   void read_node(const toml::table& table) {
-    const TomlSection section(
-        table, {"name", "id", "role", "listen", "api", "api_url", "data_directory", "storage_bytes",
-                "backhaul_mbps", "space_address", "ground_address", "transmit", "compression"});
+    const TomlSection section(table, {"name", "id", "role", "listen", "api", "api_url", "data_directory",
+                                      "storage_bytes", "backhaul_mbps", "space_address", "ground_address",
+                                      "transmit", "compression", "traffic_weight"});
     NodeConfig node;
     node.name = section.parse_required("name", [](const std::string& name) {
       validate_node_name(name);
@@ -124,6 +124,9 @@ class ClusterReader {
     node.uses_compression = section.find_boolean("compression").value_or(true);
     if (!node.uses_compression && node.role != Role::kOrbital)
       throw section.create_error("compression", "applies only to orbital nodes");
+    node.traffic_weight = section.parse_optional("traffic_weight", parse_traffic_weight).value_or(1);
+    if (node.traffic_weight != 1 && node.role != Role::kOrbital)
+      throw section.create_error("traffic_weight", "applies only to orbital nodes");
     if (node.backhaul == BitRate{}) throw section.create_error("backhaul_mbps", "must be greater than 0");
     if (!node_ids_.emplace(to_lower_case(node.name), node.id).second) {
       throw section.create_error("name", fmt::format("duplicate node name '{}'", node.name));
@@ -187,6 +190,7 @@ std::string format_node(const NodeConfig& node) {
     text += format_string_key("transmit", to_string(node.transmit));
   if (node.storage_bytes) text += fmt::format("storage_bytes = {}\n", *node.storage_bytes);
   if (!node.uses_compression) text += "compression = false\n";
+  if (node.traffic_weight != 1) text += fmt::format("traffic_weight = {}\n", node.traffic_weight);
   if (node.backhaul) text += fmt::format("backhaul_mbps = {}\n", node.backhaul->to_mbps());
   return text;
 }

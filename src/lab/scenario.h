@@ -16,6 +16,7 @@ struct ScenarioNode {
   std::optional<BitRate> backhaul;  // The total rate to and from other ground nodes, each way.
   Duration backhaul_delay{};        // One way.
   Duration sync_delay{};            // Added to each sync of its disk.
+  std::uint32_t traffic_weight = 1;
 };
 
 // A row of contacts.csv, or of a plan, which ends at `uplink`.

@@ -37,7 +37,8 @@ ClusterConfig create_cluster_config(const Scenario& scenario, const Path& direct
                             .role = node.role,
                             .data_directory = directory / "data" / node.name,
                             .storage_bytes = node.storage_bytes,
-                            .backhaul = node.backhaul});
+                            .backhaul = node.backhaul,
+                            .traffic_weight = node.traffic_weight});
   }
   return config;
 }

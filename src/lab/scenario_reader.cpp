@@ -92,8 +92,8 @@ class ScenarioReader {
   }
 
   void add_node(const toml::table& table) {
-    const TomlSection section(
-        table, {"name", "role", "storage_bytes", "backhaul_mbps", "backhaul_delay_ms", "sync_delay_ms"});
+    const TomlSection section(table, {"name", "role", "storage_bytes", "backhaul_mbps", "backhaul_delay_ms",
+                                      "sync_delay_ms", "traffic_weight"});
     const auto register_name = [this](const std::string& name) {
       validate_node_name(name);
       if (node_ids_.try_emplace(to_lower_case(name), scenario_.nodes.size() + 1).second) return name;
@@ -106,7 +106,8 @@ class ScenarioReader {
          .storage_bytes = section.parse_optional("storage_bytes", parse_byte_size),
          .backhaul = section.parse_optional("backhaul_mbps", parse_mbps),
          .backhaul_delay = section.parse_optional("backhaul_delay_ms", parse_milliseconds).value_or(0s),
-         .sync_delay = section.parse_optional("sync_delay_ms", parse_milliseconds).value_or(0s)});
+         .sync_delay = section.parse_optional("sync_delay_ms", parse_milliseconds).value_or(0s),
+         .traffic_weight = section.parse_optional("traffic_weight", parse_traffic_weight).value_or(1)});
   }
 
   NodeId read_node(const CsvRow& row, std::string_view column, std::optional<Role> role = {}) const {

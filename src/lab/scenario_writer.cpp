@@ -29,6 +29,7 @@ std::string format_settings(const Scenario& scenario) {
     text += fmt::format("\n[[nodes]]\nname = {}\nrole = \"{}\"\n", format_toml_string(node.name),
                         to_string(node.role));
     if (node.storage_bytes) text += fmt::format("storage_bytes = {}\n", *node.storage_bytes);
+    if (node.traffic_weight != 1) text += fmt::format("traffic_weight = {}\n", node.traffic_weight);
     if (node.backhaul) text += fmt::format("backhaul_mbps = {}\n", node.backhaul->to_mbps());
     if (node.backhaul_delay > 0s)
       text += fmt::format("backhaul_delay_ms = {}\n", to_seconds(node.backhaul_delay * 1000));

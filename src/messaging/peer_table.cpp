@@ -75,11 +75,22 @@ const std::vector<NodeId>& PeerTable::get_gateway_ranking(NodeId orbital_node) c
     // Ground nodes may remember different removed nodes, but must agree on the rankings.
     std::vector<NodeId> orbital_nodes = cluster.list_nodes(Role::kOrbital);
     std::erase_if(orbital_nodes, [&](NodeId node) { return is_removed_node(cluster.get_node(node)); });
-    gateway_rankings_ = rank_gateways(orbital_nodes, cluster.list_nodes(Role::kArchive));
+    std::map<NodeId, std::uint32_t> traffic_weights;
+    for (const NodeId node : orbital_nodes) traffic_weights[node] = cluster.get_node(node).traffic_weight;
+    gateway_rankings_ =
+        rank_gateways(orbital_nodes, cluster.list_nodes(Role::kArchive), std::move(traffic_weights));
     gateway_rankings_[kNoNode] = cluster.list_nodes(Role::kArchive);  // For every other id.
   }
   const auto ranking = gateway_rankings_.find(orbital_node);
   return ranking != gateway_rankings_.end() ? ranking->second : gateway_rankings_.at(kNoNode);
+}
+
+void PeerTable::update_gateway_rankings() {
+  if (gateway_rankings_.empty()) return;
+  const auto previous_rankings = gateway_rankings_;
+  ranked_node_count_ = 0;
+  get_gateway_ranking(kNoNode);
+  if (gateway_rankings_ != previous_rankings) ownership_observers.notify_observers();
 }
 
 NodeId PeerTable::select_gateway(NodeId orbital_node) const {

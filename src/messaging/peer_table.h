@@ -17,6 +17,7 @@ class PeerTable {
   void set_contact_state(NodeId peer, ContactState state);
   void set_status(NodeId peer, const PeerStatus& status);
   void set_publishing(bool is_publishing);  // Gateways only: whether this node can publish.
+  void update_gateway_rankings();           // Call it after the configuration has changed.
   bool can_publish(NodeId gateway) const { return !impaired_gateways_.contains(gateway); }
 
   bool is_open(NodeId peer) const { return open_peers_.contains(peer); }

@@ -146,6 +146,7 @@ class NodeEngine final : public Engine {
   void handle_cluster_change() override {
     agent_.link->set_plan(plans_.get_local_plan());
     request_gateway_contacts();
+    agent_.peers.update_gateway_rankings();
   }
 
   Catalog& get_catalog() override { return catalog_; }

@@ -32,6 +32,23 @@ TEST(GatewayAssignmentTest, RanksEveryGatewayWhateverTheOrderOfTheConfiguration)
     EXPECT_THAT(ranking, testing::UnorderedElementsAre(10, 20, 30));
 }
 
+TEST(GatewayAssignmentTest, BalancesSkewedTraffic) {
+  for (NodeId first_id = 100; first_id < 600; first_id += 10) {
+    std::map<NodeId, std::uint32_t> weights;
+    for (const NodeId node : list_ids(1, 48)) weights[node] = node % 8 == 0 ? 4 : 1;
+    std::map<NodeId, double> loads;
+    for (const auto& [node, ranking] : rank_gateways(list_ids(1, 48), list_ids(first_id, 8), weights))
+      loads[ranking.front()] += weights.at(node);
+    for (const auto& [gateway, load] : loads) EXPECT_LE(load, 1.15 * (6 * 4 + 42) / 8);
+  }
+}
+
+TEST(GatewayAssignmentTest, NodeAboveTheMeanLoadHasItsOwnGateway) {
+  const auto rankings = rank_gateways(list_ids(1, 12), list_ids(100, 3), {{7, 1000}});
+  for (const auto& [node, ranking] : rankings)
+    EXPECT_EQ(ranking.front() == rankings.at(7).front(), node == 7);
+}
+
 TEST(GatewayAssignmentTest, AddingAGatewayMovesFewNodes) {
   const auto before = rank_gateways(list_ids(1, 48), list_ids(100, 8));
   const auto after = rank_gateways(list_ids(1, 48), list_ids(100, 9));

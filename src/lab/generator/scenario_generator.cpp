@@ -25,7 +25,11 @@ constexpr double kOrbitalStorageBytes = 2e12;
 constexpr double kStationStorageBytes = 50e12;
 
 constexpr std::uint32_t kBusyNodeInterval = 8;  // Every eighth node has kBusyNodeWeight times the traffic.
-constexpr double kBusyNodeWeight = 4;
+constexpr std::uint32_t kBusyNodeWeight = 4;
+
+std::uint32_t get_traffic_weight(std::uint32_t node_index) {
+  return node_index % kBusyNodeInterval == 0 ? kBusyNodeWeight : 1;
+}
 
 void validate_options(const GeneratorOptions& options) {
   check_range("orbital_count", options.orbital_count, 1, 1024);
@@ -93,6 +97,7 @@ class ScenarioGenerator {
     for (std::uint32_t index = 0; index < options_.orbital_count; ++index) {
       scenario_.nodes.push_back(
           {fmt::format("sat-{:02}", index + 1), Role::kOrbital, scale_size(kOrbitalStorageBytes)});
+      scenario_.nodes.back().traffic_weight = get_traffic_weight(index);
     }
     for (std::uint32_t index = 0; index < options_.station_count; ++index) {
       scenario_.nodes.push_back({format_station_name(index), Role::kStation, scale_size(kStationStorageBytes),
@@ -156,10 +161,10 @@ class ScenarioGenerator {
     if (load == 0) return;
     const double busy_fraction =
         std::ceil(1.0 * options_.orbital_count / kBusyNodeInterval) / options_.orbital_count;
-    const double mean_weight = std::lerp(1.0, kBusyNodeWeight, busy_fraction);
+    const double mean_weight = std::lerp(1.0, double{kBusyNodeWeight}, busy_fraction);
     const double submission_seconds = to_seconds(options_.duration) * options_.submission_fraction;
     for (std::uint32_t index = 0; index < options_.orbital_count; ++index) {
-      const double node_load = load * (index % kBusyNodeInterval == 0 ? kBusyNodeWeight : 1) / mean_weight;
+      const double node_load = load * get_traffic_weight(index) / mean_weight;
       const double interval_seconds =
           to_seconds(workload.interval) * options_.file_size_scale / options_.time_scale / node_load;
       const double phase = random_.draw_fraction();

@@ -94,6 +94,7 @@ void visit_fields(ScenarioNode& value, auto&& visit) {
   visit("backhaul_mbps", value.backhaul);
   visit("backhaul_delay", value.backhaul_delay);
   visit("sync_delay", value.sync_delay);
+  visit("traffic_weight", value.traffic_weight);
 }
 
 void visit_fields(ScenarioContact& value, auto&& visit) {
