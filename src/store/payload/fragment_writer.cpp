@@ -159,12 +159,15 @@ FragmentWriter::Batch FragmentWriter::collect_batch() {
   for (std::size_t remaining = waiting_queues_.size();
        remaining > 0 && batch_bytes < limit_bytes && file_count < kMaximumBatchFiles; --remaining) {
     PayloadQueue& queue = *waiting_queues_.front();
-    if (compute_write_time(queue) > now) break;
+    if (compute_write_time(queue) > now || unsynced_part_count_ >= kMaximumUnsyncedParts) break;
     waiting_queues_.pop_front();
     PayloadBatch part = collect_writes(queue, limit_bytes, batch_bytes);
     if (!queue.writes.empty()) waiting_queues_.push_back(&queue);
     if (part.writes.empty()) continue;
-    if (part.payload->get_file_storage()) ++file_count;
+    if (part.payload->get_file_storage()) {
+      ++file_count;
+      ++unsynced_part_count_;
+    }
     batch.push_back(std::move(part));
   }
   queued_bytes_ -= batch_bytes;
@@ -258,7 +261,7 @@ void FragmentWriter::handle_written_batch(Batch batch) {
       unsynced_bytes_ += write.range.size();
     }
     PayloadQueue& queue = queues_.at(part.payload.get());
-    if (!part.unsynced_files.empty()) ++unsynced_part_count_;
+    if (part.unsynced_files.empty() && part.payload->get_file_storage()) --unsynced_part_count_;
     (part.unsynced_files.empty() ? finished_parts : queue.unsynced_parts).push_back(std::move(part));
     schedule_sync(queue);
   }

@@ -108,7 +108,7 @@ class FragmentWriter {
   PeakLatency write_latency_;
   std::size_t running_batch_count_ = 0;
   std::size_t running_sync_count_ = 0;
-  std::size_t unsynced_part_count_ = 0;  // Those of running syncs included.
+  std::size_t unsynced_part_count_ = 0;  // Those of running batches and syncs included.
   MonotonicTime next_batch_time_;        // Until then, only a full batch starts.
 };
 
