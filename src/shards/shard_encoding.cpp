@@ -12,10 +12,13 @@ constexpr double kMaximumStreamFraction = 0.97;  // Of the sample.
 constexpr double kMaximumBzip3Fraction = 0.95;
 
 bool has_float_tensors(ByteView bytes) {
+  std::size_t found_bytes = 0;
   for (BlockReader reader(create_memory_source(bytes), kByteBlockBytes); !reader.is_at_end();) {
-    if (reader.read_block().type) return true;
+    const InputBlock block = reader.read_block();
+    if (block.type && !block.matched_base) return true;
+    if (block.type) found_bytes += block.bytes.size();
   }
-  return false;
+  return found_bytes > bytes.size() / kFoundFloatShareDivisor;
 }
 
 EncodedShard encode_stream(const ByteSource& source, int thread_count, std::uint64_t maximum_bytes,

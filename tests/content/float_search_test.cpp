@@ -127,6 +127,14 @@ TEST(FloatRunTest, FindsNoFloatsInTokensOrText) {
   }
 }
 
+TEST(FloatRunTest, DoesNotCutRecordsWithShortArraysApart) {
+  const std::vector<NamedTensor> records(1500, {.elements = draw_master(768, 1)});
+  const Bytes file = join_tensors(records, "the text of a record, which is followed by its embedding");
+  const MemoryPayload payload = encode_in_memory(file);
+  EXPECT_LT(BlockSplitter(0).append_bytes(payload.bytes).size(), 100);
+  EXPECT_TRUE(decode_in_memory(payload) == file);
+}
+
 TEST(HiddenTensorTest, NamesTheFormatsOwnCompression) {
   const auto get_notice = [](const std::string& name, std::string_view magic,
                              const std::string& other_name = "a") {

@@ -1,5 +1,7 @@
 #include "content/containers/float_runs.h"
 
+#include <cstdlib>
+
 #include "content/floats/bit_stream.h"
 
 namespace obt {

@@ -16,6 +16,8 @@ constexpr std::size_t kMaximumColumnCount = 32768;
 constexpr std::size_t kFlatColumnCount = 1024;
 // Floats are sought in steps that double from this size, because one tensor soon follows another.
 constexpr std::size_t kMinimumSearchBytes = 16 * kKibibyte;
+constexpr std::int64_t kCreditBytesPerRun = 32 * kKibibyte;
+constexpr std::int64_t kMaximumCreditBytes = 4 * kMebibyte;
 
 std::uint64_t hash_bytes(ByteView bytes, std::uint64_t seed) {
   return crc64_ecma_refl(seed, bytes.data(), bytes.size());
@@ -98,6 +100,7 @@ InputBlock BlockReader::read_other_block() {
         region_.is_unknown && return_float_run(buffer.get_view().subspan(begin, size + count - begin));
     size = input_.get_offset() - block.offset;
   }
+  if (size == buffer.size()) search_credit_bytes_ = std::max<std::int64_t>(search_credit_bytes_, 1);
   // A short slice would keep the whole buffer allocated.
   block.bytes =
       size < buffer.size() / 2 ? Buffer::copy_from(buffer.get_view().first(size)) : buffer.get_slice(0, size);
@@ -106,8 +109,9 @@ InputBlock BlockReader::read_other_block() {
 
 // `bytes` were read last. If a run of floats starts in them, it goes back to the stream.
 bool BlockReader::return_float_run(ByteView bytes) {
-  const std::optional<FloatRun> run = find_float_run(bytes);
+  const std::optional<FloatRun> run = search_credit_bytes_ > 0 ? find_float_run(bytes) : std::nullopt;
   if (!run) return false;
+  search_credit_bytes_ -= kCreditBytesPerRun;
   input_.unread_bytes(bytes.subspan(run->offset));
   unread_bytes_ += bytes.size() - run->offset;
   cutter_.begin_run(run->type);
@@ -125,6 +129,7 @@ InputBlock BlockReader::read_found_block(FoundMatrix matrix) {
   match_twin(block, matrix.element_count);
   unread_bytes_ -= input_.read_bytes(block.bytes.get_view());
   search_start_ = input_.get_offset();
+  search_credit_bytes_ = std::min(search_credit_bytes_ + std::ssize(block.bytes), kMaximumCreditBytes);
   return block;
 }
 

@@ -11,6 +11,8 @@ namespace obt {
 // Bounds the encoder's tables. Later blocks, from about 256 GiB, serve as neither twins nor bases.
 inline constexpr std::size_t kMaximumIndexedBlockCount = 1 << 18;
 inline constexpr std::size_t kByteBlockBytes = kMebibyte;
+// A file of an unknown format is a checkpoint only if this share of it is floats.
+inline constexpr std::uint64_t kFoundFloatShareDivisor = 8;
 
 struct InputBlock {
   std::uint64_t offset = 0;
@@ -61,6 +63,9 @@ class BlockReader {
   const std::size_t other_block_bytes_;
   FloatRunCutter cutter_;
   std::uint64_t search_start_ = 0;  // The offset after the last run of floats.
+  // Found floats earn it, and each run spends some. Records with short arrays would otherwise be cut into
+  // blocks that are slow and compress badly.
+  std::int64_t search_credit_bytes_ = kMebibyte;
   Region region_;
   std::uint64_t unread_bytes_ = 0;  // Of region_.
   std::uint64_t tensor_key_ = 0;

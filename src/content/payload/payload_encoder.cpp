@@ -21,9 +21,7 @@ constexpr std::size_t kMaximumPendingBytes = 48 * kMebibyte;
 constexpr std::size_t kMaximumPendingBlockCount = 512;
 constexpr int kMaximumThreadCount = 8;
 
-// A file of an unknown format is a checkpoint once this much of it, and this share, are floats.
-constexpr std::uint64_t kMinimumFoundFloatBytes = 16 * kKibibyte;
-constexpr std::uint64_t kFoundFloatShareDivisor = 8;
+constexpr std::uint64_t kMinimumFoundFloatBytes = 16 * kKibibyte;  // For a checkpoint of an unknown format.
 
 // Trained values take their mantissa and about 3.45 bits, or 1.5 bits if they are unsigned.
 std::uint64_t estimate_standalone_bytes(const InputBlock& block) {
