@@ -441,6 +441,7 @@ components:
         compression_ratio: {type: number, description: "`size_bytes` over `payload_bytes`, once both are known."}
         base_sequence: {type: integer, format: int64, description: Of a delta. The file of its stream that it is encoded against.}
         notice: {type: string, description: "Only in the response to a push, if the file's own compression hides its tensors."}
+        base_object: {type: string, description: "Of a delta whose base is from another stream: that restored file's path, or that shard's name."}
         custody_bytes: {type: integer, format: int64, description: Payload bytes in custody across the space link.}
         eta: {type: string, format: date-time, nullable: true}
         priority: {type: integer}

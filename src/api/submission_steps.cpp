@@ -2,6 +2,7 @@
 
 #include "api/authorization.h"
 #include "transfer/command_log.h"
+#include "manifest/restore_path.h"
 
 namespace obt {
 namespace {
@@ -49,7 +50,7 @@ void check_same_submission(const TransferStatus& status, Direction direction, co
   if (status.direction != direction) throw_key_conflict(status, "direction");
   if (status.stream != submission.stream) throw_key_conflict(status, "stream");
   // The pull of a visible push takes on the name of that file.
-  const bool is_resolved = status.content && !status.content->origin.empty() &&
+  const bool is_resolved = parse_restore_path(submission.name) &&
                            status.name.starts_with((Path(submission.name).parent_path() / "").native());
   if (status.name != submission.name && !is_resolved) throw_key_conflict(status, "name");
 }

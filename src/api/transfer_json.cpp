@@ -54,7 +54,10 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   if (has_sha256 && content->payload_bytes > 0)
     transfer.add_field("compression_ratio",
                        std::round(1000.0 * content->size_bytes / content->payload_bytes) / 1000);
-  if (content && content->base) transfer.add_field("base_sequence", content->base->sequence);
+  if (content && content->base) {
+    if (!is_pulled_base(content->base->sequence)) transfer.add_field("base_sequence", content->base->sequence);
+    if (!content->base_origin.empty()) transfer.add_field("base_object", content->base_origin);
+  }
   transfer.add_field("custody_bytes", status.custody_bytes);
   transfer.add_field("eta", status.eta);
   transfer.add_field("priority", status.priority);

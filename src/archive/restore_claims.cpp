@@ -52,6 +52,15 @@ void create_restore_claim(ObjectStore& store, const RestoreClaim& claim) {
   store.create_record(fmt::format("{}/{}", kClaimsKey, format_hex(compute_sha256(record))), record);
 }
 
+std::vector<RestoreClaim> list_restore_claims(ObjectStore& store) {
+  std::vector<RestoreClaim> claims;
+  for (const std::string& name : store.list_children(kClaimsKey)) {
+    if (auto claim = load_intact_record<RestoreClaim>(store, fmt::format("{}/{}", kClaimsKey, name)))
+      claims.push_back(*std::move(claim));
+  }
+  return claims;
+}
+
 std::vector<RestoreClaim> collect_restore_claims(ObjectStore& store, const Catalog& catalog) {
   std::vector<RestoreClaim> claims;
   std::mutex mutex;

@@ -16,12 +16,14 @@ struct RestoreClaim {
   // The index of the record that is to hold the pull's ticket, in the log log_key. nullopt if the log has it.
   std::optional<std::uint64_t> ticket_index;
   std::string log_key;
+  std::optional<Sha256Digest> base_sha256;  // Keeps the restore's delta, but not the visible file of its base.
 
-  OBT_FIELDS(pull_id, sha256, ticket_index, log_key)
+  OBT_FIELDS(pull_id, sha256, ticket_index, log_key, base_sha256)
 };
 
-// Both block and throw Error.
+// All block and throw Error.
 void create_restore_claim(ObjectStore& store, const RestoreClaim& claim);
+std::vector<RestoreClaim> list_restore_claims(ObjectStore& store);
 // Removes the claims of pulls that are final or can no longer be logged, and returns the others.
 std::vector<RestoreClaim> collect_restore_claims(ObjectStore& store, const Catalog& catalog);
 

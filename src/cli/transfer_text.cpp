@@ -35,11 +35,16 @@ std::string describe_progress(const Json& transfer) {
                      format_size(transfer["custody_bytes"]), format_size(transfer["payload_bytes"]));
 }
 
+std::string describe_delta_base(const Json& transfer) {
+  if (transfer.contains("base_object")) return ", against " + transfer["base_object"].get<std::string>();
+  return transfer.contains("base_sequence") ? ", against sequence " + transfer["base_sequence"].dump() : "";
+}
+
 std::string describe_compression(const Json& transfer) {
   return fmt::format(
       "{} (ratio {:.2f}{})", format_size(transfer["payload_bytes"]),
       transfer["compression_ratio"].get<double>(),
-      transfer.contains("base_sequence") ? ", against sequence " + transfer["base_sequence"].dump() : "");
+      describe_delta_base(transfer));
 }
 
 // A file that was published keeps the state "visible" when it no longer exists.

@@ -60,7 +60,7 @@ struct PeerProgress {
 };
 
 // The state of other components in an entry's record: see StoredEntryTable.
-enum class RecordSection { kPins, kReply, kPredecessorAbandonment, kMaximum = kPredecessorAbandonment };
+enum class RecordSection { kPins, kReply, kPredecessorAbandonment, kPayloadPlan, kMaximum = kPayloadPlan };
 
 struct CustodyEntry {
   TransferId id;

@@ -8,6 +8,14 @@ namespace {
 // With the store's commit delay of 50 ms, this keeps the checkpoint interval below 100 ms.
 constexpr Duration kCheckpointDelay = 30ms;
 
+// The pull's node has chosen another payload, to which the offsets of the previous one do not apply.
+void forget_peer_ranges(CustodyEntry& entry) {
+  for (auto& [peer, progress] : entry.peers) {
+    progress.resolve_ranges(IntervalSet(progress.unconfirmed));
+    for (IntervalSet* ranges : {&progress.claim.ranges, &progress.implied, &progress.in_flight}) ranges->clear();
+  }
+}
+
 }  // namespace
 
 bool is_pull_reply(const Manifest& manifest) {
@@ -105,7 +113,10 @@ void Ledger::update_descriptor(CustodyEntry& entry) {
     const PayloadDescriptor descriptor{entry.id, entry.orbital_node, entry.direction, content->payload_bytes,
                                        content->segment_bytes};
     // The signed manifest overrides a descriptor that came from a fragment.
-    if (entry.descriptor && entry.descriptor != descriptor) release_payload(entry);
+    if (entry.descriptor && entry.descriptor != descriptor) {
+      release_payload(entry);
+      if (entry.direction == Direction::kPull) forget_peer_ranges(entry);
+    }
     entry.descriptor = descriptor;
   }
   entry.activity_time = context_.loop.get_time();

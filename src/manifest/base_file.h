@@ -5,7 +5,7 @@
 
 namespace obt {
 
-// A visible file of the delta's own stream.
+// A visible file, normally of the delta's own stream.
 struct BaseFile {
   std::uint64_t sequence = 0;
   std::string name;
@@ -16,6 +16,22 @@ struct BaseFile {
   bool operator==(const BaseFile&) const = default;
   OBT_FIELDS(sequence, name, size_bytes, sha256, is_directory)
 };
+
+// A checkpoint that an orbital node holds, and the archive may hold too.
+struct HeldBase {
+  BaseFile file;
+  std::string origin;  // Its key below objects/, or its shard's name. It may be empty for a shard.
+
+  bool operator==(const HeldBase&) const = default;
+  OBT_FIELDS(file, origin)
+};
+
+// A pulled base is a checkpoint that a node has pulled, as the base of its pushes. It belongs to no stream of
+// pushes. Instead of a sequence number it has one from this range, which only one process uses.
+inline constexpr std::uint64_t kFirstPulledBaseNumber = std::uint64_t{1} << 52;
+inline constexpr const char* kPulledBaseStream = ".obt-base-pulled";
+
+constexpr bool is_pulled_base(std::uint64_t sequence) { return sequence >= kFirstPulledBaseNumber; }
 
 // SEQUENCE-SHA256. The hash keeps it unique if a restored store issues the sequence number again.
 inline std::string format_base_label(std::uint64_t sequence, const Sha256Digest& sha256) {

@@ -15,7 +15,7 @@ struct BaseKey {
 };
 
 inline BaseKey create_base_key(const std::string& stream, const BaseFile& base) {
-  return {stream, base.sequence, base.sha256};
+  return {is_pulled_base(base.sequence) ? kPulledBaseStream : stream, base.sequence, base.sha256};
 }
 
 // Returns nullopt unless `label` is a result of format_base_label().

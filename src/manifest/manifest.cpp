@@ -39,11 +39,18 @@ void validate_component(std::string_view description, std::string_view component
 
 void validate_content(const Manifest& manifest) {
   const Content& content = *manifest.content;
-  if (!content.origin.empty()) {
-    validate_object_name(content.origin);
-    if (manifest.direction != Direction::kPull || !content.origin.starts_with("objects/"))
+  if (const std::string& origin = content.get_origin(); !origin.empty()) {
+    validate_object_name(origin);
+    if (manifest.direction != Direction::kPull || !origin.starts_with("objects/"))
       throw Error(ErrorCode::kInvalidArgument, "origin \"{}\" must belong to a pull and be below objects/",
-                  content.origin);
+                  origin);
+  }
+  if (!content.base_origin.empty()) validate_object_name(content.base_origin);
+  for (const PayloadVariant& variant : content.alternatives) {
+    if (variant.base) validate_file_name(variant.base->name);
+    if (!variant.base_origin.empty()) validate_object_name(variant.base_origin);
+    if (variant.payload_bytes > kMaximumPayloadBytes)
+      throw Error(ErrorCode::kInvalidArgument, "payload_bytes={} is out of range", variant.payload_bytes);
   }
   if (content.size_bytes > kMaximumPayloadBytes) {
     throw Error(ErrorCode::kInvalidArgument, "size_bytes={} exceeds the limit of {}", content.size_bytes,
@@ -139,6 +146,7 @@ void validate_manifest(const Manifest& manifest) {
     validate_file_name(manifest.get_file_name());
   }
   if (manifest.offered_base) validate_file_name(manifest.offered_base->name);
+  if (!manifest.offered_base_origin.empty()) validate_object_name(manifest.offered_base_origin);
   if (manifest.predecessor == manifest.id) {
     throw Error(ErrorCode::kInvalidArgument, "transfer {} is its own predecessor", to_string(manifest.id));
   }

@@ -31,6 +31,18 @@ constexpr bool is_final(TransferState state) { return state >= TransferState::kV
 std::string_view to_string(TransferState state);
 std::string_view to_string(Direction direction);
 
+// Another kBlocks payload of a content's file. The members are those of Content.
+struct PayloadVariant {
+  std::uint64_t payload_bytes = 0;
+  Sha256Digest payload_sha256{};
+  std::optional<BaseFile> base;
+  std::string base_origin;
+  Bytes unknown_fields;
+
+  bool operator==(const PayloadVariant&) const = default;
+  OBT_FIELDS(payload_bytes, payload_sha256, base, base_origin)
+};
+
 // The file, and the payload that carries it. They differ only under compression.
 struct Content {
   std::uint64_t size_bytes = 0;
@@ -40,17 +52,23 @@ struct Content {
   std::uint64_t payload_bytes = 0;
   Sha256Digest payload_sha256{};
   std::uint32_t segment_bytes = kMaximumSegmentBytes;
-  std::string origin;  // Of a pull of a visible push: that file's key in the store.
+  std::string origin;  // Of a restore whose payload is the visible push itself: that file's key in the store.
   // The remaining fields are for kBlocks.
   std::uint64_t verbatim_bytes = 0;  // The payload starts with this much of the file.
   std::optional<BaseFile> base;
   bool can_be_base = false;                // The archive pins such a push before it becomes visible.
   std::uint64_t oldest_base_sequence = 0;  // No later push of the stream has an older base.
+  // `origin` for a restore whose payload is stored like a shard's. Release 23e9e9e serves it as a shard.
+  std::string encoded_origin;
+  std::string base_origin;  // HeldBase::origin, unless `base` is a file of the delta's own stream.
+  // Of a pull: the payloads that the orbital node may request instead.
+  std::vector<PayloadVariant> alternatives;
   Bytes unknown_fields;
 
+  const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
-             verbatim_bytes, base, can_be_base, oldest_base_sequence, origin)
+             verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin, alternatives)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };
@@ -94,10 +112,12 @@ struct Manifest {
   std::string submitted_by;              // The name of an API token. Empty for the node's own.
   std::string abandoned_by;              // The name of an API token. Empty if unknown.
   bool is_superseded = false;            // It was abandoned by a later push with keep_latest.
+  bool accepts_encoded_restore = false;  // Of a request: its node knows Content::encoded_origin.
+  std::string offered_base_origin;       // HeldBase::origin of offered_base.
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
-    return content && !content->origin.empty() ? content->origin : name;
+    return content && !content->get_origin().empty() ? content->get_origin() : name;
   }
   std::string get_file_name() const { return remove_object_prefix(name, prefix_bytes); }
   PayloadDescriptor get_descriptor() const;  // Requires `content`.
@@ -105,7 +125,7 @@ struct Manifest {
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
-             submitted_by, abandoned_by, is_superseded)
+             submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

@@ -96,6 +96,8 @@ class GatewayRole final : public TransferEndpoint {
                            agent_.auditor, topology_,    replicator_};
   TransferFactory factory_{agent_.context};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
+  EncodingQueue encoder_;
+  PayloadPlanner payloads_;
   ShardServer shards_;
   SourceTracker sources_;
   CommandLog command_log_;

@@ -17,6 +17,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
       outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
       refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
+  inbox_.get_bases().set_copy_lister([this] { return bases_.list_held_copies(); });
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {
     if (is_supply_stream(entry.manifest->stream)) statuses_.schedule_updates();

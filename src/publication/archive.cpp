@@ -18,10 +18,6 @@ class ObjectStoreArchive final : public Archive {
     return obt::find_shard(*store_, object);
   }
 
-  Content select_delta(const Content& content, const BaseFile& base, int thread_count) override {
-    return obt::select_delta(*store_, content, base, thread_count);
-  }
-
   Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor, Range range,
                                const std::string& object) override {
     return obt::read_shard_fragment(*store_, content, descriptor, range, object);

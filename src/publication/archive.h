@@ -16,9 +16,6 @@ class Archive {
   // later pulls; pulls under way keep their content.
   virtual Content put_shard(const ShardUpload& upload) = 0;
   virtual std::optional<Content> find_shard(const std::string& object) = 0;
-  // Returns the same file as a delta against `base`, if that is smaller. The first call for a pair encodes
-  // it.
-  virtual Content select_delta(const Content& content, const BaseFile& base, int thread_count) = 0;
   // Supports every valid descriptor.segment_bytes, whatever find_shard() returned.
   virtual Fragment read_shard_fragment(const Content& content, const PayloadDescriptor& descriptor,
                                        Range range, const std::string& object) = 0;

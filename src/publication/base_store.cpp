@@ -6,6 +6,7 @@
 
 #include "manifest/hash_chain.h"
 #include "publication/part_writer.h"
+#include "shards/pulled_bases.h"
 
 namespace obt {
 namespace {
@@ -164,7 +165,8 @@ RangeReader BaseStore::open_base(const BaseFile& base, BaseDamage& damage) const
       }
     };
   }
-  return {};
+  const bool may_have_payload = is_pulled_base(base.sequence) && !damage.corrupt_keys.contains(kPulledBaseStream);
+  return may_have_payload ? open_pulled_base(store_, base) : RangeReader();
 }
 
 // An unreadable base is not replaced here, because it may become readable, and the visible file be deleted.
@@ -199,6 +201,8 @@ void BaseStore::find_damage(const BaseFile& base, BaseDamage& damage) const {
     if (check.state == CopyState::kCorrupt && copy == retained) return remove_corrupt_base(retained);
     record_damage(damage, copy.key, check);
   }
+  if (is_pulled_base(base.sequence) && !is_pulled_base_intact(store_, base))
+    damage.corrupt_keys.insert(kPulledBaseStream);
 }
 
 std::vector<BaseKey> BaseStore::list_bases() const {

@@ -98,6 +98,10 @@ void ShardUsage::add_content(const Content& content) {
   file_digests.insert(content.sha256);
   payload_digests.insert(content.payload_sha256);
   if (content.base) file_digests.insert(content.base->sha256);
+  for (const PayloadVariant& variant : content.alternatives) {
+    payload_digests.insert(variant.payload_sha256);
+    if (variant.base) file_digests.insert(variant.base->sha256);
+  }
 }
 
 void ShardCollection::recover_interrupted_work(const std::set<std::string>& active_gateways) {

@@ -69,6 +69,20 @@ inline std::string format_checkpoint_key(const Sha256Digest& sha256) {
   return join_key(kShardCheckpointsKey, format_hex(sha256));
 }
 
+inline std::string format_delta_key(const Content& content, const BaseFile& base) {
+  return fmt::format("{}/{}-{}", kShardDeltasKey, format_hex(content.sha256), format_hex(base.sha256));
+}
+
+// The node has checked that it has storage for the base and a file of a similar size.
+inline bool may_use_delta(const Content& content, const BaseFile& base) {
+  return content.can_be_base && content.size_bytes <= 2 * base.size_bytes;
+}
+
+// A gain below 3% is not worth a second payload in the store, or a base on the node.
+inline bool is_notably_smaller(std::uint64_t payload_bytes, std::uint64_t reference_bytes) {
+  return payload_bytes <= 0.97 * reference_bytes;
+}
+
 // Reads the children `names` of parent_key concurrently. Omits those that have been removed.
 template <typename T>
 std::map<std::string, T> load_records(ObjectStore& store, const std::string& parent_key,

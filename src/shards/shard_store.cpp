@@ -6,6 +6,7 @@
 
 #include "content/containers/input_stream.h"
 #include "content/payload/payload_decoder.h"
+#include "shards/checkpoint_reader.h"
 #include "shards/shard_deletion.h"
 #include "shards/shard_payload.h"
 #include "shards/shard_recompression.h"
@@ -14,36 +15,12 @@
 namespace obt {
 namespace {
 
-// A smaller gain is not worth the node's copy of the base.
-constexpr double kMaximumDeltaFraction = 0.97;
 constexpr double kMinimumRecompressibleFraction = 0.05;  // Of a payload of blocks.
 
 std::mutex encoding_mutex;  // A fleet often asks for the same delta at once.
 
-std::string format_delta_key(const Content& content, const BaseFile& base) {
-  return fmt::format("{}/{}-{}", kShardDeltasKey, format_hex(content.sha256), format_hex(base.sha256));
-}
-
-CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
-  auto record = load_record<CheckpointRecord>(store, format_checkpoint_key(sha256));
-  if (!record)
-    throw Error(ErrorCode::kNotFound, "the store has no checkpoint with sha256={}", format_hex(sha256));
-  return *std::move(record);
-}
-
 DecodingSources open_sources(ObjectStore& store, const Content& content) {
   return {content.payload_bytes, open_shard_payload(store, content)};
-}
-
-// The encoder reads whole blocks of its base, and each of them decodes by itself.
-EncodingBase open_base(ObjectStore& store, const CheckpointRecord& base) {
-  return {base.index,
-          [&base, sources = open_sources(store, base.content)](std::uint64_t offset, MutableByteView bytes) {
-            const IndexedBlock& entry =
-                *std::ranges::lower_bound(base.index, offset, {}, &IndexedBlock::offset);
-            const Buffer block = decode_block_at(entry.payload_offset, sources);
-            std::copy_n(block.data(), std::min(block.size(), bytes.size()), bytes.data());
-          }};
 }
 
 Content store_delta(ObjectStore& store, const Sha256Digest& sha256, const BaseFile& base_file,
@@ -53,7 +30,7 @@ Content store_delta(ObjectStore& store, const Sha256Digest& sha256, const BaseFi
   const ByteSource source = create_decoding_source(delta.verbatim_bytes, open_sources(store, delta));
   delta.base = base_file;
   ShardWriteGuard guard(store);
-  store_shard_payload(store, source, {BlockMethod::kZstd, thread_count, open_base(store, base)}, delta,
+  store_shard_payload(store, source, {BlockMethod::kZstd, thread_count, open_checkpoint(store, base)}, delta,
                       guard);
   if (delta.sha256 != sha256)
     throw Error(ErrorCode::kMalformedData, "the shard with sha256={} is corrupt", format_hex(sha256));
@@ -187,11 +164,9 @@ std::optional<Content> find_shard(ObjectStore& store, const std::string& object)
 }
 
 Content select_delta(ObjectStore& store, const Content& content, const BaseFile& base, int thread_count) {
-  // The node has checked that it has storage for the base and a file of a similar size.
-  if (!content.can_be_base || content.sha256 == base.sha256 || content.size_bytes > 2 * base.size_bytes)
-    return content;
+  if (!may_use_delta(content, base) || content.sha256 == base.sha256) return content;
   Content delta = load_or_store_delta(store, content, base, thread_count);
-  if (!delta.base || delta.payload_bytes > kMaximumDeltaFraction * content.payload_bytes) return content;
+  if (!delta.base || !is_notably_smaller(delta.payload_bytes, content.payload_bytes)) return content;
   delta.base = base;
   delta.is_directory = content.is_directory;
   return delta;
@@ -202,7 +177,7 @@ Fragment read_shard_fragment(ObjectStore& store, const Content& content, const P
   try {
     return read_payload_fragment(store, content, descriptor, range, object);
   } catch (const Error& error) {
-    if (!content.base || !is_data_lost(error)) throw;
+    if (!content.base || !content.encoded_origin.empty() || !is_data_lost(error)) throw;
   }
   // No user can put a delta again, so it is encoded again.
   const std::unique_lock lock(encoding_mutex, std::try_to_lock);

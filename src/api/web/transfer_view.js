@@ -12,8 +12,10 @@ function getShownState(transfer) {
   return transfer.reason_code === "lost_with_disk" ? "lost" : "visible";
 }
 
-function describeCompression({ payload_bytes: payloadBytes, compression_ratio: ratio, base_sequence: base }) {
-  return ratio > 1 && `${formatBytes(payloadBytes)} (ratio ${ratio.toFixed(2)}${base ? `, against sequence ${base}` : ""})`;
+function describeCompression(transfer) {
+  const { payload_bytes: payloadBytes, compression_ratio: ratio, base_sequence: sequence } = transfer;
+  const base = transfer.base_object ?? (sequence && `sequence ${sequence}`);
+  return ratio > 1 && `${formatBytes(payloadBytes)} (ratio ${ratio.toFixed(2)}${base ? `, against ${base}` : ""})`;
 }
 
 function renderState(transfer) {

@@ -56,7 +56,8 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
   if (const std::optional<Reason> reason = find_deadline_refusal(request, /*payload_bytes=*/1)) {
     registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
   } else {
-    request.offered_base = bases_.select_base(request.stream);
+    request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
+    bases_.offer_base(request);
     request.ticket = {.previous_request = tickets_.append_request(request.stream, request.id),
                       .boot_id = boot_id_};
     update_pull(registry_.register_transfer(request, submission.idempotency_key));
@@ -81,6 +82,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
   if (entry == nullptr) {
     Manifest request = offer.request;
     request.content.reset();
+    request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     request.ticket = {.boot_id = boot_id_};
     ++request.revision;
     // A restored archive can forget a ground request, and accept its retry as a new one.
@@ -100,13 +102,31 @@ void Inbox::accept_offer(const PullOffer& offer) {
   if (!is_open_pull(*entry)) return;
   const auto failure = failures_.find(entry->id);
   if (failure != failures_.end() && failure->second.code == ReasonCode::kDataLost) failures_.erase(failure);
-  if (offer.failure && !ledger_.has_whole_payload(*entry)) failures_.emplace(entry->id, *offer.failure);
+  if (offer.failure && !ledger_.has_whole_payload(*entry)) handle_lost_payload(*entry, offer);
   if (entry->find_content() == nullptr) ledger_.announce_content(*entry, offer.request.content);
   tickets_.remove_ticket(entry->manifest->stream, entry->id);  // A restored store may have a lower number.
   accept_reply(*entry, offer.request);
   if (!offer.is_abandonment_requested || entry->is_closed()) return;
   registry_.record_abandoning_token(*entry, offer.abandoned_by);
   abandon_pull(*entry);
+}
+
+void Inbox::handle_lost_payload(CustodyEntry& entry, const PullOffer& offer) {
+  const std::optional<Content>& content = entry.manifest->content;
+  if (content && offer.request.content && content->payload_sha256 != offer.request.content->payload_sha256)
+    return;
+  if (const auto fallback = content ? find_fallback_content(*content) : std::nullopt)
+    return replace_content(entry, *fallback);
+  failures_.emplace(entry.id, *offer.failure);
+}
+
+// The request's content overrides the archive's reply on every node.
+void Inbox::replace_content(CustodyEntry& entry, const Content& content) {
+  spdlog::warn("event=payload_replaced id={} payload_bytes={}", to_string(entry.id), content.payload_bytes);
+  registry_.revise_manifest(entry, [&](Manifest& request) { request.content = content; });
+  copied_ids_.erase(entry.id);
+  schedule_.add_entry(entry);
+  update_pull(entry);
 }
 
 void Inbox::adopt_outcome(CustodyEntry& entry, TransferState state) {
@@ -183,15 +203,18 @@ void Inbox::order_pull(CustodyEntry& entry, std::uint64_t ticket_number) {
 
 // The request takes on the content, so that every gateway serves the same version of the object.
 void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& ticket) {
-  const bool has_new_content = !entry.manifest->content && entry.find_content() != nullptr;
+  std::optional<Content> new_content;
   std::optional<Reason> reason;
-  if (has_new_content) {
-    reason = find_size_refusal(*entry.find_content(), storage_bytes_);
-    if (!reason) reason = find_deadline_refusal(*entry.manifest, entry.find_content()->payload_bytes);
+  if (!entry.manifest->content && entry.find_content() != nullptr) {
+    new_content = bases_.select_payload(*entry.manifest, *entry.find_content());
+    // The gateway reports the loss again if it concerns the selected payload.
+    if (find_fallback_content(*new_content)) failures_.erase(entry.id);
+    reason = find_size_refusal(*new_content, storage_bytes_);
+    if (!reason) reason = find_deadline_refusal(*entry.manifest, new_content->payload_bytes);
   }
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.ticket = ticket;
-    if (has_new_content) request.content = *entry.find_content();
+    if (new_content) request.content = new_content;
   });
   if (reason) return refuse_pull(entry, *reason);
   schedule_.add_entry(entry);
@@ -322,8 +345,13 @@ void Inbox::handle_failure(const TransferId& id, const std::string& reason) {
 }
 
 void Inbox::handle_missing_base(const TransferId& id) {
-  const CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr || ledger_.get_entries().size() >= kMaximumEntryCount) return;
+  CustodyEntry* entry = ledger_.find_entry(id);
+  if (entry == nullptr) return;
+  if (const std::optional<Content> fallback = find_fallback_content(*entry->manifest->content)) {
+    if (bases_.confirm_missing_base(*entry->manifest)) replace_content(*entry, *fallback);
+    return;
+  }
+  if (ledger_.get_entries().size() >= kMaximumEntryCount) return;
   if (const std::optional<Submission> supply = bases_.plan_supply(*entry->manifest))
     submit_pull(*supply, [](const TransferStatus&) {});
 }

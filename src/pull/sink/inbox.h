@@ -64,6 +64,8 @@ class Inbox final : private PublisherClient {
   void advance_stream(const std::string& stream);
   void order_pull(CustodyEntry& entry, std::uint64_t ticket_number);
   void revise_request(CustodyEntry& entry, const std::optional<Ticket>& ticket);
+  void handle_lost_payload(CustodyEntry& entry, const PullOffer& offer);
+  void replace_content(CustodyEntry& entry, const Content& content);
   void refuse_pull(CustodyEntry& entry, const Reason& reason);
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   void update_pull(CustodyEntry& entry);

@@ -5,6 +5,7 @@
 #include "content/tar_packer.h"
 #include "core/file_operations.h"
 #include "publication/base_store.h"
+#include "pull/base_selection.h"
 
 namespace obt {
 namespace {
@@ -34,7 +35,47 @@ void link_directory(FileSystem& file_system, const Path& source, const Path& des
   }
 }
 
+// If it fails, the delta is decoded against the visible file, or the pull does without this copy of its base.
+void link_atomically(FileSystem& file_system, const Path& source, const Path& destination, bool is_directory) {
+  const Path temporary_path = Path(destination) += ".tmp";
+  try {
+    create_directories_durably(file_system, destination.parent_path());
+    file_system.remove_path(temporary_path);
+    (is_directory ? link_directory : link_file)(file_system, source, temporary_path);
+    file_system.rename_path(temporary_path, destination, RenameMode::kNoReplace);
+    file_system.sync_directory(destination.parent_path());
+  } catch (const Error& error) {
+    spdlog::warn("event=base_link_failed error=\"{}\"", error.what());
+    file_system.remove_path(temporary_path);
+  }
+}
+
+// The content's payload and its alternative at `index` exchange their roles.
+Content swap_payload(Content content, std::size_t index) {
+  PayloadVariant& variant = content.alternatives[index];
+  std::swap(content.payload_bytes, variant.payload_bytes);
+  std::swap(content.payload_sha256, variant.payload_sha256);
+  std::swap(content.base, variant.base);
+  std::swap(content.base_origin, variant.base_origin);
+  return content;
+}
+
 }  // namespace
+
+std::optional<Content> find_fallback_content(const Content& content) {
+  for (std::size_t index = 0; content.base && index < content.alternatives.size(); ++index) {
+    if (!content.alternatives[index].base) return swap_payload(content, index);
+  }
+  if (content.encoded_origin.empty()) return std::nullopt;
+  return Content{.size_bytes = content.size_bytes,
+                 .sha256 = content.sha256,
+                 .is_directory = content.is_directory,
+                 .payload_bytes = content.size_bytes,
+                 .payload_sha256 = content.sha256,
+                 .segment_bytes = content.segment_bytes,
+                 .origin = content.encoded_origin,
+                 .can_be_base = content.can_be_base};
+}
 
 InboxBases::InboxBases(const PublisherEnvironment& environment, InboxSpace& space, ProblemRegistry& problems)
     : environment_(environment),
@@ -51,17 +92,66 @@ InboxBases::InboxBases(const PublisherEnvironment& environment, InboxSpace& spac
   update_job_.schedule_attempt();
 }
 
-std::optional<BaseFile> InboxBases::select_base(const std::string& stream) const {
-  if (!newest_checkpoints_.contains(stream)) return std::nullopt;
-  const BaseFile& base = newest_checkpoints_.at(stream);
-  if (kRequiredBaseMultiple * base.size_bytes > space_.get_unreserved_bytes()) return std::nullopt;
-  try {
-    // Users often delete a file just before they pull the next, which a background check would miss.
-    return environment_.file_system.get_status(get_visible_path(stream, base)) ? std::optional(base)
-                                                                               : std::nullopt;
-  } catch (const Error&) {
-    return std::nullopt;
+void InboxBases::offer_base(Manifest& request) const {
+  std::vector<HeldBase> bases;
+  if (const std::optional<RestorePath> path = parse_restore_path(request.name)) {
+    bases = space_.list_restored_checkpoints();
+    for (const auto& [base, copy_path] : list_copies_()) {
+      bases.push_back(
+          describe_series_base(base.origin, base.file.size_bytes, base.file.sha256, base.file.is_directory));
+    }
+    bases = rank_series_bases(std::move(bases), *path);
   }
+  if (newest_checkpoints_.contains(request.stream)) bases.push_back({newest_checkpoints_.at(request.stream)});
+  const auto base =
+      std::ranges::find_if(bases, [&](const HeldBase& held) { return can_use_base(request, held.file); });
+  if (base == bases.end()) return;
+  request.offered_base = base->file;
+  request.offered_base_origin = base->origin;
+}
+
+Content InboxBases::select_payload(const Manifest& request, const Content& content) const {
+  if (content.base)
+    return has_base(request.stream, *content.base) ? content : find_fallback_content(content).value_or(content);
+  for (std::size_t index = 0; index < content.alternatives.size(); ++index) {
+    const std::optional<BaseFile>& base = content.alternatives[index].base;
+    if (base && can_use_base(request, *base)) return swap_payload(content, index);
+  }
+  return content;
+}
+
+InboxBases::BaseSources InboxBases::find_sources(const BaseFile& base) const {
+  BaseSources sources{base, space_.list_paths(base.sha256)};
+  for (const auto& [copy, path] : list_copies_()) {
+    if (copy.file.sha256 == base.sha256) sources.copy_path = path;
+  }
+  return sources;
+}
+
+// Users often delete a file just before they pull the next, which a background check would miss.
+bool InboxBases::has_base(const std::string& stream, const BaseFile& base) const {
+  const BaseKey key = create_base_key(stream, base);
+  auto [file, paths, copy_path] = find_sources(base);
+  if (copy_path) paths.push_back(*copy_path);
+  if (required_bases_.contains(key))
+    paths.insert(paths.end(), {data_directory_ / format_inbox_link_key(key), data_directory_ / format_copy_key(key)});
+  try {
+    return std::ranges::any_of(
+        paths, [this](const Path& path) { return environment_.file_system.get_status(path).has_value(); });
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool InboxBases::can_use_base(const Manifest& request, const BaseFile& base) const {
+  return kRequiredBaseMultiple * base.size_bytes <= space_.get_unreserved_bytes(space_.get_reserved_bytes(request.id)) &&
+         has_base(request.stream, base);
+}
+
+bool InboxBases::confirm_missing_base(const Manifest& request) {
+  const auto base = required_bases_.find(create_base_key(request.stream, *request.content->base));
+  if (base == required_bases_.end() || update_job_.get_last_error()) return true;
+  return !is_update_due_ && !update_job_.is_running() && std::exchange(base->second.was_missing, true);
 }
 
 void InboxBases::update_pull(const Manifest& request) {
@@ -70,7 +160,7 @@ void InboxBases::update_pull(const Manifest& request) {
 }
 
 void InboxBases::close_pull(const Manifest& request) {
-  const std::string name = Path(request.name).filename();
+  const std::string name = Path(request.get_resolved_name()).filename();
   const bool is_supply = is_supply_stream(request.stream);
   if (request.state == TransferState::kVisible && request.content && request.content->can_be_base &&
       !is_supply) {
@@ -90,8 +180,12 @@ void InboxBases::close_pull(const Manifest& request) {
 }
 
 void InboxBases::set_reference(const Manifest& request, bool is_required) {
-  const std::optional<BaseFile> delta_base = request.content ? request.content->base : std::nullopt;
-  for (const std::optional<BaseFile>& base : {request.offered_base, delta_base}) {
+  std::vector bases{request.offered_base};
+  if (request.content) bases.push_back(request.content->base);
+  if (request.content && !is_required) {
+    for (const PayloadVariant& variant : request.content->alternatives) bases.push_back(variant.base);
+  }
+  for (const std::optional<BaseFile>& base : bases) {
     if (!base) continue;
     const BaseKey key = create_base_key(request.stream, *base);
     if (is_required) {
@@ -138,10 +232,6 @@ std::optional<Submission> InboxBases::plan_supply(const Manifest& request) {
                     .priority = compute_supply_priority(request.priority)};
 }
 
-Path InboxBases::get_visible_path(const std::string& stream, const BaseFile& base) const {
-  return data_directory_ / format_object_key("inbox", stream, base.sequence, base.name);
-}
-
 void InboxBases::schedule_update() {
   is_update_due_ = true;
   update_job_.schedule_attempt();
@@ -149,10 +239,10 @@ void InboxBases::schedule_update() {
 
 JobAttempt InboxBases::prepare_update() {
   is_update_due_ = false;
-  std::map<BaseKey, BaseFile> bases;
+  std::map<BaseKey, BaseSources> bases;
   std::set<BaseKey> kept_keys;
   for (auto& [key, base] : required_bases_) {
-    bases[key] = base.file;
+    bases[key] = find_sources(base.file);
     if (!std::exchange(base.is_removal_due, false)) kept_keys.insert(key);
   }
   const auto results = std::make_shared<std::map<BaseKey, KeptBase>>();
@@ -185,26 +275,24 @@ void InboxBases::remove_other_files(const std::set<BaseKey>& kept_keys) const {
   }
 }
 
-// Without a link, the delta is decoded against the visible file, or its base is fetched again.
-KeptBase InboxBases::link_base(const BaseKey& key, const BaseFile& base) const {
+KeptBase InboxBases::link_base(const BaseKey& key, const BaseSources& sources) const {
   FileSystem& file_system = environment_.file_system;
-  const Path visible_path = get_visible_path(key.stream, base);
   const Path link_path = data_directory_ / format_inbox_link_key(key);
-  if (!file_system.get_status(link_path) && file_system.get_status(visible_path)) {
-    const Path temporary_path = Path(link_path) += ".tmp";
-    try {
-      create_directories_durably(file_system, link_path.parent_path());
-      file_system.remove_path(temporary_path);
-      (base.is_directory ? link_directory : link_file)(file_system, visible_path, temporary_path);
-      file_system.rename_path(temporary_path, link_path, RenameMode::kNoReplace);
-      file_system.sync_directory(link_path.parent_path());
-    } catch (const Error& error) {
-      spdlog::warn("event=base_link_failed error=\"{}\"", error.what());
-      file_system.remove_path(temporary_path);
+  const Path copy_path = data_directory_ / format_copy_key(key);
+  const auto visible_path = std::ranges::find_if(sources.visible_paths, [&](const Path& path) {
+    const std::optional<FileStatus> status = file_system.get_status(path);
+    return status && status->is_directory == sources.file.is_directory;
+  });
+  const bool is_visible = visible_path != sources.visible_paths.end();
+  if (!file_system.get_status(link_path) && !file_system.get_status(copy_path)) {
+    if (is_visible) {
+      link_atomically(file_system, *visible_path, link_path, sources.file.is_directory);
+    } else if (sources.copy_path) {
+      link_atomically(file_system, *sources.copy_path, copy_path, /*is_directory=*/false);
     }
   }
-  return {visible_path, base.size_bytes, file_system.get_status(link_path).has_value(),
-          file_system.get_status(data_directory_ / format_copy_key(key)).has_value()};
+  return {is_visible ? visible_path->native() : "", sources.file.size_bytes,
+          file_system.get_status(link_path).has_value(), file_system.get_status(copy_path).has_value()};
 }
 
 }  // namespace obt

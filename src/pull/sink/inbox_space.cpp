@@ -1,5 +1,7 @@
 #include "pull/sink/inbox_space.h"
 
+#include "pull/base_selection.h"
+
 namespace obt {
 namespace {
 
@@ -110,12 +112,18 @@ void InboxSpace::update_usage(const CustodyEntry& entry) {
 
 void InboxSpace::add_file(const Path& path, const Content& content) {
   if (files_.insert({content.sha256, path, content.size_bytes}).second) file_bytes_ += content.size_bytes;
+  // The content of an uncompressed restore may not say whether it is a checkpoint.
+  if (!content.origin.empty() || (content.can_be_base && !content.encoded_origin.empty())) {
+    restored_checkpoints_[path] =
+        describe_series_base(content.get_origin(), content.size_bytes, content.sha256, content.is_directory);
+  }
   if (!is_recounting_)
     recount_timer_.arm_at(std::max(loop_.get_time() + kRecountInterval, earliest_recount_time_));
   storage_.set_external_file_bytes(get_stored_bytes());
 }
 
 void InboxSpace::forget_file(const InboxFile& file) {
+  restored_checkpoints_.erase(file.path);
   if (const auto removed = files_.extract(file)) file_bytes_ -= removed.value().size_bytes;
   storage_.set_external_file_bytes(get_stored_bytes());
 }
@@ -134,6 +142,20 @@ std::optional<Path> InboxSpace::find_file(const Sha256Digest& sha256) const {
   const auto file = files_.lower_bound({sha256});
   if (file == files_.end() || file->sha256 != sha256) return std::nullopt;
   return file->path;
+}
+
+std::vector<Path> InboxSpace::list_paths(const Sha256Digest& sha256) const {
+  std::vector<Path> paths;
+  for (auto file = files_.lower_bound({sha256}); file != files_.end() && file->sha256 == sha256; ++file)
+    paths.emplace_back(file->path);
+  return paths;
+}
+
+std::vector<HeldBase> InboxSpace::list_restored_checkpoints() const {
+  std::vector<HeldBase> checkpoints;
+  checkpoints.reserve(restored_checkpoints_.size());
+  for (const auto& [path, checkpoint] : restored_checkpoints_) checkpoints.push_back(checkpoint);
+  return checkpoints;
 }
 
 std::optional<std::vector<Sha256Digest>> InboxSpace::list_digests(std::size_t limit) const {

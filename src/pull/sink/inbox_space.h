@@ -35,6 +35,8 @@ class InboxSpace {
   void add_file(const Path& path, const Content& content);
   void forget_files(const Sha256Digest& sha256);
   std::optional<Path> find_file(const Sha256Digest& sha256) const;
+  std::vector<Path> list_paths(const Sha256Digest& sha256) const;
+  std::vector<HeldBase> list_restored_checkpoints() const;
   // Returns nullopt if there are more than `limit`.
   std::optional<std::vector<Sha256Digest>> list_digests(std::size_t limit) const;
   void recount_files();  // Advances the next background check of which files still exist.
@@ -62,6 +64,7 @@ class InboxSpace {
   StorageBudget& storage_;
   ByteTotal reservations_;
   std::set<InboxFile> files_;
+  std::map<std::string, HeldBase> restored_checkpoints_;  // By path.
   std::uint64_t file_bytes_ = 0;
   std::map<BaseKey, KeptBase> bases_;
   // By day of the monotonic clock: the most that pushes have held without being evictable.

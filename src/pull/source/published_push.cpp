@@ -13,7 +13,8 @@ std::optional<Content> find_published_push(const PublishedFiles& files, const Re
                  .is_directory = pushed.is_directory,
                  .payload_bytes = pushed.size_bytes,
                  .payload_sha256 = pushed.sha256,
-                 .origin = format_file_key(*file)};
+                 .origin = format_file_key(*file),
+                 .can_be_base = pushed.can_be_base || pushed.base};
 }
 
 }  // namespace obt

@@ -7,6 +7,15 @@
 
 namespace obt {
 
+// Which payloads the archive encodes before it replies to a pull.
+struct PayloadPlan {
+  std::optional<HeldBase> base;
+  // The node has not offered `base`, so the delta is only an alternative to a payload without a base.
+  bool is_base_assumed = false;
+
+  OBT_FIELDS(base, is_base_assumed)
+};
+
 struct IssuedTicket {
   Manifest request;
   std::uint64_t number = 0;
@@ -14,8 +23,9 @@ struct IssuedTicket {
   std::string idempotency_key;
   // The shard is being recompressed. No gateway sends `content` until the log has the final ticket.
   bool is_provisional = false;
+  std::optional<PayloadPlan> payload_plan;  // If present, `content` is only the input of the encoder.
 
-  OBT_FIELDS(request, number, content, idempotency_key, is_provisional)
+  OBT_FIELDS(request, number, content, idempotency_key, is_provisional, payload_plan)
 };
 
 struct PullOutcome {

@@ -51,6 +51,7 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
   });
   shards_.availability_observers.add_observer([this](const CustodyEntry& entry) {
     statuses_.schedule_update(entry.id);
+    if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
     offers_.send_update(entry);
   });
   commands.end_observers.add_observer([this] {

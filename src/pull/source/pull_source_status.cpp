@@ -14,6 +14,8 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
   }
   const std::optional<Reason> history_wait =
       find_ticket(entry) ? std::nullopt : find_history_wait(entry.orbital_node);
+  const std::optional<PlannedPull> planned_pull = shards_.find_plan(entry);
+  if (planned_pull) status.content = planned_pull->file;
   if (entry.is_closed()) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kRecordingOutcome,
@@ -36,6 +38,8 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
   } else if (history_wait) {
     status.state = TransferState::kQueued;
     status.reason = *history_wait;
+  } else if (planned_pull) {
+    status.reason = {ReasonCode::kWaitingForReply, "the archive is compressing it"};
   } else if (status.blocking_predecessor && status.state == TransferState::kQueued &&
              shards_.find_failure(*ledger_.find_entry(*status.blocking_predecessor))) {
     status.reason = explain_blocking(*status.blocking_predecessor);

@@ -1,6 +1,8 @@
 #include "pull/source/shard_collector.h"
 
+#include "archive/restore_claims.h"
 #include "custody/custody_policy.h"
+#include "shards/pulled_bases.h"
 
 namespace obt {
 namespace {
@@ -37,6 +39,15 @@ ShardUsage add_catalog_usage(const Catalog& catalog, ShardUsage usage) {
   return usage;
 }
 
+ShardUsage add_claimed_usage(ObjectStore& store, ShardUsage usage) {
+  for (const RestoreClaim& claim : list_restore_claims(store)) {
+    usage.file_digests.insert(claim.sha256);
+    if (claim.base_sha256) usage.file_digests.insert(*claim.base_sha256);
+  }
+  for (const auto& [owner_name, key] : list_pulled_bases(store)) usage.file_digests.insert(key.sha256);
+  return usage;
+}
+
 }  // namespace
 
 std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog) {
@@ -54,6 +65,7 @@ ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, con
       peers_(peers),
       ledger_(ledger),
       catalog_(catalog),
+      store_(store),
       is_catching_up_(std::move(is_catching_up)),
       collection_(store) {
   timer_.arm_after(kPassInterval);
@@ -74,7 +86,7 @@ void ShardCollector::start_pass() {
     if (active_gateways != recovered_gateways_) collection_.recover_interrupted_work(active_gateways);
     recovered_gateways_ = active_gateways;
     if (is_collector && silent_gateway == kNoNode)
-      return collection_.run_pass([&] { return add_catalog_usage(catalog_, usage); });
+      return collection_.run_pass([&] { return add_claimed_usage(store_, add_catalog_usage(catalog_, usage)); });
     collection_.discard_candidates();
     if (is_collector) collection_.load_retirements();
   };

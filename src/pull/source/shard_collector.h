@@ -25,6 +25,7 @@ class ShardCollector {
   const PeerTable& peers_;
   const Ledger& ledger_;
   const Catalog& catalog_;
+  ObjectStore& store_;
   const std::function<bool()> is_catching_up_;
   // A worker thread owns the next two members during a pass.
   ShardCollection collection_;

@@ -26,33 +26,53 @@ bool is_shard_lost(const Error& error) {
   return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kMalformedData;
 }
 
+std::optional<Sha256Digest> find_base_digest(const IssuedTicket& ticket) {
+  if (ticket.payload_plan && ticket.payload_plan->base) return ticket.payload_plan->base->file.sha256;
+  return ticket.content->base ? std::optional(ticket.content->base->sha256) : std::nullopt;
+}
+
+std::optional<PlannedPull> find_planned_pull(const IssuedTicket& ticket) {
+  if (!ticket.content || !ticket.payload_plan) return std::nullopt;
+  return PlannedPull{*ticket.content, *ticket.payload_plan};
+}
+
 }  // namespace
 
 ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive,
-                         Catalog& catalog, int encoder_thread_count)
+                         Catalog& catalog, PayloadPlanner& payloads)
     : context_(context),
       ledger_(ledger),
       replies_(replies),
       archive_(archive),
       catalog_(catalog),
-      encoder_thread_count_(encoder_thread_count) {
-  ledger_.subscribe({EntryEvent::kManifestChanged}, [this](const CustodyEntry& entry) {
-    const Manifest* reply = replies_.find_reply(entry.id);
-    if (reply != nullptr && !reply->content) schedule_retry(entry.id);
-  });
+      payloads_(payloads) {
+  ledger_.subscribe({EntryEvent::kManifestChanged}, std::bind_front(&ShardServer::handle_manifest_change, this));
+  payloads_.encoding_observers.add_observer(std::bind_front(&ShardServer::start_lookup, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     unavailable_ids_.erase(entry.id);
     record_store_result(entry, std::nullopt);
-    if (const Content* content = entry.find_content(); content != nullptr && !content->origin.empty())
+    if (entry.direction == Direction::kPull && entry.manifest && parse_restore_path(entry.manifest->name))
       claim_collection_.schedule_attempt(kClaimCollectionDelay);
   });
 }
 
-void ShardServer::look_up_contents(std::span<IssuedTicket> tickets) const {
+void ShardServer::handle_manifest_change(CustodyEntry& entry) {
+  const Manifest* reply = replies_.find_reply(entry.id);
+  if (reply != nullptr && !reply->content) schedule_retry(entry.id);
+  const Content* content = entry.find_content();
+  if (read_failures_.contains(entry.id) && content != nullptr &&
+      read_failures_.get(entry.id).payload_sha256 != content->payload_sha256)
+    finish_retries(entry);
+}
+
+void ShardServer::look_up_contents(std::span<IssuedTicket> tickets, const std::string& node_name) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : tickets) {
-    if (!ticket.content && !ticket.request.offered_base)
-      jobs.emplace_back([this, &ticket] { ticket.content = find_content(ticket.request); });
+    if (ticket.content) continue;
+    jobs.emplace_back([&, this] {
+      ticket.content = find_content(ticket.request);
+      if (ticket.content) payloads_.plan_payload(ticket, node_name);
+    });
   }
   get_object_store().run_jobs(jobs);
 }
@@ -62,7 +82,7 @@ void ShardServer::mark_provisional_tickets(std::span<IssuedTicket* const> ticket
                                            const GatewayNames& gateways) const {
   std::vector<BlockingJob> jobs;
   for (IssuedTicket* ticket : tickets) {
-    if (!ticket->content) continue;
+    if (!ticket->content || ticket->payload_plan) continue;
     jobs.emplace_back([this, ticket, &gateways] {
       ticket->is_provisional = has_recompression_job(get_object_store(), *ticket->content) &&
                                archive_.are_gateways_upgraded(gateways);
@@ -79,10 +99,11 @@ void ShardServer::claim_restored_files(std::span<IssuedTicket> tickets, RestoreC
   std::vector<BlockingJob> check_jobs;
   for (IssuedTicket& ticket : tickets) {
     const std::optional<RestorePath> path =
-        ticket.content ? parse_restore_path(ticket.content->origin) : std::nullopt;
+        ticket.content ? parse_restore_path(ticket.content->get_origin()) : std::nullopt;
     if (!path) continue;
     claim.pull_id = ticket.request.id;
     claim.sha256 = ticket.content->sha256;
+    claim.base_sha256 = find_base_digest(ticket);
     claim_jobs.emplace_back([this, claim] { create_restore_claim(get_object_store(), claim); });
     check_jobs.emplace_back([this, &ticket, path] {
       if (!find_published_push(get_published_files(), *path)) ticket.content.reset();
@@ -98,10 +119,7 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
   try {
     if (const std::optional<RestorePath> path = parse_restore_path(request.name))
       return find_published_push(get_published_files(), *path);
-    std::optional<Content> content = archive_.find_shard(request.name);
-    if (content && request.offered_base)
-      return archive_.select_delta(*content, *request.offered_base, encoder_thread_count_);
-    return content;
+    return archive_.find_shard(request.name);
   } catch (const Error& error) {
     if (!is_shard_lost(error)) throw;
     spdlog::debug("event=shard_lookup_failed id={} error={}", to_string(request.id), error.what());
@@ -109,10 +127,12 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
   }
 }
 
-void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket,
-                              const std::optional<Content>& content) {
-  const bool needs_lookup = entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
-  sign_reply(entry, ticket, content, needs_lookup ? LookupState::kPending : LookupState::kComplete);
+void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record) {
+  const std::optional<PlannedPull> planned_pull = find_planned_pull(record);
+  if (planned_pull) payloads_.set_plan(entry, *planned_pull);
+  const bool needs_lookup = planned_pull || entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
+  sign_reply(entry, ticket, planned_pull ? std::nullopt : record.content,
+             needs_lookup ? LookupState::kPending : LookupState::kComplete);
   if (needs_lookup && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
     start_lookup(entry);
 }
@@ -180,8 +200,10 @@ void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const Re
         *fragment = reader ? reader->read_fragment(descriptor, range)
                            : archive.read_shard_fragment(content, descriptor, range, object);
       },
-      [this, fragment, callback, range, id = entry.id](const std::optional<Error>& error) {
-        if (CustodyEntry* read_entry = ledger_.find_entry(id)) handle_read_result(*read_entry, range, error);
+      [this, fragment, callback, range, descriptor = *entry.descriptor](const std::optional<Error>& error) {
+        CustodyEntry* read_entry = ledger_.find_entry(descriptor.id);
+        if (read_entry == nullptr || read_entry->descriptor != descriptor) return callback(std::nullopt);
+        handle_read_result(*read_entry, range, error);
         callback(std::move(*fragment));
       });
 }
@@ -212,6 +234,7 @@ std::uint64_t ShardServer::get_ticket_number(const TransferId& id) const {
 // Only an answer of the store fails a pull. After any other error, the sender reads again.
 void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std::optional<Error>& error) {
   record_store_result(entry, error && !is_shard_lost(*error) ? error : std::nullopt);
+  if (error && is_shard_lost(*error) && payloads_.repair_payload(entry)) return;
   if (read_failures_.contains(entry.id)) {
     if (!error && read_failures_.get(entry.id).range == range) finish_retries(entry);
     return;
@@ -219,13 +242,14 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
   if (!error) return;
   spdlog::warn("event=shard_read_failed id={} error={}", to_string(entry.id), error->what());
   if (!is_shard_lost(*error) && !is_persistent_device_error(entry, range, *error)) return;
+  if (payloads_.repair_payload(entry)) return;
   read_failures_.edit(entry) = {
       {ReasonCode::kDataLost,
        fmt::format("the archive has lost the data of \"{}\" ({}); {}, or abandon the pull",
                    entry.manifest->name, error->what(),
-                   entry.find_content()->origin.empty() ? "put the same content again"
+                   entry.find_content()->get_origin().empty() ? "put the same content again"
                                                         : "copy the file back from a backup")},
-      range};
+      range, entry.find_content()->payload_sha256};
   schedule_retry(entry.id);
   availability_observers.notify_observers(entry);
 }
@@ -276,22 +300,32 @@ void ShardServer::retry_pulls() {
   }
 }
 
+void ShardServer::run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket,
+                             Lookup& lookup) const {
+  if (!lookup.planned_pull) {
+    IssuedTicket ticket{.request = request, .content = request.content};
+    look_up_contents({&ticket, 1}, node_name);
+    if (has_ticket) claim_restored_files({&ticket, 1}, {});
+    lookup = {find_planned_pull(ticket), ticket.content};
+    const std::optional<RestorePath> path = parse_restore_path(request.name);
+    if (!ticket.content && path && !get_published_files().find_push(*path))
+      lookup.state = LookupState::kUnknownPush;
+  }
+  if (!lookup.planned_pull) return;
+  lookup.content = payloads_.find_content(*lookup.planned_pull);
+  lookup.state = LookupState::kPending;
+}
+
 void ShardServer::start_lookup(const CustodyEntry& entry) {
   if (!busy_ids_.insert(entry.id).second) return;
-  const auto content = std::make_shared<std::optional<Content>>();
   const bool has_ticket = get_ticket_number(entry.id) > 0;
-  const auto state = std::make_shared<LookupState>(LookupState::kComplete);
+  const auto lookup = std::make_shared<Lookup>(Lookup{payloads_.find_plan(entry)});
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, content, state, request = *entry.manifest, has_ticket] {
-        IssuedTicket ticket{.request = request,
-                            .content = request.content ? request.content : find_content(request)};
-        if (has_ticket) claim_restored_files({&ticket, 1}, {});
-        *content = ticket.content;
-        const std::optional<RestorePath> path = parse_restore_path(request.name);
-        if (!*content && path && !get_published_files().find_push(*path)) *state = LookupState::kUnknownPush;
+      [this, lookup, request = *entry.manifest, node_name = context_.get_name(entry.orbital_node), has_ticket] {
+        run_lookup(request, node_name, has_ticket, *lookup);
       },
-      [this, content, state, has_ticket, id = entry.id](const std::optional<Error>& error) {
+      [this, lookup, has_ticket, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
         if (found_entry == nullptr) return;
@@ -302,8 +336,12 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
           return start_lookup(*found_entry);
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
-        sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, *content,
-                   *state);
+        sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, lookup->content,
+                   lookup->state);
+        if (lookup->planned_pull && found_entry->find_content() == nullptr) {
+          if (!payloads_.find_plan(*found_entry)) payloads_.set_plan(*found_entry, *lookup->planned_pull);
+          payloads_.start_encoding(*found_entry);
+        }
         if (has_earlier_reply && found_entry->find_content() != nullptr) finish_retries(*found_entry);
       });
 }

@@ -6,6 +6,7 @@
 #include "core/round_robin_set.h"
 #include "publication/archive.h"
 #include "pull/reply_table.h"
+#include "pull/source/payload_planner.h"
 #include "pull/source/published_push.h"
 #include "pull/source/pull_log.h"
 #include "shards/object_fragment_reader.h"
@@ -17,17 +18,17 @@ class ShardServer {
   using ReadCallback = std::function<void(std::optional<Fragment>)>;
 
   ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& replies, Archive& archive, Catalog& catalog,
-              int encoder_thread_count);
+              PayloadPlanner& payloads);
 
-  // Sets the content of the tickets that lack it, if their objects exist. Blocks, and is thread-safe. It
-  // skips those that may need a delta encoded, which takes long: issue_reply() starts their lookup.
-  void look_up_contents(std::span<IssuedTicket> tickets) const;
+  // Sets the content and payload_plan of the tickets without content, if their objects exist. Blocks, and is
+  // thread-safe.
+  void look_up_contents(std::span<IssuedTicket> tickets, const std::string& node_name) const;
   // Marks the tickets whose shards await recompression. Blocks, and is thread-safe.
   void mark_provisional_tickets(std::span<IssuedTicket* const> tickets, const GatewayNames& gateways) const;
   // Claims the visible pushes that the tickets restore, and resets the content of those that were deleted
   // first. `claim` says where the tickets are logged. Blocks, and is thread-safe.
   void claim_restored_files(std::span<IssuedTicket> tickets, RestoreClaim claim) const;
-  void issue_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content);
+  void issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record);
   // For a provisional ticket, or for any later ticket of a provisional pull.
   void issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& issued);
   // Replies with the content alone, so that data flows while the request waits for its ticket.
@@ -41,6 +42,7 @@ class ShardServer {
   const Manifest* find_final_reply(const TransferId& id) const {
     return is_provisional(id) ? nullptr : replies_.find_reply(id);
   }
+  std::optional<PlannedPull> find_plan(const CustodyEntry& entry) const { return payloads_.find_plan(entry); }
   ObjectStore& get_object_store() const { return *archive_.get_object_store(); }
 
   // A missing object was put, or a shard has become unreadable or readable.
@@ -53,6 +55,12 @@ class ShardServer {
   struct ReadFailure {
     Reason reason;
     Range range;
+    Sha256Digest payload_sha256{};
+  };
+  struct Lookup {
+    std::optional<PlannedPull> planned_pull;
+    std::optional<Content> content;
+    LookupState state = LookupState::kComplete;
   };
   struct DeviceError {
     Range range;
@@ -60,6 +68,7 @@ class ShardServer {
   };
 
   std::optional<Content> find_content(const Manifest& request) const;  // Blocks.
+  void handle_manifest_change(CustodyEntry& entry);
   void sign_reply(CustodyEntry& entry, const Ticket& ticket, const std::optional<Content>& content,
                   LookupState lookup_state);
   std::shared_ptr<ObjectFragmentReader> find_push_reader(const CustodyEntry& entry);
@@ -68,6 +77,8 @@ class ShardServer {
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
   void retry_pulls();
+  // Blocks.
+  void run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket, Lookup& lookup) const;
   void start_lookup(const CustodyEntry& entry);
   void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
 
@@ -76,7 +87,7 @@ class ShardServer {
   ReplyTable& replies_;
   Archive& archive_;
   Catalog& catalog_;
-  const int encoder_thread_count_;
+  PayloadPlanner& payloads_;
   EntryTable<std::shared_ptr<ObjectFragmentReader>> push_readers_{ledger_};
   EntryTable<DeviceError> device_errors_{ledger_};
   EntryTable<ReadFailure> read_failures_{ledger_};

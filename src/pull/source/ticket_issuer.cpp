@@ -198,7 +198,7 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   for (IssuedTicket& ticket : record.tickets) {
     if (!ticket.content) new_tickets.push_back(&ticket);
   }
-  shards_.look_up_contents(record.tickets);
+  shards_.look_up_contents(record.tickets, Path(follower_.get_log().get_key()).filename());
   shards_.mark_provisional_tickets(new_tickets, gateway_names_);
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : record.final_tickets) {
@@ -276,7 +276,7 @@ void TicketIssuer::issue_reply(const IssuedTicket& ticket) {
   if (ticket.is_provisional || shards_.is_provisional(entry.id)) {
     shards_.issue_provisional_reply(entry, *issued, ticket);
   } else {
-    shards_.issue_reply(entry, *issued, ticket.content);
+    shards_.issue_reply(entry, *issued, ticket);
   }
   listener_.handle_ticket(entry);
 }

@@ -5,11 +5,7 @@
 namespace obt {
 namespace {
 
-constexpr std::uint64_t kMinimumCopyBytes = 32 * kKibibyte;
 constexpr std::size_t kMaximumCopyCount = 256;
-// Bases that pending transfers need may take a quarter of the storage, and all copies together half.
-constexpr std::uint64_t kRequiredShareDivisor = 4;
-constexpr std::uint64_t kTotalShareDivisor = 2;
 
 }  // namespace
 
@@ -25,11 +21,18 @@ BaseCache::BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledg
   remove_unknown_files();
   storage_.set_cache(*this);
   ledger.release_observers.add_observer([this](const CustodyEntry& entry) { release_transfer(entry.id); });
+  ledger.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRangesStored},
+                   [this, &ledger](const CustodyEntry& entry) {
+                     if (entry.direction == Direction::kPull &&
+                         (entry.is_closed() || !ledger.get_held_ranges(entry).empty()))
+                       track_pull(entry);
+                   });
 }
 
 void BaseCache::restore_copies(Ledger& ledger) {
   context_.store.visit_records(RecordTable::kBase, [&](ByteView, ByteView value) {
-    const auto record = decode_stored_value<Record>(value);
+    auto record = decode_stored_value<Record>(value);
+    if (record.is_pulled()) record.file.sequence = allocate_pulled_number();
     copies_[record.id] = {record,
                           std::make_shared<BaseCopy>(file_system_, directory_ / to_string(record.id), 0),
                           /*is_durable=*/true, Usability::kUnconfirmed};
@@ -40,6 +43,10 @@ void BaseCache::restore_copies(Ledger& ledger) {
     if (entry.direction != Direction::kPush || content == nullptr || !content->base) continue;
     for (Copy* copy : list_committed_copies(entry.manifest->stream)) {
       if (copy->file == content->base && !base_ids_.contains(id)) add_dependent(id, *copy);
+    }
+    for (auto& [copy_id, copy] : copies_) {
+      if (copy.is_pulled() && copy.file.sha256 == content->base->sha256 && !base_ids_.contains(id))
+        add_dependent(id, copy);
     }
   }
 }
@@ -65,9 +72,10 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
   const std::uint64_t size_bytes = manifest.content->size_bytes;
   if (unreserved_bytes && size_bytes < kMinimumCopyBytes) return plan;
   if (policy_.is_suspended(manifest.stream, size_bytes)) return plan;
-  if (Copy* base = select_base(manifest.stream, unreserved_bytes)) {
+  if (Copy* base = select_base(manifest, unreserved_bytes)) {
     add_dependent(manifest.id, *base);
     manifest.content->base = base->file;
+    manifest.content->base_origin = base->origin;
     plan.base = base->files;
   }
   // An upload that requests no further storage cannot make other copies yield.
@@ -79,22 +87,25 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
   return plan;
 }
 
-BaseCache::Copy* BaseCache::select_base(const std::string& stream,
-                                        std::optional<std::uint64_t> unreserved_bytes) {
-  for (Copy* copy : list_committed_copies(stream)) {
-    if (copy->file.sequence == 0 || !copy->is_durable || copy->usability != Usability::kUsable) continue;
-    const std::uint64_t size_bytes = copy->file.size_bytes;
-    const bool fits = required_bytes_ + size_bytes <= storage_.get_capacity_bytes() / kRequiredShareDivisor &&
-                      size_bytes + unreserved_bytes.value_or(size_bytes) <= storage_.get_free_bytes();
-    return copy->dependent_count > 0 || fits ? copy : nullptr;
-  }
-  return nullptr;
+BaseCache::Copy* BaseCache::select_base(const Manifest& push, std::optional<std::uint64_t> unreserved_bytes) {
+  const std::vector<Copy*> own_copies = list_committed_copies(push.stream);
+  const auto own_copy = std::ranges::find_if(own_copies, &Copy::is_ready);
+  Copy* copy = own_copy == own_copies.end() ? nullptr : *own_copy;
+  if (Copy* pulled_copy = select_pulled_base(push, copy)) copy = pulled_copy;
+  if (copy == nullptr) return nullptr;
+  const std::uint64_t size_bytes = copy->file.size_bytes;
+  const bool fits = required_bytes_ + size_bytes <= storage_.get_capacity_bytes() / kRequiredShareDivisor &&
+                    size_bytes + unreserved_bytes.value_or(size_bytes) <= storage_.get_free_bytes();
+  return copy->dependent_count > 0 || fits ? copy : nullptr;
 }
 
 void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> index,
                               const std::optional<BaseFile>& offered_base, std::uint64_t saved_bytes) {
   Content& content = *manifest.content;
-  if (!content.base) remove_dependent(manifest.id);
+  if (!content.base) {
+    remove_dependent(manifest.id);
+    content.base_origin.clear();
+  }
   for (const Copy* copy : list_committed_copies(manifest.stream)) {
     if (copy->file.sequence != 0 && copy->may_be_used()) content.oldest_base_sequence = copy->file.sequence;
   }
@@ -134,6 +145,7 @@ void BaseCache::make_durable(const Copy& copy, std::vector<IndexedBlock> index) 
 }
 
 void BaseCache::release_transfer(const TransferId& id) {
+  tracked_pull_ids_.erase(id);
   if (copies_.contains(id) && copies_.at(id).file.sequence == 0) remove_copy(id);
   remove_dependent(id);
 }
@@ -141,6 +153,7 @@ void BaseCache::release_transfer(const TransferId& id) {
 void BaseCache::mark_visible(const TransferId& id, std::uint64_t sequence) {
   if (!copies_.contains(id)) return;
   copies_.at(id).file.sequence = sequence;
+  retire_replaced_base(id);
   store_record(copies_.at(id));
 }
 
@@ -158,7 +171,7 @@ bool BaseCache::has_unconfirmed_copies() const {
 std::vector<BaseKey> BaseCache::list_unconfirmed_bases() const {
   std::vector<BaseKey> keys;
   for (const auto& [id, copy] : copies_) {
-    if (copy.usability == Usability::kUnconfirmed && copy.file.sequence != 0)
+    if (copy.usability == Usability::kUnconfirmed && copy.file.sequence != 0 && !copy.is_pulled())
       keys.push_back(create_base_key(copy.stream, copy.file));
   }
   return keys;
@@ -173,6 +186,7 @@ void BaseCache::apply_confirmation(const BaseKey& key, bool is_retained) {
 
 // A copy's FinalNotice, with its sequence number, or its BaseConfirmation may be in flight.
 bool BaseCache::may_use_base(const BaseKey& key) const {
+  if (is_pulled_base(key.sequence)) return may_use_pulled_base(key);
   return std::ranges::any_of(copies_, [&](const auto& item) {
     const Copy& copy = item.second;
     return copy.stream == key.stream && copy.file.sha256 == key.sha256 &&
@@ -237,7 +251,7 @@ std::uint64_t BaseCache::get_stored_bytes() const {
 void BaseCache::limit_disposable_bytes(std::uint64_t limit_bytes) {
   const auto get_value = [this](const auto& item) {
     const Copy& copy = item.second;
-    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.may_be_used(),
+    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.may_be_used(), !copy.is_pulled(),
                       copy.commit_number == 0, copy.commit_number);
   };
   while (get_stored_bytes() - required_bytes_ > limit_bytes || copies_.size() > kMaximumCopyCount) {
@@ -283,7 +297,7 @@ void BaseCache::remove_superseded_copies(const std::string& stream) {
     has_newer_base |= is_usable && copy->is_durable;
     if (!is_superseded) continue;
     copy->usability = Usability::kUnusable;
-    if (copy->dependent_count == 0 && (!is_visible || copy->is_archived || copy->is_retired))
+    if (copy->dependent_count == 0 && (!is_visible || copy->is_archived || copy->is_retired || copy->is_pulled()))
       remove_copy(copy->id);
   }
 }

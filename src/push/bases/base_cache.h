@@ -1,4 +1,4 @@
-// An orbital node's copies of the checkpoints that it pushed. The base of a stream's next push is its newest
+// An orbital node's copies of the checkpoints that it pushed or pulled. The base of a stream's next push is its newest
 // visible copy that a gateway has confirmed to this process. A copy takes reserved storage only while a
 // pending transfer needs it; otherwise it is removed when storage is short.
 #pragma once
@@ -7,6 +7,7 @@
 #include "manifest/base_key.h"
 #include "push/bases/base_policy.h"
 #include "push/source/push_writer.h"
+#include "shards/pulled_bases.h"
 #include "status/catalog.h"
 
 namespace obt {
@@ -42,15 +43,27 @@ class BaseCache final : private StorageCache {
   std::optional<Path> begin_supply(const TransferId& supply_id, const Content& content);
   void remove_corrupt_copy(const TransferId& supply_id);
 
+  // In base_cache_pulls.cpp.
+  std::vector<PulledBase> list_unconfirmed_pulls() const;
+  std::vector<std::pair<HeldBase, Path>> list_held_copies() const;  // As the bases of pulls.
+
  private:
+  static constexpr std::uint64_t kMinimumCopyBytes = 32 * kKibibyte;
+  // Bases that pending transfers need may take a quarter of the storage, and all copies together half.
+  static constexpr std::uint64_t kRequiredShareDivisor = 4;
+  static constexpr std::uint64_t kTotalShareDivisor = 2;
+
   // A value of RecordTable::kBase.
   struct Record {
     TransferId id;
     std::uint64_t commit_number = 0;  // Orders the copies. 0 during the upload.
     std::string stream;
     BaseFile file;  // Its sequence is 0 until it is visible.
+    // Of a pulled checkpoint: the name of its object. Its `stream` is kPulledBaseStream and the pull's stream.
+    std::string origin;
 
-    OBT_FIELDS(id, commit_number, stream, file)
+    bool is_pulled() const { return !origin.empty(); }
+    OBT_FIELDS(id, commit_number, stream, file, origin)
   };
   enum class Usability { kUnconfirmed, kUsable, kUnusable };
   struct Copy : Record {
@@ -61,6 +74,7 @@ class BaseCache final : private StorageCache {
     bool is_retired = false;
     bool is_archived = false;
 
+    bool is_ready() const { return file.sequence != 0 && is_durable && usability == Usability::kUsable; }
     bool may_be_used() const { return usability != Usability::kUnusable || dependent_count > 0; }
     std::uint64_t get_size_bytes() const {
       return commit_number == 0 ? files->get_written_bytes() : file.size_bytes;
@@ -74,7 +88,7 @@ class BaseCache final : private StorageCache {
   void restore_copies(Ledger& ledger);
   void remove_unknown_files();
   std::vector<Copy*> list_committed_copies(const std::string& stream);  // The newest first.
-  Copy* select_base(const std::string& stream, std::optional<std::uint64_t> unreserved_bytes);
+  Copy* select_base(const Manifest& push, std::optional<std::uint64_t> unreserved_bytes);
   bool is_missing_from_archive(const Copy& copy) const;
   void make_durable(const Copy& copy, std::vector<IndexedBlock> index);
   void store_record(const Copy& copy);
@@ -85,6 +99,15 @@ class BaseCache final : private StorageCache {
   void retire_stream(const std::string& stream);
   void remove_copy(TransferId id);
 
+  // In base_cache_pulls.cpp.
+  void track_pull(const CustodyEntry& entry);
+  void add_pulled_copy(const Manifest& request);
+  void fill_pulled_copy(Copy& copy, const Path& visible_path);
+  std::uint64_t allocate_pulled_number();
+  Copy* select_pulled_base(const Manifest& push, const Copy* own_base);
+  void retire_replaced_base(const TransferId& push_id);
+  bool may_use_pulled_base(const BaseKey& key) const;
+
   NodeContext& context_;
   FileSystem& file_system_;
   StorageBudget& storage_;
@@ -94,6 +117,8 @@ class BaseCache final : private StorageCache {
   BasePolicy policy_;
   std::map<TransferId, Copy> copies_;
   std::map<TransferId, TransferId> base_ids_;  // By the upload or pending push that depends on the base.
+  std::set<TransferId> tracked_pull_ids_;      // They have had a copy, and are in the ledger.
+  std::uint64_t pulled_number_count_ = 0;
   std::uint64_t required_bytes_ = 0;
   std::uint64_t last_commit_number_ = 0;
 };

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shards/shard_records.h"
+
 namespace obt {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kMaximumQueryInterval = 16s;
+constexpr Duration kShardDeletionInterval = 5s;
 constexpr Duration kListingInterval = 1h;
 constexpr Duration kScanDelay = 100ms;  // A batch of outcomes shares one scan.
 
@@ -32,7 +35,9 @@ BaseCollector::BaseCollector(const NodeContext& context, PeerTable& peers, Messa
       scan_job_(context.loop, context.problems, create_retry_options("check"),
                 [this] { return prepare_scan(); }),
       removal_job_(context.loop, context.problems, create_retry_options("remove"),
-                   [this] { return prepare_removal(); }) {
+                   [this] { return prepare_removal(); }),
+      shard_deletion_job_(context.loop, context.problems, create_retry_options("revalidate"),
+                          [this] { return prepare_shard_deletion_check(); }) {
   router_.add_handler<BaseRelease>(std::bind_front(&BaseCollector::handle_release, this));
   peers.ownership_observers.add_observer([this] { listing_job_.schedule_attempt(kPollInterval); });
   listing_job_.schedule_attempt(kPollInterval);
@@ -74,6 +79,9 @@ JobAttempt BaseCollector::prepare_listing() {
               if (skipped_names.contains(name)) continue;
               for (const std::string& stream : list_base_streams(store_, name))
                 streams->emplace_back(name, stream);
+            }
+            for (const auto& [name, key] : list_pulled_bases(store_)) {
+              if (!skipped_names.contains(name)) streams->emplace_back(name, key.stream);
             }
           },
           [this, streams] {
@@ -141,6 +149,7 @@ void BaseCollector::poll_owners() {
   }
   detect_catalog_changes();
   for (auto& [name, owner] : owners_) {
+    if (owner.streams.contains(kPulledBaseStream)) shard_deletion_job_.schedule_attempt(kShardDeletionInterval);
     if (!owner.candidates.empty()) advance_candidates(name, owner);
   }
 }
@@ -152,6 +161,18 @@ void BaseCollector::detect_catalog_changes() {
   for (const auto& [name, owner] : owners_) {
     for (const std::string& stream : owner.streams) schedule_scan(name, stream);
   }
+}
+
+// The deletion of a shard creates a retirement record, which stays while a pulled base retains its content.
+JobAttempt BaseCollector::prepare_shard_deletion_check() {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  return {[this, names] { *names = store_.list_children(kShardRetirementsKey); },
+          [this, names] {
+            if (std::exchange(retirement_names_, *names) == *names) return;
+            for (const auto& [name, owner] : owners_) {
+              if (owner.streams.contains(kPulledBaseStream)) schedule_scan(name, kPulledBaseStream);
+            }
+          }};
 }
 
 std::vector<NodeId> BaseCollector::list_awaited_ground_nodes(const Candidate& candidate,
@@ -231,7 +252,11 @@ JobAttempt BaseCollector::prepare_removal() {
     std::optional<Error> last_error;
     for (const auto& [name, key] : bases) {
       try {
-        BaseStore(store_, "objects/" + name, key.stream).remove_base(key);
+        if (key.stream == kPulledBaseStream) {
+          remove_pulled_base(store_, name, key);
+        } else {
+          BaseStore(store_, "objects/" + name, key.stream).remove_base(key);
+        }
         removed_bases->emplace(name, key);
       } catch (const Error& error) {
         last_error = error;

@@ -44,6 +44,7 @@ class BaseCollector {
   void apply_retention(const StreamKey& stream_key, const StreamRetention& retention);
   void poll_owners();
   void detect_catalog_changes();
+  JobAttempt prepare_shard_deletion_check();
   std::vector<NodeId> list_awaited_ground_nodes(const Candidate& candidate, UnknownDeltaScope scope) const;
   void advance_candidates(const std::string& owner_name, Owner& owner);
   void send_query(NodeId recipient, QuerySchedule& schedule, BaseQuery query);
@@ -63,9 +64,11 @@ class BaseCollector {
   std::set<StreamKey> changed_streams_;
   std::set<std::pair<std::string, BaseKey>> released_bases_;  // With the owner's name.
   std::pair<std::uint64_t, std::uint64_t> catalog_counts_;    // Of deletions and of missing files.
+  std::vector<std::string> retirement_names_;
   RetriedJob listing_job_;
   RetriedJob scan_job_;
   RetriedJob removal_job_;
+  RetriedJob shard_deletion_job_;
   Timer poll_timer_{context_.loop, [this] { poll_owners(); }};
   Timer relisting_timer_{context_.loop, [this] {
                            listed_owner_names_.clear();

@@ -29,9 +29,9 @@ void BaseReporter::send_offer() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   if (gateway == kNoNode || !bases_.has_unconfirmed_copies()) return;
   offer_timer_.arm_after(kOfferInterval);
-  BaseOffer offer{bases_.list_unconfirmed_bases()};
+  BaseOffer offer{bases_.list_unconfirmed_bases(), bases_.list_unconfirmed_pulls()};
   offer.keys.resize(std::min(offer.keys.size(), kMaximumBasesPerMessage));
-  if (!offer.keys.empty()) router_.send_message(gateway, offer);
+  if (!offer.keys.empty() || !offer.pulled_bases.empty()) router_.send_message(gateway, offer);
 }
 
 void BaseReporter::handle_confirmation(const MessageOrigin& origin, const BaseConfirmation& confirmation) {

@@ -1,5 +1,7 @@
 #include "push/bases/base_retention.h"
 
+#include "manifest/restore_path.h"
+#include "shards/shard_records.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -70,10 +72,34 @@ std::optional<UnknownDeltaScope> find_logged_release(const TransferStatus& newes
   return newest_file.position.chain == base.chain ? UnknownDeltaScope::kNone : UnknownDeltaScope::kAllNodes;
 }
 
+// A restored checkpoint stays a base while its stream has any file, so that a pruned one still serves a standby.
+bool is_origin_deleted(ObjectStore& store, const Catalog& catalog, const std::string& origin) {
+  if (const std::optional<RestorePath> path = parse_restore_path(origin))
+    return catalog.list_files({path->node_name, Direction::kPush, path->stream}, UINT64_MAX, 1).empty();
+  return !store.read_record(format_name_key(origin));
+}
+
+// Only one process uses each key, and never after it has released it. So every claim is a candidate.
+StreamRetention compute_pulled_retention(ObjectStore& store, const Catalog& catalog, const std::string& owner_name) {
+  StreamRetention retention;
+  for (const auto& [name, key] : list_pulled_bases(store)) {
+    if (name != owner_name) continue;
+    ObsoleteBase base{key};
+    if (const std::optional<PulledBase> claim = find_pulled_base(store, name, key)) {
+      base.push_id = claim->pull_id;
+      base.is_retired = is_origin_deleted(store, catalog, claim->base.origin);
+    }
+    retention.has_bases = true;
+    retention.candidates.push_back({base});
+  }
+  return retention;
+}
+
 }  // namespace
 
 StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, const std::string& owner_name,
                                   const std::string& stream, WallTime now) {
+  if (stream == kPulledBaseStream) return compute_pulled_retention(store, catalog, owner_name);
   const CatalogQuery query{.node_name = owner_name,
                            .direction = Direction::kPush,
                            .stream = stream,
@@ -81,6 +107,7 @@ StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, co
   std::vector<std::pair<BaseKey, TransferStatus>> pushes;
   const std::vector<BaseKey> keys = BaseStore(store, "objects/" + owner_name, stream).list_bases();
   for (const BaseKey& key : keys) {
+    if (is_pulled_base(key.sequence)) continue;
     if (std::optional<TransferStatus> push = find_push_of_base(catalog, query, key))
       pushes.emplace_back(key, *std::move(push));
   }
@@ -91,6 +118,9 @@ StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, co
       files, [](const TransferStatus& file) { return file.content->can_be_base || file.content->base; });
   StreamRetention retention{.newest_sequence = files.empty() ? 0 : files.front().sequence,
                             .has_bases = !keys.empty()};
+  for (const BaseKey& key : keys) {
+    if (is_pulled_base(key.sequence)) retention.candidates.push_back({{key}});  // Its node has resent it.
+  }
   for (const auto& [key, push] : pushes) {
     const auto file = std::ranges::find(files, key.sequence, &TransferStatus::sequence);
     if (file != files.end() && file->is_missing) continue;

@@ -12,7 +12,7 @@ namespace obt {
 
 class GatewayBases {
  public:
-  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, StatusPublisher& statuses,
+  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, EncodingQueue& encoder, StatusPublisher& statuses,
                FailureDetector& failures, DecommissionList& decommissions,
                const BaseConfirmer::HistoryPredicate& is_history_known,
                const std::function<bool()>& is_catalog_current);

@@ -3,6 +3,7 @@
 
 #include "manifest/base_key.h"
 #include "messaging/messages.h"
+#include "shards/pulled_bases.h"
 
 namespace obt {
 
@@ -27,12 +28,13 @@ struct BaseLoss {
   OBT_FIELDS(id)
 };
 
-// From an orbital node to its gateway: the copies that this process has found on its disk.
+// From an orbital node to its gateway: the copies that this process has found on its disk, or pulled.
 struct BaseOffer {
   static constexpr MessageType kType = MessageType::kBaseOffer;
   std::vector<BaseKey> keys;
+  std::vector<PulledBase> pulled_bases;
 
-  OBT_FIELDS(keys)
+  OBT_FIELDS(keys, pulled_bases)
 };
 
 // The reply. The archive keeps the retained ones until process boot_id, or a later one, releases them.
