@@ -21,6 +21,25 @@ std::vector<MeasuredTransfer> fetch_transfers(ApiClient& client, const std::stri
   return transfers;
 }
 
+std::vector<PendingPull> fetch_pending_pulls(ApiClient& client, const std::string& node) {
+  std::vector<PendingPull> pulls;
+  QueryParameters query{{"node", node}, {"direction", "pull"}, {"state", "queued,active"}};
+  for (bool has_more = true; has_more;) {
+    const Json listing = client.get_json("/v1/status", query);
+    for (const Json& transfer : listing.at("transfers")) {
+      PendingPull& pull = pulls.emplace_back(PendingPull{transfer.at("id"), transfer.at("stream")});
+      pull.priority = transfer.at("priority");
+      if (const Json& size = transfer.at("payload_bytes"); !size.is_null())
+        pull.remaining_bytes = std::max(0.0, size.get<double>() - transfer.at("custody_bytes").get<double>());
+      if (!transfer.at("deadline").is_null()) pull.deadline = transfer.at("deadline").get<WallTime>();
+    }
+    std::ranges::sort(pulls, {}, &PendingPull::id);
+    has_more = listing.at("truncated");
+    if (has_more) query.insert_or_assign("before", pulls.front().id);
+  }
+  return pulls;
+}
+
 }  // namespace
 
 NodeMeasurements fetch_transfer_measurements(ApiClient& client, const std::string& orbital_node) {
@@ -37,6 +56,7 @@ FleetMeasurements fetch_fleet_measurements(ApiClient& archive_client) {
         fetch_transfer_measurements(archive_client, name);
     measurements.push_backlog_bytes = node.value("push_backlog_bytes", 0.0);
     measurements.pull_backlog_bytes = node.value("pull_backlog_bytes", 0.0);
+    measurements.pending_pulls = fetch_pending_pulls(archive_client, name);
     measurements.has_outdated_plan = !node.value("has_current_plan", true);
   }
   for (const Json& pass : overview.at("passes")) {

@@ -1,9 +1,11 @@
 // `obt plan schedule`.
 #include <cstring>
 #include <fstream>
+#include <future>
 
 #include "cli/client_session.h"
 #include "cli/commands.h"
+#include "cli/plan_deadline_report.h"
 #include "cli/plan_inputs.h"
 #include "cli/plan_measurements.h"
 #include "cli/plan_output.h"
@@ -60,8 +62,10 @@ class ScheduleCommand {
     add_traffic();
     if (is_live()) add_bookings();
     validate_problem();
-    print_schedule(
-        schedule_contacts(problem_, create_search_options(), create_progress_display("Scheduling")));
+    std::future<ContactSchedule> baseline = add_pull_deadlines();
+    const ContactSchedule schedule =
+        schedule_contacts(problem_, create_search_options(), create_progress_display("Scheduling"));
+    print_schedule(schedule, baseline.valid() ? std::optional(baseline.get()) : std::nullopt);
     return ExitStatus::kSuccess;
   }
 
@@ -202,6 +206,39 @@ class ScheduleCommand {
           {{"station", station.name}, {"failure_percent", 100 * station.failure_probability}});
   }
 
+  // If the deadlines change the problem, this returns the search without them, which shows what they cost.
+  std::future<ContactSchedule> add_pull_deadlines() {
+    for (std::uint32_t node = 0; is_live() && node < problem_.traffic.size(); ++node) {
+      const NodeMeasurements& measurements = fleet_.nodes[to_lower_case(names_.nodes.get_names()[node])];
+      if (auto deadlines = list_pull_deadlines(node, measurements.pending_pulls, problem_.period.start);
+          !deadlines.empty())
+        pull_deadlines_[node] = std::move(deadlines);
+    }
+    if (pull_deadlines_.empty()) return {};
+    SchedulingProblem baseline = problem_;
+    unlimited_plan_ = list_reserved_passes(problem_.passes, book_without_limits(problem_));
+    for (const auto& [node, deadlines] : pull_deadlines_)
+      add_uplink_targets(problem_, deadlines, UplinkCurve(problem_, unlimited_plan_, node));
+    if (std::ranges::all_of(problem_.traffic, [](const Traffic& traffic) { return traffic.uplink_targets.empty(); }))
+      return {};
+    return std::async(std::launch::async, [baseline = std::move(baseline), options = create_search_options()] {
+      return schedule_contacts(baseline, options);
+    });
+  }
+
+  // Returns the text for the summary.
+  std::string report_deadlines(const ContactSchedule& schedule, const std::optional<ContactSchedule>& baseline,
+                               std::span<const Pass> plan, Json& details) {
+    DeadlineReport report;
+    for (const auto& [node, deadlines] : pull_deadlines_)
+      report_pull_deadlines(problem_, names_.nodes.get_names()[node], deadlines, plan, unlimited_plan_, report);
+    if (baseline) report_deadline_cost(problem_, schedule, *baseline, report);
+    warnings_.insert(warnings_.begin(), report.warnings.begin(), report.warnings.end());
+    details["pull_deadlines"] = report.deadlines;
+    details["other_nodes"] = report.cost;
+    return report.summary;
+  }
+
   void validate_problem() const {
     const std::string path = arguments_.visibility_path.string();
     if (problem_.passes.empty())
@@ -225,7 +262,7 @@ class ScheduleCommand {
     return options;
   }
 
-  void print_schedule(const ContactSchedule& schedule) {
+  void print_schedule(const ContactSchedule& schedule, const std::optional<ContactSchedule>& baseline) {
     const std::vector<Pass> plan = merge_plan(problem_, schedule.reservations, frozen_contacts_);
     warn_of_gaps(plan);
     const ScheduleComparison comparison = compare_schedule(problem_, schedule);
@@ -241,6 +278,7 @@ class ScheduleCommand {
       write_text_file(arguments_.advice_path, format_csv_records("node,time", details["advice"]));
     }
     if (is_live()) summary.insert(0, report_changes(compare_plans(current_plan_, plan), details));
+    if (is_live()) summary += report_deadlines(schedule, baseline, plan, details);
     print_plan(names_.to_plan_rows(plan), warnings_, global_.use_json, details);
     if (!global_.use_json) fmt::print(stderr, "{}", summary);
   }
@@ -265,6 +303,8 @@ class ScheduleCommand {
   FleetMeasurements fleet_;
   std::vector<Pass> current_plan_;
   std::vector<Pass> frozen_contacts_;
+  std::map<std::uint32_t, std::vector<PullDeadline>> pull_deadlines_;  // By node.
+  std::vector<Pass> unlimited_plan_;  // Empty without pull_deadlines_.
   std::vector<std::string> warnings_;
   Json assumptions_;
 };

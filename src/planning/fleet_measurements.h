@@ -1,7 +1,7 @@
 // Turns what a running fleet has observed into the planner's inputs.
 #pragma once
 
-#include "planning/node_demand.h"
+#include "planning/pull_deadlines.h"
 
 namespace obt {
 
@@ -17,6 +17,7 @@ struct NodeMeasurements {
   double push_backlog_bytes = 0;
   double pull_backlog_bytes = 0;
   bool has_outdated_plan = false;
+  std::vector<PendingPull> pending_pulls;  // In the order of their submission.
 };
 
 struct PassCounts {

@@ -46,11 +46,18 @@ struct ExpectedPush {
   PushKind kind = PushKind::kCheckpoint;
 };
 
+// The uplink must carry payload_bytes between the start of the period and `time`.
+struct UplinkTarget {
+  WallTime time;
+  double payload_bytes = 0;
+};
+
 // A node's demand in one period.
 struct Traffic {
   std::vector<ExpectedPush> pushes;  // Sorted by time.
   Duration push_interval{};
   double pull_payload_bytes = 0;
+  std::vector<UplinkTarget> uplink_targets;  // Sorted by time.
 };
 
 Traffic compute_traffic(const NodeDemand& demand, TimeInterval period);

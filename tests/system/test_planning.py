@@ -204,3 +204,29 @@ def test_commands_of_the_manual_lead_to_a_loaded_plan(start_cluster, tmp_path):
     wait_until(
         lambda: cluster.run_command("sat-01", "plan", "show", "--csv").stdout.splitlines() == expected_lines
     )
+
+
+def test_replanning_gives_a_pull_with_a_deadline_the_pass_that_it_needs(start_cluster, tmp_path):
+    booked = [("sat-01", 500, 560, 1), ("sat-02", 700, 760, 1), ("sat-02", 3000, 3600, 1)]
+    cluster = start_cluster(
+        nodes=("sat-01", "sat-02", "gs-01", "archive-1"),
+        contacts=["sat-01,gs-01,500,560,1,0.001,0,10,1"],
+        plan=[f"{node},gs-01,{start},{end},{rate},0.001" for node, start, end, rate in booked],
+    )
+    write_passes(tmp_path / "visible.csv", [*booked, ("sat-01", 3000, 3600, 1)], get_origin(cluster, 500))
+    write_table(tmp_path / "stations.csv", "station,antenna_count,setup_s,uplink_mbps", ["gs-01,1,0,0.001"])
+    write_table(tmp_path / "demand.csv", DEMAND_HEADER, ["sat-01,0,1d,0,0", "sat-02,1500,1d,60MB,1MB"])
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "model", 50_000), "model")
+
+    def schedule_after_pull(*options):
+        cluster.run_command("archive-1", "pull", "model", "--to", "sat-01", *options)
+        return cluster.run_json("archive-1", "plan", "schedule", "visible.csv", *TABLES, "--lead-time=1m", cwd=tmp_path)
+
+    assert schedule_after_pull("--stream", "a")["changes"] == []
+    result = schedule_after_pull("--stream", "b", "--deadline", "3590s")
+    assert [(pull["required_bytes"], pull["is_met"]) for pull in result["pull_deadlines"]] == [(50_000, True)]
+    assert ("book", "sat-01") in [(change["action"], change["node"]) for change in result["changes"]]
+    cost = result["other_nodes"]
+    assert cost["with_deadlines"]["mean_wait_s"] > cost["without_deadlines"]["mean_wait_s"]
+    result = schedule_after_pull("--stream", "c", "--priority", 1)
+    assert "sat-01 misses 1 of its 1 pull deadlines" in result["warnings"][0]

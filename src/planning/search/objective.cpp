@@ -8,6 +8,8 @@ namespace {
 // 1% more uplink capacity for one node for one day is worth a hundredth of this, in minutes of wait.
 constexpr double kDailyUplinkReward = 60.0;
 constexpr double kUplinkOffsetFraction = 0.01;  // Of the capacity of all passes of the node.
+// In minutes of wait, for each minute of uplink time that a target lacks. Few contacts save as much.
+constexpr double kMissedTargetCost = 100;
 // Leftovers are rounded and limited, so that a change seldom affects every later push.
 constexpr float kCarryStepFraction = 0.02F;
 constexpr float kMaximumCarryFraction = 2;
@@ -37,6 +39,8 @@ Objective::Objective(const SchedulingProblem& problem, const SearchOptions& opti
       estimator_(model.end_time, options.capacity_margin),
       uplink_reward_(kDailyUplinkReward * options.uplink_weight * problem.period.count_days()) {
   for (const Traffic& traffic : problem.traffic) add_node(traffic, options.advice_window);
+  for (std::uint32_t node = 0; node < nodes_.size(); ++node)
+    add_targets(node, problem.traffic[node], options.capacity_margin);
   commit_changes();
 }
 
@@ -70,11 +74,37 @@ void Objective::add_node(const Traffic& traffic, Duration advice_window) {
   update_estimates(node, node.first_push, model_.end_time);
 }
 
+void Objective::add_targets(std::uint32_t node, const Traffic& traffic, double capacity_margin) {
+  double bytes_per_second = 1;
+  for (const PassIndex index : model_.passes_by_node[node])
+    bytes_per_second = std::max<double>(bytes_per_second, model_.passes[index].uplink_bytes_per_second);
+  for (const UplinkTarget& target : traffic.uplink_targets) {
+    nodes_[node].targets.push_back({model_.to_offset(target.time), (1 + capacity_margin) * target.payload_bytes,
+                                    kMissedTargetCost / std::min(60 * bytes_per_second, target.payload_bytes)});
+  }
+  for (const PassIndex index : model_.passes_by_node[node])
+    evaluate_targets(model_.passes[index], {}, allocation_.get_assignment(index));
+}
+
+double Objective::evaluate_targets(const SearchPass& pass, Window before, Window after) {
+  double increase = 0;
+  for (TargetState& target : nodes_[pass.node].targets) {
+    const auto count_seconds = [&](Window window) {
+      return std::max(std::min(window.end, target.time) - std::max(window.start, 0), 0);
+    };
+    const double previous_bytes = replaced_targets_.emplace_back(&target, target.missing_bytes).second;
+    target.missing_bytes -= double{pass.uplink_bytes_per_second} * (count_seconds(after) - count_seconds(before));
+    increase += target.cost_per_byte * (std::max(target.missing_bytes, 0.0) - std::max(previous_bytes, 0.0));
+  }
+  return increase;
+}
+
 double Objective::evaluate_changes(std::span<const AssignmentChange> changes) {
   double increase = 0;
   for (const auto& [index, before, after] : changes) {
     const SearchPass& pass = model_.passes[index];
     increase += compute_booking_cost(pass, after) - compute_booking_cost(pass, before);
+    increase += evaluate_targets(pass, before, after);
     auto change = std::ranges::find(node_changes_, pass.node, &NodeChange::node);
     if (change == node_changes_.end()) change = node_changes_.insert(change, {pass.node, pass.window});
     change->window = {std::min(change->window.start, pass.window.start),
@@ -157,12 +187,15 @@ void Objective::commit_changes() {
   for (const NodeChange& change : node_changes_) nodes_[change.node].uplink_bytes += change.uplink_bytes;
   node_changes_.clear();
   replaced_pushes_.clear();
+  replaced_targets_.clear();
 }
 
 void Objective::roll_back_changes() {
   node_changes_.clear();
   for (; !replaced_pushes_.empty(); replaced_pushes_.pop_back())
     pushes_[replaced_pushes_.back().first] = replaced_pushes_.back().second;
+  for (; !replaced_targets_.empty(); replaced_targets_.pop_back())
+    replaced_targets_.back().first->missing_bytes = replaced_targets_.back().second;
 }
 
 }  // namespace obt

@@ -1,5 +1,5 @@
-// The cost of an allocation, updated incrementally: the expected waits, antenna time and changed bookings,
-// less a reward for uplink capacity. The reward is logarithmic, which shares the uplinks fairly.
+// The cost of an allocation, updated incrementally: the expected waits, missed uplink targets, antenna time and
+// changed bookings, less a reward for uplink capacity. The reward is logarithmic, which shares the uplinks fairly.
 #pragma once
 
 #include "planning/search/allocation.h"
@@ -33,6 +33,11 @@ class Objective {
   void roll_back_changes();
 
  private:
+  struct TargetState {
+    Seconds time = 0;
+    double missing_bytes = 0;  // Negative if the contacts before `time` carry more than the target.
+    double cost_per_byte = 0;
+  };
   struct NodeState {
     std::uint32_t first_push = 0;
     std::uint32_t end_push = 0;
@@ -40,6 +45,7 @@ class Objective {
     double uplink_bytes = 0;
     double uplink_demand_bytes = 0;
     double uplink_offset_bytes = 0;  // Keeps the logarithm finite.
+    std::vector<TargetState> targets;
   };
   struct NodeChange {
     std::uint32_t node = 0;
@@ -48,6 +54,8 @@ class Objective {
   };
 
   void add_node(const Traffic& traffic, Duration advice_window);
+  void add_targets(std::uint32_t node, const Traffic& traffic, double capacity_margin);
+  double evaluate_targets(const SearchPass& pass, Window before, Window after);
   double evaluate_uplink(const NodeChange& change) const;
   double evaluate_waits(std::uint32_t node, Window changed_window);
   double update_estimates(const NodeState& node, std::uint32_t first_push, Seconds last_changed_time);
@@ -61,6 +69,7 @@ class Objective {
   std::vector<SearchPush> pushes_;
   std::vector<NodeChange> node_changes_;
   std::vector<std::pair<std::size_t, SearchPush>> replaced_pushes_;
+  std::vector<std::pair<TargetState*, double>> replaced_targets_;  // With their previous missing_bytes.
 };
 
 }  // namespace obt
