@@ -14,7 +14,7 @@ std::vector<EncodedBlock> read_indexed_blocks(std::span<const IndexedBlock> entr
   const std::uint64_t begin = entries.front().payload_offset;
   const std::uint64_t end = std::min(
       sources.payload_bytes, entries.back().payload_offset + kMaximumEncodedHeaderBytes + entries.back().size_bytes);
-  Bytes payload(subtract_saturating(end, begin));
+  Bytes payload(end - std::min(begin, end));
   sources.read_payload(begin, payload);
   const auto get_bytes = [&](std::uint64_t offset, std::size_t size_bytes) {
     if (offset + size_bytes > end)

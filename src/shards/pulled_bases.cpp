@@ -46,7 +46,7 @@ RangeReader open_pulled_base(ObjectStore& store, const BaseFile& base) {
   try {
     const RangeReader read_range = open_checkpoint(store, load_checkpoint(store, base.sha256)).read_range;
     Bytes last_byte(1);
-    read_range(subtract_saturating(base.size_bytes, 1), last_byte);
+    read_range(std::max<std::uint64_t>(base.size_bytes, 1) - 1, last_byte);
     return [read_range](std::uint64_t offset, MutableByteView bytes) {
       try {
         read_range(offset, bytes);
