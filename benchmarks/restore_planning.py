@@ -51,7 +51,9 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
         return subprocess.check_output([arguments.binary, *text.split()], cwd=directory, text=True)
 
     planning_cases.ORIGIN = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
-    names = list(planning_cases.write_case(directory, planning_cases.GEOMETRIES["sun-synchronous"], arguments.seed))
+    names = list(
+        planning_cases.write_case(directory, planning_cases.GEOMETRIES["sun-synchronous"], arguments.seed)
+    )
     node = random.Random(arguments.seed).choice(names)
     write_cluster_file(directory, names)
     schedule = "plan schedule visibility.csv --stations stations.csv --demand demand.csv"
@@ -63,10 +65,16 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
     with subprocess.Popen([arguments.binary, "serve", "--node=archive"], cwd=directory) as gateway:
         try:
             status = [arguments.binary, "status", "--node=archive"]
-            wait_until(lambda: subprocess.run(status, cwd=directory, capture_output=True, check=False).returncode == 0)
+            wait_until(
+                lambda: (
+                    subprocess.run(status, cwd=directory, capture_output=True, check=False).returncode == 0
+                )
+            )
             run_command("put shard shard --node archive")
             for _ in range(PULL_COUNT):
-                run_command(f"pull shard --stream job --to {node} --deadline {arguments.deadline} --node archive")
+                run_command(
+                    f"pull shard --stream job --to {node} --deadline {arguments.deadline} --node archive"
+                )
             plan = run_command(schedule + " --node archive --changes changes.csv")
         finally:
             gateway.terminate()

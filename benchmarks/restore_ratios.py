@@ -45,7 +45,10 @@ def measure_transfers(arguments: argparse.Namespace, cluster_file: Path) -> None
         transfer = run_command(node, "wait", transfer["id"], "--timeout=900")
         if hash_files(Path(transfer["path"])) != hash_files(path):
             raise RuntimeError(f"{transfer['path']} differs from {path}")
-        print(f"{label}: ratio={transfer['compression_ratio']} payload_ready_s={encoding_seconds:.2f}", flush=True)
+        print(
+            f"{label}: ratio={transfer['compression_ratio']} payload_ready_s={encoding_seconds:.2f}",
+            flush=True,
+        )
         time.sleep(arguments.pause)
 
     first, second, third = arguments.checkpoints

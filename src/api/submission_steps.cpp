@@ -1,8 +1,8 @@
 #include "api/submission_steps.h"
 
 #include "api/authorization.h"
-#include "transfer/command_log.h"
 #include "manifest/restore_path.h"
+#include "transfer/command_log.h"
 
 namespace obt {
 namespace {

@@ -16,7 +16,8 @@ struct RestoreClaim {
   // The index of the record that is to hold the pull's ticket, in the log log_key. nullopt if the log has it.
   std::optional<std::uint64_t> ticket_index;
   std::string log_key;
-  std::optional<Sha256Digest> base_sha256;  // Keeps the restore's delta, but not the visible file of its base.
+  std::optional<Sha256Digest>
+      base_sha256;  // Keeps the restore's delta, but not the visible file of its base.
 
   OBT_FIELDS(pull_id, sha256, ticket_index, log_key, base_sha256)
 };

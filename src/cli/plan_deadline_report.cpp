@@ -27,7 +27,8 @@ Prediction predict_other_nodes(const SchedulingProblem& problem, ContactSchedule
 }
 
 std::string format_arrival(const std::optional<WallTime>& time) {
-  return time ? "at " + format_time(std::chrono::ceil<std::chrono::seconds>(*time)) : "after the end of the plan";
+  return time ? "at " + format_time(std::chrono::ceil<std::chrono::seconds>(*time))
+              : "after the end of the plan";
 }
 
 }  // namespace
@@ -55,13 +56,15 @@ void report_pull_deadlines(const SchedulingProblem& problem, const std::string& 
   }
   if (missed_deadlines.empty()) {
     const PullDeadline& last = deadlines.back();
-    report.summary += fmt::format("{} meets the deadlines of its pulls. The last, {}, arrives {}.\n", node_name,
-                                  last.pull_id, format_arrival(curve.find_time(last.target.payload_bytes)));
+    report.summary +=
+        fmt::format("{} meets the deadlines of its pulls. The last, {}, arrives {}.\n", node_name,
+                    last.pull_id, format_arrival(curve.find_time(last.target.payload_bytes)));
     return;
   }
   const auto& [time, required_bytes] = missed_deadlines.front()->target;
   report.warnings.push_back(fmt::format(
-      "{} misses {} of its {} pull deadlines: pull {} needs {} by {}, and this plan carries {}; it arrives {}, "
+      "{} misses {} of its {} pull deadlines: pull {} needs {} by {}, and this plan carries {}; it arrives "
+      "{}, "
       "and with unlimited antennas {}",
       node_name, missed_deadlines.size(), deadlines.size(), missed_deadlines.front()->pull_id,
       format_bytes(required_bytes), format_time(time), format_bytes(curve.get_bytes(time)),
@@ -73,9 +76,11 @@ void report_deadline_cost(const SchedulingProblem& problem, const ContactSchedul
   if (std::ranges::all_of(problem.traffic, has_uplink_targets)) return;
   const Prediction actual = predict_other_nodes(problem, schedule);
   const Prediction reference = predict_other_nodes(problem, baseline);
-  for (const auto& [name, prediction] : {std::pair("with_deadlines", actual), std::pair("without_deadlines", reference)}) {
-    report.cost[name] = {{"mean_wait_s", prediction.mean_wait ? Json(to_seconds(*prediction.mean_wait)) : Json()},
-                         {"mean_uplink_bytes_per_day", std::llround(prediction.mean_daily_uplink_bytes)}};
+  for (const auto& [name, prediction] :
+       {std::pair("with_deadlines", actual), std::pair("without_deadlines", reference)}) {
+    report.cost[name] = {
+        {"mean_wait_s", prediction.mean_wait ? Json(to_seconds(*prediction.mean_wait)) : Json()},
+        {"mean_uplink_bytes_per_day", std::llround(prediction.mean_daily_uplink_bytes)}};
   }
   report.summary += fmt::format("The deadlines leave the other nodes {} of uplink a day instead of {}",
                                 format_bytes(actual.mean_daily_uplink_bytes),

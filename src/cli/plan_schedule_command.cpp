@@ -219,19 +219,23 @@ class ScheduleCommand {
     unlimited_plan_ = list_reserved_passes(problem_.passes, book_without_limits(problem_));
     for (const auto& [node, deadlines] : pull_deadlines_)
       add_uplink_targets(problem_, deadlines, UplinkCurve(problem_, unlimited_plan_, node));
-    if (std::ranges::all_of(problem_.traffic, [](const Traffic& traffic) { return traffic.uplink_targets.empty(); }))
+    if (std::ranges::all_of(problem_.traffic,
+                            [](const Traffic& traffic) { return traffic.uplink_targets.empty(); }))
       return {};
-    return std::async(std::launch::async, [baseline = std::move(baseline), options = create_search_options()] {
-      return schedule_contacts(baseline, options);
-    });
+    return std::async(std::launch::async,
+                      [baseline = std::move(baseline), options = create_search_options()] {
+                        return schedule_contacts(baseline, options);
+                      });
   }
 
   // Returns the text for the summary.
-  std::string report_deadlines(const ContactSchedule& schedule, const std::optional<ContactSchedule>& baseline,
-                               std::span<const Pass> plan, Json& details) {
+  std::string report_deadlines(const ContactSchedule& schedule,
+                               const std::optional<ContactSchedule>& baseline, std::span<const Pass> plan,
+                               Json& details) {
     DeadlineReport report;
     for (const auto& [node, deadlines] : pull_deadlines_)
-      report_pull_deadlines(problem_, names_.nodes.get_names()[node], deadlines, plan, unlimited_plan_, report);
+      report_pull_deadlines(problem_, names_.nodes.get_names()[node], deadlines, plan, unlimited_plan_,
+                            report);
     if (baseline) report_deadline_cost(problem_, schedule, *baseline, report);
     warnings_.insert(warnings_.begin(), report.warnings.begin(), report.warnings.end());
     details["pull_deadlines"] = report.deadlines;
@@ -304,7 +308,7 @@ class ScheduleCommand {
   std::vector<Pass> current_plan_;
   std::vector<Pass> frozen_contacts_;
   std::map<std::uint32_t, std::vector<PullDeadline>> pull_deadlines_;  // By node.
-  std::vector<Pass> unlimited_plan_;  // Empty without pull_deadlines_.
+  std::vector<Pass> unlimited_plan_;                                   // Empty without pull_deadlines_.
   std::vector<std::string> warnings_;
   Json assumptions_;
 };

@@ -41,10 +41,8 @@ std::string describe_delta_base(const Json& transfer) {
 }
 
 std::string describe_compression(const Json& transfer) {
-  return fmt::format(
-      "{} (ratio {:.2f}{})", format_size(transfer["payload_bytes"]),
-      transfer["compression_ratio"].get<double>(),
-      describe_delta_base(transfer));
+  return fmt::format("{} (ratio {:.2f}{})", format_size(transfer["payload_bytes"]),
+                     transfer["compression_ratio"].get<double>(), describe_delta_base(transfer));
 }
 
 // A file that was published keeps the state "visible" when it no longer exists.

@@ -12,7 +12,8 @@ constexpr Duration kCheckpointDelay = 30ms;
 void forget_peer_ranges(CustodyEntry& entry) {
   for (auto& [peer, progress] : entry.peers) {
     progress.resolve_ranges(IntervalSet(progress.unconfirmed));
-    for (IntervalSet* ranges : {&progress.claim.ranges, &progress.implied, &progress.in_flight}) ranges->clear();
+    for (IntervalSet* ranges : {&progress.claim.ranges, &progress.implied, &progress.in_flight})
+      ranges->clear();
   }
 }
 

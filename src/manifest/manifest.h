@@ -68,7 +68,8 @@ struct Content {
   const std::string& get_origin() const { return origin.empty() ? encoded_origin : origin; }
   bool operator==(const Content&) const = default;
   OBT_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256, segment_bytes,
-             verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin, alternatives)
+             verbatim_bytes, base, can_be_base, oldest_base_sequence, origin, encoded_origin, base_origin,
+             alternatives)
   OBT_VERSION_1_FIELDS(size_bytes, sha256, is_directory, compression, payload_bytes, payload_sha256,
                        segment_bytes)
 };

@@ -13,7 +13,8 @@ constexpr double kMinimumAttainableFraction = 0.5;
 
 }  // namespace
 
-std::vector<PullDeadline> list_pull_deadlines(std::uint32_t node, std::vector<PendingPull> pulls, WallTime now) {
+std::vector<PullDeadline> list_pull_deadlines(std::uint32_t node, std::vector<PendingPull> pulls,
+                                              WallTime now) {
   // A stream is in order, so a pull goes as early as the most urgent one behind it.
   using Urgency = std::pair<std::int64_t, WallTime>;
   std::map<std::string, Urgency> stream_urgencies;
@@ -29,7 +30,8 @@ std::vector<PullDeadline> list_pull_deadlines(std::uint32_t node, std::vector<Pe
   double total_bytes = 0;
   for (const auto& [urgency, pull] : send_order) {
     total_bytes += pull->remaining_bytes;
-    if (pull->deadline && total_bytes > 0) deadlines.push_back({node, pull->id, {*pull->deadline, total_bytes}});
+    if (pull->deadline && total_bytes > 0)
+      deadlines.push_back({node, pull->id, {*pull->deadline, total_bytes}});
   }
   std::ranges::stable_sort(deadlines, {}, [](const PullDeadline& deadline) { return deadline.target.time; });
   return deadlines;
@@ -46,7 +48,8 @@ UplinkCurve::UplinkCurve(const SchedulingProblem& problem, std::span<const Pass>
     const auto [previous_time, previous_bytes] = points_.back();
     const WallTime start = std::max(row.start, previous_time);
     if (row.end <= start) continue;
-    const double size_bytes = compute_capacity_bytes(row.uplink, row.end - start) * problem.get_goodput_fraction() *
+    const double size_bytes = compute_capacity_bytes(row.uplink, row.end - start) *
+                              problem.get_goodput_fraction() *
                               (1 - problem.stations[row.station].failure_probability);
     points_.insert(points_.end(), {{start, previous_bytes}, {row.end, previous_bytes + size_bytes}});
   }
@@ -64,17 +67,19 @@ std::optional<WallTime> UplinkCurve::find_time(double size_bytes) const {
   const auto next = std::ranges::lower_bound(points_, size_bytes, {}, &UplinkTarget::payload_bytes);
   if (next == points_.end()) return std::nullopt;
   if (next == points_.begin()) return next->time;
-  const double fraction = (size_bytes - next[-1].payload_bytes) / (next->payload_bytes - next[-1].payload_bytes);
+  const double fraction =
+      (size_bytes - next[-1].payload_bytes) / (next->payload_bytes - next[-1].payload_bytes);
   return next[-1].time + from_seconds(fraction * to_seconds(next->time - next[-1].time));
 }
 
-void add_uplink_targets(SchedulingProblem& problem, std::span<const PullDeadline> deadlines, const UplinkCurve& bound) {
+void add_uplink_targets(SchedulingProblem& problem, std::span<const PullDeadline> deadlines,
+                        const UplinkCurve& bound) {
   const TimeInterval& period = problem.period;
   for (const PullDeadline& deadline : deadlines) {
     UplinkTarget target = deadline.target;
     if (target.time > period.end) {  // This plan carries its share, and later plans the rest.
-      target = {period.end,
-                target.payload_bytes * to_seconds(period.get_duration()) / to_seconds(target.time - period.start)};
+      target = {period.end, target.payload_bytes * to_seconds(period.get_duration()) /
+                                to_seconds(target.time - period.start)};
     }
     if (bound.get_bytes(target.time) < kMinimumAttainableFraction * target.payload_bytes) continue;
     std::vector<UplinkTarget>& targets = problem.traffic[deadline.node].uplink_targets;

@@ -1,4 +1,5 @@
-// Turns the deadlines of pending pulls into targets for the contact scheduler, and predicts which a plan meets.
+// Turns the deadlines of pending pulls into targets for the contact scheduler, and predicts which a plan
+// meets.
 #pragma once
 
 #include "planning/scheduling_problem.h"
@@ -19,9 +20,10 @@ struct PullDeadline {
   UplinkTarget target;  // Includes the pulls that go before this one.
 };
 
-// `pulls` are those of one node, in the order of their submission. Omits the deadlines up to `now`, and sorts the
-// others by time.
-std::vector<PullDeadline> list_pull_deadlines(std::uint32_t node, std::vector<PendingPull> pulls, WallTime now);
+// `pulls` are those of one node, in the order of their submission. Omits the deadlines up to `now`, and sorts
+// the others by time.
+std::vector<PullDeadline> list_pull_deadlines(std::uint32_t node, std::vector<PendingPull> pulls,
+                                              WallTime now);
 
 // The expected payload bytes that some passes carry to one node, from the start of the period on.
 class UplinkCurve {
@@ -35,8 +37,9 @@ class UplinkCurve {
   std::vector<UplinkTarget> points_;  // The curve is linear between them.
 };
 
-// Sets the uplink_targets of the deadlines' node. It skips a deadline for which all passes of the node, `bound`,
-// carry less than half, because that would cost the other nodes much and gain nothing.
-void add_uplink_targets(SchedulingProblem& problem, std::span<const PullDeadline> deadlines, const UplinkCurve& bound);
+// Sets the uplink_targets of the deadlines' node. It skips a deadline for which all passes of the node,
+// `bound`, carry less than half, because that would cost the other nodes much and gain nothing.
+void add_uplink_targets(SchedulingProblem& problem, std::span<const PullDeadline> deadlines,
+                        const UplinkCurve& bound);
 
 }  // namespace obt

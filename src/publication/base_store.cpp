@@ -165,7 +165,8 @@ RangeReader BaseStore::open_base(const BaseFile& base, BaseDamage& damage) const
       }
     };
   }
-  const bool may_have_payload = is_pulled_base(base.sequence) && !damage.corrupt_keys.contains(kPulledBaseStream);
+  const bool may_have_payload =
+      is_pulled_base(base.sequence) && !damage.corrupt_keys.contains(kPulledBaseStream);
   return may_have_payload ? open_pulled_base(store_, base) : RangeReader();
 }
 

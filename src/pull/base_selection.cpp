@@ -12,7 +12,8 @@ std::vector<HeldBase> rank_series_bases(std::vector<HeldBase> bases, const Resto
   std::ranges::stable_sort(bases, {}, [&](const HeldBase& base) {
     const bool is_other_node = parse_restore_path(base.origin)->node_name != target.node_name;
     const std::uint64_t sequence = is_other_node ? UINT64_MAX : target.sequence.value_or(UINT64_MAX);
-    return std::pair(is_other_node, std::max(sequence, base.file.sequence) - std::min(sequence, base.file.sequence));
+    return std::pair(is_other_node,
+                     std::max(sequence, base.file.sequence) - std::min(sequence, base.file.sequence));
   });
   return bases;
 }

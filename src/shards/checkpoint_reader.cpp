@@ -12,8 +12,9 @@ constexpr std::uint64_t kMaximumEncodedHeaderBytes = 256;
 std::vector<EncodedBlock> read_indexed_blocks(std::span<const IndexedBlock> entries,
                                               const DecodingSources& sources) {
   const std::uint64_t begin = entries.front().payload_offset;
-  const std::uint64_t end = std::min(
-      sources.payload_bytes, entries.back().payload_offset + kMaximumEncodedHeaderBytes + entries.back().size_bytes);
+  const std::uint64_t end =
+      std::min(sources.payload_bytes,
+               entries.back().payload_offset + kMaximumEncodedHeaderBytes + entries.back().size_bytes);
   Bytes payload(end - std::min(begin, end));
   sources.read_payload(begin, payload);
   const auto get_bytes = [&](std::uint64_t offset, std::size_t size_bytes) {
@@ -64,7 +65,8 @@ CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256)
 }
 
 EncodingBase open_checkpoint(ObjectStore& store, const CheckpointRecord& checkpoint) {
-  const DecodingSources sources{checkpoint.content.payload_bytes, open_shard_payload(store, checkpoint.content)};
+  const DecodingSources sources{checkpoint.content.payload_bytes,
+                                open_shard_payload(store, checkpoint.content)};
   return {checkpoint.index, std::bind_front(decode_file_range, checkpoint.index, sources)};
 }
 

@@ -1,4 +1,5 @@
-// Reads any range of a checkpoint that the store holds as an encoded payload. Functions block and throw Error.
+// Reads any range of a checkpoint that the store holds as an encoded payload. Functions block and throw
+// Error.
 #pragma once
 
 #include "shards/shard_records.h"

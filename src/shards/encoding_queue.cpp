@@ -18,27 +18,15 @@ std::string format_task_key(const EncodingTask& task) {
   return task.base ? format_delta_key(task.file, task.base->file) : format_checkpoint_key(task.file.sha256);
 }
 
-RangeReader open_visible_file(ObjectStore& store, const ObjectDescriptor& file) {
-  return [&store, file](std::uint64_t offset, MutableByteView bytes) {
-    const Range range{offset, offset + bytes.size()};
-    store.read_object_range(file, range, [&](ByteView chunk) {
-      const std::size_t count = std::min(chunk.size(), bytes.size());
-      std::copy_n(chunk.data(), count, bytes.data());
-      bytes = bytes.subspan(count);
-    });
-    if (!bytes.empty())
-      throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", store.format_location(file.key), range.end);
-  };
-}
-
 // An encoded copy has its index already, and outlives the visible file while a node uses it as a base.
 std::optional<EncodingBase> open_held_base(ObjectStore& store, const HeldBase& base, int thread_count) {
   const BaseFile& file = base.file;
   try {
     if (store.read_record(format_checkpoint_key(file.sha256)) || !parse_restore_path(base.origin))
       return open_checkpoint(store, load_checkpoint(store, file.sha256));
-    const RangeReader reader = open_visible_file(store, {base.origin, file.sha256, file.is_directory});
-    return EncodingBase{index_file(create_range_source(reader, file.size_bytes, thread_count), file.sha256), reader};
+    const RangeReader reader = store.open_range_reader({base.origin, file.sha256, file.is_directory});
+    return EncodingBase{index_file(create_range_source(reader, file.size_bytes, thread_count), file.sha256),
+                        reader};
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     spdlog::info("event=delta_skipped base={} error=\"{}\"", base.origin, error.what());
@@ -56,7 +44,7 @@ void create_task_record(ObjectStore& store, const std::string& key, const auto& 
 void store_restore_payload(ObjectStore& store, const EncodingTask& task, std::optional<EncodingBase> base,
                            int thread_count) {
   const Content& file = task.file;
-  const RangeReader reader = open_visible_file(store, {file.origin, file.sha256, file.is_directory});
+  const RangeReader reader = store.open_range_reader({file.origin, file.sha256, file.is_directory});
   Content content{.is_directory = file.is_directory};
   if (task.base) content.base = task.base->file;
   EncoderOptions options{.thread_count = thread_count, .base = std::move(base)};
@@ -65,7 +53,8 @@ void store_restore_payload(ObjectStore& store, const EncodingTask& task, std::op
   EncodedFile encoded = store_shard_payload(store, create_range_source(reader, file.size_bytes, thread_count),
                                             std::move(options), content, guard);
   if (content.sha256 != file.sha256)
-    throw Error(ErrorCode::kMalformedData, "{} was changed after its publication", store.format_location(file.origin));
+    throw Error(ErrorCode::kMalformedData, "{} was changed after its publication",
+                store.format_location(file.origin));
   content.can_be_base = !encoded.index.empty();
   request_collection(store, {{file.origin, content}});  // No name refers to the payload.
   if (task.base) {
@@ -83,7 +72,8 @@ void run_encoding_task(ObjectStore& store, const EncodingTask& task, int thread_
     return;
   }
   if (!task.is_repair && find_encoded_content(store, task)) return;
-  std::optional<EncodingBase> base = task.base ? open_held_base(store, *task.base, thread_count) : std::nullopt;
+  std::optional<EncodingBase> base =
+      task.base ? open_held_base(store, *task.base, thread_count) : std::nullopt;
   if (base || !task.base) return store_restore_payload(store, task, std::move(base), thread_count);
   if (task.is_repair) return;
   run_encoding_task(store, {task.file}, thread_count);
@@ -130,7 +120,8 @@ void EncodingQueue::start_jobs() {
     loop_.submit_work(
         WorkLane::kRequest, [this, task = job->task] { run_encoding_task(store_, task, thread_count_); },
         [this, job](const std::optional<Error>& error) {
-          if (error) spdlog::warn("event=encoding_failed key={} error=\"{}\"", job->record_key, error->what());
+          if (error)
+            spdlog::warn("event=encoding_failed key={} error=\"{}\"", job->record_key, error->what());
           const std::vector<EventLoop::Completion> completions = std::move(job->completions);
           jobs_.erase(job);
           start_jobs();

@@ -1,5 +1,5 @@
-// Encodes the payloads that no put stores: those of restores, and deltas. Each is stored like a shard's, under
-// a write-once record, so every gateway serves the same bytes. See journal/restore-payloads.md.
+// Encodes the payloads that no put stores: those of restores, and deltas. Each is stored like a shard's,
+// under a write-once record, so every gateway serves the same bytes. See journal/restore-payloads.md.
 #pragma once
 
 #include <list>
@@ -16,8 +16,8 @@ struct EncodingTask {
   bool is_repair = false;  // Of a restore: its payload is stored again although its record exists.
 };
 
-// Returns nullopt until a gateway has run the task. The result has no base if that was lost or gained nothing.
-// Blocks, and throws Error.
+// Returns nullopt until a gateway has run the task. The result has no base if that was lost or gained
+// nothing. Blocks, and throws Error.
 std::optional<Content> find_encoded_content(ObjectStore& store, const EncodingTask& task);
 
 class EncodingQueue {

@@ -14,17 +14,20 @@ std::string format_pulled_base_key(const std::string& owner_name, const BaseKey&
 
 }  // namespace
 
-// The collector creates its lock and then lists the claims, so either it sees this claim or the guard sees it.
+// The collector creates its lock and then lists the claims, so either it sees this claim or the guard sees
+// it.
 bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim) {
   store.create_record(format_pulled_base_key(owner_name, claim.get_key()), encode_record(claim));
   const std::string checkpoint_key = format_checkpoint_key(claim.base.file.sha256);
   const auto checkpoint = load_intact_record<CheckpointRecord>(store, checkpoint_key);
   if (!checkpoint) return false;
-  ShardWriteGuard(store).protect_keys({checkpoint_key, format_location_key(checkpoint->content.payload_sha256)});
+  ShardWriteGuard(store).protect_keys(
+      {checkpoint_key, format_location_key(checkpoint->content.payload_sha256)});
   return open_pulled_base(store, claim.base.file) != nullptr;
 }
 
-std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name, const BaseKey& key) {
+std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name,
+                                           const BaseKey& key) {
   return load_intact_record<PulledBase>(store, format_pulled_base_key(owner_name, key));
 }
 
@@ -52,7 +55,8 @@ RangeReader open_pulled_base(ObjectStore& store, const BaseFile& base) {
         read_range(offset, bytes);
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::kUnavailable) throw;
-        throw Error(ErrorCode::kNotFound, "cannot read the pulled base at offset {}: {}", offset, error.what());
+        throw Error(ErrorCode::kNotFound, "cannot read the pulled base at offset {}: {}", offset,
+                    error.what());
       }
     };
   } catch (const Error& error) {

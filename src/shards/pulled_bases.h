@@ -1,6 +1,6 @@
-// The claims by which the archive keeps a checkpoint that a node has pulled, as the base of that node's pushes.
-// All claims of one checkpoint share its encoded payload, which ShardCollection keeps while one exists.
-// Functions block and throw Error. See journal/restore-payloads.md.
+// The claims by which the archive keeps a checkpoint that a node has pulled, as the base of that node's
+// pushes. All claims of one checkpoint share its encoded payload, which ShardCollection keeps while one
+// exists. Functions block and throw Error. See journal/restore-payloads.md.
 #pragma once
 
 #include "content/payload/block_format.h"
@@ -20,12 +20,14 @@ struct PulledBase {
 
 // Creates the claim. Returns whether the store has the encoded checkpoint, which then stays.
 bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim);
-std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name, const BaseKey& key);
+std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name,
+                                           const BaseKey& key);
 void remove_pulled_base(ObjectStore& store, const std::string& owner_name, const BaseKey& key);
-std::vector<std::pair<std::string, BaseKey>> list_pulled_bases(ObjectStore& store);  // With the owners' names.
+std::vector<std::pair<std::string, BaseKey>> list_pulled_bases(
+    ObjectStore& store);  // With the owners' names.
 
-// Returns an empty reader unless the store has the encoded checkpoint. The reader throws kNotFound for a range
-// that is damaged.
+// Returns an empty reader unless the store has the encoded checkpoint. The reader throws kNotFound for a
+// range that is damaged.
 RangeReader open_pulled_base(ObjectStore& store, const BaseFile& base);
 bool is_pulled_base_intact(ObjectStore& store, const BaseFile& base);  // Decodes all of it.
 

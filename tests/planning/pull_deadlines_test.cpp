@@ -18,12 +18,14 @@ SchedulingProblem create_contested_problem() {
       problem.passes.push_back({node, 0, row.start, row.end, {row}});
     }
   }
-  problem.traffic.assign(2, compute_traffic({.push_bytes = 20e9, .pull_bytes_per_day = 1e11}, problem.period));
+  problem.traffic.assign(2,
+                         compute_traffic({.push_bytes = 20e9, .pull_bytes_per_day = 1e11}, problem.period));
   return problem;
 }
 
 UplinkCurve schedule_first_uplink(const SchedulingProblem& problem) {
-  return {problem, list_reserved_passes(problem.passes, schedule_contacts(problem, {.effort = 0.1}).reservations), 0};
+  return {problem,
+          list_reserved_passes(problem.passes, schedule_contacts(problem, {.effort = 0.1}).reservations), 0};
 }
 
 TEST(PullDeadlinesTest, TargetIncludesThePullsThatGoFirst) {
@@ -55,7 +57,8 @@ TEST(PullDeadlinesTest, UnattainableDeadlineGetsNoTargetAndADistantOneItsShare) 
   const std::vector<PullDeadline> deadlines{{0, "unattainable", {kPeriodStart + 1h, 5e9}},
                                             {0, "distant", {kPeriodStart + 48h, 8e9}}};
   add_uplink_targets(problem, deadlines, UplinkCurve(problem, problem.passes, 0));
-  EXPECT_THAT(problem.traffic[0].uplink_targets, testing::ElementsAre(testing::FieldsAre(problem.period.end, 2e9)));
+  EXPECT_THAT(problem.traffic[0].uplink_targets,
+              testing::ElementsAre(testing::FieldsAre(problem.period.end, 2e9)));
 }
 
 }  // namespace

@@ -220,7 +220,9 @@ def test_replanning_gives_a_pull_with_a_deadline_the_pass_that_it_needs(start_cl
 
     def schedule_after_pull(*options):
         cluster.run_command("archive-1", "pull", "model", "--to", "sat-01", *options)
-        return cluster.run_json("archive-1", "plan", "schedule", "visible.csv", *TABLES, "--lead-time=1m", cwd=tmp_path)
+        return cluster.run_json(
+            "archive-1", "plan", "schedule", "visible.csv", *TABLES, "--lead-time=1m", cwd=tmp_path
+        )
 
     assert schedule_after_pull("--stream", "a")["changes"] == []
     result = schedule_after_pull("--stream", "b", "--deadline", "3590s")

@@ -69,7 +69,9 @@ def test_standby_restores_deltas_even_after_a_prune(fleet, requester):
     assert first["compression_ratio"] == STANDALONE_RATIO
     wait_for_pulled_base(fleet, first)
     fleet.run_command("archive-1", "prune", "--stream", "job", "--keep", 1)
-    second = wait_for_pull(fleet, request_pull(fleet, "objects/sat-01/job/latest", requester, "other"), paths[2])
+    second = wait_for_pull(
+        fleet, request_pull(fleet, "objects/sat-01/job/latest", requester, "other"), paths[2]
+    )
     assert second["compression_ratio"] == DELTA_RATIO
     assert (Path(second["path"]).name, second["base_object"]) == (paths[2].name, first["name"])
 

@@ -30,12 +30,12 @@ class RangeSource {
  private:
   void start_reads() {
     for (; offset_ < size_bytes_ && reads_.size() <= read_ahead_count_; offset_ += kBulkChunkBytes) {
-      reads_.push_back(std::async(read_ahead_count_ > 0 ? std::launch::async : std::launch::deferred,
-                                  [this, offset = offset_] {
-                                    Buffer chunk = Buffer::allocate(std::min(kBulkChunkBytes, size_bytes_ - offset));
-                                    read_range_(offset, chunk.get_view());
-                                    return chunk;
-                                  }));
+      reads_.push_back(std::async(
+          read_ahead_count_ > 0 ? std::launch::async : std::launch::deferred, [this, offset = offset_] {
+            Buffer chunk = Buffer::allocate(std::min(kBulkChunkBytes, size_bytes_ - offset));
+            read_range_(offset, chunk.get_view());
+            return chunk;
+          }));
     }
   }
 
@@ -62,7 +62,8 @@ std::vector<IndexedBlock> index_file(const ByteSource& source, const Sha256Diges
     const ByteView bytes = block.bytes.get_view();
     hasher.append_bytes(bytes);
     if (index.size() < kMaximumIndexedBlockCount)
-      index.push_back({block.key, block.offset, static_cast<std::uint32_t>(bytes.size()), compute_crc32c(bytes)});
+      index.push_back(
+          {block.key, block.offset, static_cast<std::uint32_t>(bytes.size()), compute_crc32c(bytes)});
   }
   if (hasher.get_digest() != sha256)
     throw Error(ErrorCode::kMalformedData, "the file no longer has sha256={}", format_hex(sha256));

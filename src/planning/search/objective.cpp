@@ -79,8 +79,9 @@ void Objective::add_targets(std::uint32_t node, const Traffic& traffic, double c
   for (const PassIndex index : model_.passes_by_node[node])
     bytes_per_second = std::max<double>(bytes_per_second, model_.passes[index].uplink_bytes_per_second);
   for (const UplinkTarget& target : traffic.uplink_targets) {
-    nodes_[node].targets.push_back({model_.to_offset(target.time), (1 + capacity_margin) * target.payload_bytes,
-                                    kMissedTargetCost / std::min(60 * bytes_per_second, target.payload_bytes)});
+    nodes_[node].targets.push_back(
+        {model_.to_offset(target.time), (1 + capacity_margin) * target.payload_bytes,
+         kMissedTargetCost / std::min(60 * bytes_per_second, target.payload_bytes)});
   }
   for (const PassIndex index : model_.passes_by_node[node])
     evaluate_targets(model_.passes[index], {}, allocation_.get_assignment(index));
@@ -93,7 +94,8 @@ double Objective::evaluate_targets(const SearchPass& pass, Window before, Window
       return std::max(std::min(window.end, target.time) - std::max(window.start, 0), 0);
     };
     const double previous_bytes = replaced_targets_.emplace_back(&target, target.missing_bytes).second;
-    target.missing_bytes -= double{pass.uplink_bytes_per_second} * (count_seconds(after) - count_seconds(before));
+    target.missing_bytes -=
+        double{pass.uplink_bytes_per_second} * (count_seconds(after) - count_seconds(before));
     increase += target.cost_per_byte * (std::max(target.missing_bytes, 0.0) - std::max(previous_bytes, 0.0));
   }
   return increase;

@@ -1,5 +1,6 @@
-// The cost of an allocation, updated incrementally: the expected waits, missed uplink targets, antenna time and
-// changed bookings, less a reward for uplink capacity. The reward is logarithmic, which shares the uplinks fairly.
+// The cost of an allocation, updated incrementally: the expected waits, missed uplink targets, antenna time
+// and changed bookings, less a reward for uplink capacity. The reward is logarithmic, which shares the
+// uplinks fairly.
 #pragma once
 
 #include "planning/search/allocation.h"

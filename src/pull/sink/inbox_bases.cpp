@@ -36,7 +36,8 @@ void link_directory(FileSystem& file_system, const Path& source, const Path& des
 }
 
 // If it fails, the delta is decoded against the visible file, or the pull does without this copy of its base.
-void link_atomically(FileSystem& file_system, const Path& source, const Path& destination, bool is_directory) {
+void link_atomically(FileSystem& file_system, const Path& source, const Path& destination,
+                     bool is_directory) {
   const Path temporary_path = Path(destination) += ".tmp";
   try {
     create_directories_durably(file_system, destination.parent_path());
@@ -112,7 +113,8 @@ void InboxBases::offer_base(Manifest& request) const {
 
 Content InboxBases::select_payload(const Manifest& request, const Content& content) const {
   if (content.base)
-    return has_base(request.stream, *content.base) ? content : find_fallback_content(content).value_or(content);
+    return has_base(request.stream, *content.base) ? content
+                                                   : find_fallback_content(content).value_or(content);
   for (std::size_t index = 0; index < content.alternatives.size(); ++index) {
     const std::optional<BaseFile>& base = content.alternatives[index].base;
     if (base && can_use_base(request, *base)) return swap_payload(content, index);
@@ -123,7 +125,7 @@ Content InboxBases::select_payload(const Manifest& request, const Content& conte
 InboxBases::BaseSources InboxBases::find_sources(const BaseFile& base) const {
   BaseSources sources{base, space_.list_paths(base.sha256)};
   for (const auto& [copy, path] : list_copies_()) {
-    if (copy.file.sha256 == base.sha256) sources.copy_path = path;
+    if (copy.file.sha256 == base.sha256 && parse_restore_path(copy.origin)) sources.copy_path = path;
   }
   return sources;
 }
@@ -134,7 +136,8 @@ bool InboxBases::has_base(const std::string& stream, const BaseFile& base) const
   auto [file, paths, copy_path] = find_sources(base);
   if (copy_path) paths.push_back(*copy_path);
   if (required_bases_.contains(key))
-    paths.insert(paths.end(), {data_directory_ / format_inbox_link_key(key), data_directory_ / format_copy_key(key)});
+    paths.insert(paths.end(),
+                 {data_directory_ / format_inbox_link_key(key), data_directory_ / format_copy_key(key)});
   try {
     return std::ranges::any_of(
         paths, [this](const Path& path) { return environment_.file_system.get_status(path).has_value(); });
@@ -144,7 +147,8 @@ bool InboxBases::has_base(const std::string& stream, const BaseFile& base) const
 }
 
 bool InboxBases::can_use_base(const Manifest& request, const BaseFile& base) const {
-  return kRequiredBaseMultiple * base.size_bytes <= space_.get_unreserved_bytes(space_.get_reserved_bytes(request.id)) &&
+  return kRequiredBaseMultiple * base.size_bytes <=
+             space_.get_unreserved_bytes(space_.get_reserved_bytes(request.id)) &&
          has_base(request.stream, base);
 }
 

@@ -16,7 +16,8 @@ constexpr Duration kRepairInterval = 60s;
 // The payload without a base is first. A shard has that one already.
 std::vector<EncodingTask> list_encoding_tasks(const PlannedPull& pull) {
   std::vector<EncodingTask> tasks;
-  if (!pull.file.origin.empty() && (!pull.plan.base || pull.plan.is_base_assumed)) tasks.push_back({pull.file});
+  if (!pull.file.origin.empty() && (!pull.plan.base || pull.plan.is_base_assumed))
+    tasks.push_back({pull.file});
   if (pull.plan.base) tasks.push_back({pull.file, pull.plan.base});
   return tasks;
 }
@@ -34,7 +35,8 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
   const std::optional<RestorePath> path = parse_restore_path(file.origin);
   if (path) {
     const std::optional<TransferStatus> push = PublishedFiles(catalog_, store_).find_push(*path);
-    if (!push || !is_notably_smaller(push->content->payload_bytes + kMinimumSavedBytes, file.size_bytes)) return;
+    if (!push || !is_notably_smaller(push->content->payload_bytes + kMinimumSavedBytes, file.size_bytes))
+      return;
     // A node of release 23e9e9e names the file after the request. Only an unlogged request can be renamed.
     if (is_ground_request && ticket.number > 0) request.name = file.origin;
     if (!request.accepts_encoded_restore && parse_restore_path(request.name)->file_name.empty()) return;
@@ -47,7 +49,8 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
     // A node of release 23e9e9e cannot replace a delta whose base it loses.
     if (path && !request.accepts_encoded_restore) plan.base.reset();
   }
-  if (plan.base && (!may_use_delta(file, plan.base->file) || (!path && plan.base->file.sha256 == file.sha256)))
+  if (plan.base &&
+      (!may_use_delta(file, plan.base->file) || (!path && plan.base->file.sha256 == file.sha256)))
     plan.base.reset();
   if (path || plan.base) ticket.payload_plan = plan;
 }
@@ -55,15 +58,17 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
 std::optional<HeldBase> PayloadPlanner::find_probable_base(const IssuedTicket& ticket,
                                                            const std::string& node_name) const {
   if (const std::optional<RestorePath> path = parse_restore_path(ticket.content->origin)) {
-    const std::vector<HeldBase> bases = rank_series_bases(list_probable_series_bases(node_name, path->stream), *path);
+    const std::vector<HeldBase> bases =
+        rank_series_bases(list_probable_series_bases(node_name, path->stream), *path);
     if (!bases.empty()) return bases.front();
   }
-  for (const TransferStatus& pull :
-       catalog_.list_files({node_name, Direction::kPull, ticket.request.stream}, UINT64_MAX, kSearchedFileCount)) {
+  for (const TransferStatus& pull : catalog_.list_files({node_name, Direction::kPull, ticket.request.stream},
+                                                        UINT64_MAX, kSearchedFileCount)) {
     if (!is_held_checkpoint(pull)) continue;
     const Content& content = *pull.content;
-    return HeldBase{{pull.sequence, Path(pull.name).filename(), content.size_bytes, content.sha256, content.is_directory},
-                    content.get_origin()};
+    return HeldBase{
+        {pull.sequence, Path(pull.name).filename(), content.size_bytes, content.sha256, content.is_directory},
+        content.get_origin()};
   }
   return std::nullopt;
 }
@@ -71,7 +76,8 @@ std::optional<HeldBase> PayloadPlanner::find_probable_base(const IssuedTicket& t
 // The node's newest push in `stream`, and the newest restores in each stream of its inbox.
 std::vector<HeldBase> PayloadPlanner::list_probable_series_bases(const std::string& node_name,
                                                                  const std::string& stream) const {
-  std::vector<CatalogStream> streams = catalog_.list_streams({.node_name = node_name, .direction = Direction::kPull});
+  std::vector<CatalogStream> streams =
+      catalog_.list_streams({.node_name = node_name, .direction = Direction::kPull});
   streams.push_back({node_name, Direction::kPush, stream});
   std::vector<HeldBase> bases;
   for (const CatalogStream& listed_stream : streams) {
@@ -96,13 +102,15 @@ std::optional<Content> PayloadPlanner::find_content(const PlannedPull& pull) con
     } catch (const Error& error) {
       if (!is_data_lost(error)) throw;
     }
-    if (!encoded) return pull.failure_count < kMaximumEncodingFailures ? std::nullopt : std::optional(content);
+    if (!encoded)
+      return pull.failure_count < kMaximumEncodingFailures ? std::nullopt : std::optional(content);
     if (!task.base || !pull.plan.is_base_assumed) {
       content = *encoded;
     } else if (encoded->base && content.compression == Compression::kBlocks &&
                content.verbatim_bytes == encoded->verbatim_bytes &&
                is_notably_smaller(encoded->payload_bytes, content.payload_bytes)) {
-      content.alternatives = {{encoded->payload_bytes, encoded->payload_sha256, encoded->base, encoded->base_origin}};
+      content.alternatives = {
+          {encoded->payload_bytes, encoded->payload_sha256, encoded->base, encoded->base_origin}};
     }
   }
   return content;
@@ -123,13 +131,14 @@ void PayloadPlanner::start_encoding(const CustodyEntry& entry) {
       const CustodyEntry* encoded_entry = ledger_.find_entry(id);
       if (encoded_entry == nullptr || progress_.get(id).task_count == 0) return;
       if (error) ++plans_.edit(*encoded_entry).failure_count;
-      if (--progress_.edit(*encoded_entry).task_count == 0) encoding_observers.notify_observers(*encoded_entry);
+      if (--progress_.edit(*encoded_entry).task_count == 0)
+        encoding_observers.notify_observers(*encoded_entry);
     });
   }
 }
 
-// The encoder is deterministic. If the payload differs all the same, as after an upgrade, the read fails again
-// and the node requests the visible file.
+// The encoder is deterministic. If the payload differs all the same, as after an upgrade, the read fails
+// again and the node requests the visible file.
 bool PayloadPlanner::repair_payload(const CustodyEntry& entry) {
   const Content& content = *entry.find_content();
   if (content.encoded_origin.empty()) return false;

@@ -21,7 +21,11 @@ class PayloadPlanner {
  public:
   PayloadPlanner(const NodeContext& context, const PeerTable& peers, Ledger& ledger, Catalog& catalog,
                  std::shared_ptr<ObjectStore> store, EncodingQueue& encoder)
-      : context_(context), peers_(peers), ledger_(ledger), catalog_(catalog), store_(std::move(store)),
+      : context_(context),
+        peers_(peers),
+        ledger_(ledger),
+        catalog_(catalog),
+        store_(std::move(store)),
         encoder_(encoder) {}
 
   // These two block, and are thread-safe.
@@ -46,7 +50,8 @@ class PayloadPlanner {
   };
 
   std::optional<HeldBase> find_probable_base(const IssuedTicket& ticket, const std::string& node_name) const;
-  std::vector<HeldBase> list_probable_series_bases(const std::string& node_name, const std::string& stream) const;
+  std::vector<HeldBase> list_probable_series_bases(const std::string& node_name,
+                                                   const std::string& stream) const;
 
   const NodeContext& context_;
   const PeerTable& peers_;

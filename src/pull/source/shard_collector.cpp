@@ -86,7 +86,8 @@ void ShardCollector::start_pass() {
     if (active_gateways != recovered_gateways_) collection_.recover_interrupted_work(active_gateways);
     recovered_gateways_ = active_gateways;
     if (is_collector && silent_gateway == kNoNode)
-      return collection_.run_pass([&] { return add_claimed_usage(store_, add_catalog_usage(catalog_, usage)); });
+      return collection_.run_pass(
+          [&] { return add_claimed_usage(store_, add_catalog_usage(catalog_, usage)); });
     collection_.discard_candidates();
     if (is_collector) collection_.load_retirements();
   };

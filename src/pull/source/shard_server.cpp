@@ -46,7 +46,8 @@ ShardServer::ShardServer(NodeContext& context, Ledger& ledger, ReplyTable& repli
       archive_(archive),
       catalog_(catalog),
       payloads_(payloads) {
-  ledger_.subscribe({EntryEvent::kManifestChanged}, std::bind_front(&ShardServer::handle_manifest_change, this));
+  ledger_.subscribe({EntryEvent::kManifestChanged},
+                    std::bind_front(&ShardServer::handle_manifest_change, this));
   payloads_.encoding_observers.add_observer(std::bind_front(&ShardServer::start_lookup, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     unavailable_ids_.erase(entry.id);
@@ -130,7 +131,8 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
 void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record) {
   const std::optional<PlannedPull> planned_pull = find_planned_pull(record);
   if (planned_pull) payloads_.set_plan(entry, *planned_pull);
-  const bool needs_lookup = planned_pull || entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
+  const bool needs_lookup =
+      planned_pull || entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
   sign_reply(entry, ticket, planned_pull ? std::nullopt : record.content,
              needs_lookup ? LookupState::kPending : LookupState::kComplete);
   if (needs_lookup && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
@@ -248,8 +250,9 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
        fmt::format("the archive has lost the data of \"{}\" ({}); {}, or abandon the pull",
                    entry.manifest->name, error->what(),
                    entry.find_content()->get_origin().empty() ? "put the same content again"
-                                                        : "copy the file back from a backup")},
-      range, entry.find_content()->payload_sha256};
+                                                              : "copy the file back from a backup")},
+      range,
+      entry.find_content()->payload_sha256};
   schedule_retry(entry.id);
   availability_observers.notify_observers(entry);
 }
@@ -322,9 +325,8 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
   const auto lookup = std::make_shared<Lookup>(Lookup{payloads_.find_plan(entry)});
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, lookup, request = *entry.manifest, node_name = context_.get_name(entry.orbital_node), has_ticket] {
-        run_lookup(request, node_name, has_ticket, *lookup);
-      },
+      [this, lookup, request = *entry.manifest, node_name = context_.get_name(entry.orbital_node),
+       has_ticket] { run_lookup(request, node_name, has_ticket, *lookup); },
       [this, lookup, has_ticket, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
@@ -336,8 +338,8 @@ void ShardServer::start_lookup(const CustodyEntry& entry) {
           return start_lookup(*found_entry);
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
-        sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{}, lookup->content,
-                   lookup->state);
+        sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{},
+                   lookup->content, lookup->state);
         if (lookup->planned_pull && found_entry->find_content() == nullptr) {
           if (!payloads_.find_plan(*found_entry)) payloads_.set_plan(*found_entry, *lookup->planned_pull);
           payloads_.start_encoding(*found_entry);

@@ -78,7 +78,8 @@ class ShardServer {
   void finish_retries(CustodyEntry& entry);
   void retry_pulls();
   // Blocks.
-  void run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket, Lookup& lookup) const;
+  void run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket,
+                  Lookup& lookup) const;
   void start_lookup(const CustodyEntry& entry);
   void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
 

@@ -21,12 +21,11 @@ BaseCache::BaseCache(NodeContext& context, FileSystem& file_system, Ledger& ledg
   remove_unknown_files();
   storage_.set_cache(*this);
   ledger.release_observers.add_observer([this](const CustodyEntry& entry) { release_transfer(entry.id); });
-  ledger.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRangesStored},
-                   [this, &ledger](const CustodyEntry& entry) {
-                     if (entry.direction == Direction::kPull &&
-                         (entry.is_closed() || !ledger.get_held_ranges(entry).empty()))
-                       track_pull(entry);
-                   });
+  ledger.subscribe({EntryEvent::kManifestChanged, EntryEvent::kRangesStored}, [this, &ledger](
+                                                                                  const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPull && (entry.is_closed() || !ledger.get_held_ranges(entry).empty()))
+      track_pull(entry);
+  });
 }
 
 void BaseCache::restore_copies(Ledger& ledger) {
@@ -251,8 +250,8 @@ std::uint64_t BaseCache::get_stored_bytes() const {
 void BaseCache::limit_disposable_bytes(std::uint64_t limit_bytes) {
   const auto get_value = [this](const auto& item) {
     const Copy& copy = item.second;
-    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.may_be_used(), !copy.is_pulled(),
-                      copy.commit_number == 0, copy.commit_number);
+    return std::tuple(copy.dependent_count > 0, is_missing_from_archive(copy), copy.may_be_used(),
+                      !copy.is_pulled(), copy.commit_number == 0, copy.commit_number);
   };
   while (get_stored_bytes() - required_bytes_ > limit_bytes || copies_.size() > kMaximumCopyCount) {
     const Copy& copy = std::ranges::min_element(copies_, {}, get_value)->second;
@@ -297,7 +296,8 @@ void BaseCache::remove_superseded_copies(const std::string& stream) {
     has_newer_base |= is_usable && copy->is_durable;
     if (!is_superseded) continue;
     copy->usability = Usability::kUnusable;
-    if (copy->dependent_count == 0 && (!is_visible || copy->is_archived || copy->is_retired || copy->is_pulled()))
+    if (copy->dependent_count == 0 &&
+        (!is_visible || copy->is_archived || copy->is_retired || copy->is_pulled()))
       remove_copy(copy->id);
   }
 }

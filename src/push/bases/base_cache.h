@@ -1,6 +1,6 @@
-// An orbital node's copies of the checkpoints that it pushed or pulled. The base of a stream's next push is its newest
-// visible copy that a gateway has confirmed to this process. A copy takes reserved storage only while a
-// pending transfer needs it; otherwise it is removed when storage is short.
+// An orbital node's copies of the checkpoints that it pushed or pulled. The base of a stream's next push is
+// its newest visible copy that a gateway has confirmed to this process. A copy takes reserved storage only
+// while a pending transfer needs it; otherwise it is removed when storage is short.
 #pragma once
 
 #include "custody/storage_budget.h"
@@ -59,7 +59,8 @@ class BaseCache final : private StorageCache {
     std::uint64_t commit_number = 0;  // Orders the copies. 0 during the upload.
     std::string stream;
     BaseFile file;  // Its sequence is 0 until it is visible.
-    // Of a pulled checkpoint: the name of its object. Its `stream` is kPulledBaseStream and the pull's stream.
+    // Of a pulled checkpoint: the name of its object. Its `stream` is kPulledBaseStream and the pull's
+    // stream.
     std::string origin;
 
     bool is_pulled() const { return !origin.empty(); }

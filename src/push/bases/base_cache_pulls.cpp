@@ -14,14 +14,13 @@ constexpr std::ptrdiff_t kMaximumPulledCopyCount = 8;
 constexpr std::uint64_t kMaximumSizeRatio = 2;  // Of a model and its successor.
 
 RangeReader open_inbox_file(FileSystem& file_system, const Path& path, bool is_directory) {
-  if (!is_directory) return create_range_reader(file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered));
-  return [packer = std::make_shared<TarPacker>(file_system, path)](std::uint64_t offset, MutableByteView bytes) {
-    packer->write_range({offset, offset + bytes.size()}, [&](ByteView chunk) {
-      const std::size_t count = std::min(chunk.size(), bytes.size());
-      std::copy_n(chunk.data(), count, bytes.data());
-      bytes = bytes.subspan(count);
-    });
-    if (!bytes.empty()) throw Error(ErrorCode::kMalformedData, "the directory has shrunk after offset {}", offset);
+  if (!is_directory)
+    return create_range_reader(file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered));
+  return [reader = std::make_shared<TarRangeReader>(file_system, path)](std::uint64_t offset,
+                                                                        MutableByteView bytes) {
+    if (reader->read_at(offset, bytes) != bytes.size())
+      throw Error(ErrorCode::kMalformedData, "the directory's archive ends before offset {}",
+                  offset + bytes.size());
   };
 }
 
@@ -33,7 +32,8 @@ void copy_inbox_file(FileSystem& file_system, const Path& path, const BaseFile& 
     copy.write_range(offset, bytes);
     if (copy.is_discarded()) throw Error(ErrorCode::kNotFound, "the copy of {} was discarded", path.string());
   };
-  copy.finish_writing(index_file(create_range_source(copy_range, file.size_bytes, /*read_ahead_count=*/0), file.sha256));
+  copy.finish_writing(
+      index_file(create_range_source(copy_range, file.size_bytes, /*read_ahead_count=*/0), file.sha256));
 }
 
 }  // namespace
@@ -66,15 +66,18 @@ void BaseCache::add_pulled_copy(const Manifest& request) {
   const std::string& origin = request.get_resolved_name();
   const BaseFile file{allocate_pulled_number(), Path(origin).filename(), content.size_bytes, content.sha256,
                       content.is_directory};
-  copies_[request.id] = {{request.id, 0, kPulledBaseStream + request.stream, file, origin},
-                         std::make_shared<BaseCopy>(file_system_, directory_ / to_string(request.id), content.size_bytes),
-                         /*is_durable=*/false, Usability::kUnconfirmed};
+  copies_[request.id] = {
+      {request.id, 0, kPulledBaseStream + request.stream, file, origin},
+      std::make_shared<BaseCopy>(file_system_, directory_ / to_string(request.id), content.size_bytes),
+      /*is_durable=*/false,
+      Usability::kUnconfirmed};
 }
 
 // It takes only the storage of its stream's earlier pulls, and what no other copy uses.
 void BaseCache::fill_pulled_copy(Copy& copy, const Path& visible_path) {
   if (copy.usability == Usability::kUnusable) return remove_copy(copy.id);
-  for (const Copy* earlier_copy : list_committed_copies(copy.stream)) retire_base(TransferId(earlier_copy->id));
+  for (const Copy* earlier_copy : list_committed_copies(copy.stream))
+    retire_base(TransferId(earlier_copy->id));
   const std::uint64_t total_bytes = get_stored_bytes() + copy.file.size_bytes;
   if (total_bytes > storage_.get_capacity_bytes() / kTotalShareDivisor ||
       total_bytes - required_bytes_ > storage_.get_free_bytes())
@@ -99,7 +102,8 @@ void BaseCache::fill_pulled_copy(Copy& copy, const Path& visible_path) {
 // No other process has these numbers, so no gateway confirms a number whose claim another is removing.
 std::uint64_t BaseCache::allocate_pulled_number() {
   const auto boot_words = std::bit_cast<std::array<std::uint64_t, 2>>(context_.boot_id);
-  return kFirstPulledBaseNumber + ((boot_words[0] ^ boot_words[1]) + ++pulled_number_count_) % kFirstPulledBaseNumber;
+  return kFirstPulledBaseNumber +
+         ((boot_words[0] ^ boot_words[1]) + ++pulled_number_count_) % kFirstPulledBaseNumber;
 }
 
 // A stream that has its own base takes only a later pull of its series, as after a rollback. Any other stream
@@ -111,13 +115,15 @@ BaseCache::Copy* BaseCache::select_pulled_base(const Manifest& push, const Copy*
   };
   const auto is_rollback = [&](const Copy& copy) {
     const std::optional<RestorePath> path = parse_restore_path(copy.origin);
-    const bool is_own_push = path && path->node_name == context_.get_name(context_.self) && path->stream == push.stream;
+    const bool is_own_push =
+        path && path->node_name == context_.get_name(context_.self) && path->stream == push.stream;
     return copy.commit_number > own_base->commit_number &&
            (is_own_push || copy.stream == kPulledBaseStream + push.stream);
   };
   const auto get_rank = [&](const Copy& copy) {
     const auto [smaller_bytes, larger_bytes] = std::minmax(copy.file.size_bytes, push.content->size_bytes);
-    return std::tuple(is_in_series(copy), larger_bytes <= kMaximumSizeRatio * smaller_bytes, copy.commit_number);
+    return std::tuple(is_in_series(copy), larger_bytes <= kMaximumSizeRatio * smaller_bytes,
+                      copy.commit_number);
   };
   Copy* selected_copy = nullptr;
   for (auto& [id, copy] : copies_) {
@@ -147,7 +153,8 @@ bool BaseCache::may_use_pulled_base(const BaseKey& key) const {
 std::vector<PulledBase> BaseCache::list_unconfirmed_pulls() const {
   std::vector<PulledBase> pulls;
   for (const auto& [id, copy] : copies_) {
-    if (copy.is_pulled() && copy.usability == Usability::kUnconfirmed) pulls.push_back({id, {copy.file, copy.origin}});
+    if (copy.is_pulled() && copy.usability == Usability::kUnconfirmed)
+      pulls.push_back({id, {copy.file, copy.origin}});
   }
   return pulls;
 }
@@ -158,7 +165,8 @@ std::vector<std::pair<HeldBase, Path>> BaseCache::list_held_copies() const {
   for (const auto& [id, copy] : copies_) {
     if (!copy.is_durable || copy.file.sequence == 0) continue;
     const std::string origin =
-        copy.is_pulled() ? copy.origin : format_object_key(prefix, copy.stream, copy.file.sequence, copy.file.name);
+        copy.is_pulled() ? copy.origin
+                         : format_object_key(prefix, copy.stream, copy.file.sequence, copy.file.name);
     held_copies.emplace_back(HeldBase{copy.file, origin}, directory_ / to_string(id));
   }
   return held_copies;

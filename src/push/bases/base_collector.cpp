@@ -149,7 +149,8 @@ void BaseCollector::poll_owners() {
   }
   detect_catalog_changes();
   for (auto& [name, owner] : owners_) {
-    if (owner.streams.contains(kPulledBaseStream)) shard_deletion_job_.schedule_attempt(kShardDeletionInterval);
+    if (owner.streams.contains(kPulledBaseStream))
+      shard_deletion_job_.schedule_attempt(kShardDeletionInterval);
     if (!owner.candidates.empty()) advance_candidates(name, owner);
   }
 }

@@ -78,7 +78,9 @@ void BaseConfirmer::handle_offer(const MessageOrigin& origin, const BaseOffer& o
 void BaseConfirmer::encode_pulled_base(const PulledBase& pulled) {
   if (!has_encoding_ended_.emplace(pulled.get_key(), false).second) return;
   const BaseFile& file = pulled.base.file;
-  const Content content{.size_bytes = file.size_bytes, .sha256 = file.sha256, .is_directory = file.is_directory,
+  const Content content{.size_bytes = file.size_bytes,
+                        .sha256 = file.sha256,
+                        .is_directory = file.is_directory,
                         .origin = pulled.base.origin};
   encoder_.submit_task({content}, [this, key = pulled.get_key()](const std::optional<Error>&) {
     if (has_encoding_ended_.contains(key)) has_encoding_ended_[key] = true;

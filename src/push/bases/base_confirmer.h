@@ -1,4 +1,5 @@
-// Tells an orbital node which of its copies the archive retains as bases, and retains those that it has pulled.
+// Tells an orbital node which of its copies the archive retains as bases, and retains those that it has
+// pulled.
 #pragma once
 
 #include "messaging/message_router.h"
@@ -28,7 +29,7 @@ class BaseConfirmer {
   EncodingQueue& encoder_;
   const HistoryPredicate is_history_known_;
   std::map<BaseKey, bool> has_encoding_ended_;  // Of the pulled bases without a reply.
-  std::set<NodeId> busy_nodes_;  // Their offers are being checked.
+  std::set<NodeId> busy_nodes_;                 // Their offers are being checked.
 };
 
 }  // namespace obt

@@ -16,7 +16,10 @@ class BaseReferences {
   BaseReferences(const NodeContext& context, MessageRouter& router, Ledger& ledger,
                  ReleasePolicy release_policy = {});
 
-  bool is_referenced(const BaseKey& key) const { return reference_counts_.contains(create_base_key(key.stream, {.sequence = key.sequence, .sha256 = key.sha256})); }
+  bool is_referenced(const BaseKey& key) const {
+    return reference_counts_.contains(
+        create_base_key(key.stream, {.sequence = key.sequence, .sha256 = key.sha256}));
+  }
 
  private:
   void add_reference(const CustodyEntry& entry);

@@ -72,7 +72,8 @@ std::optional<UnknownDeltaScope> find_logged_release(const TransferStatus& newes
   return newest_file.position.chain == base.chain ? UnknownDeltaScope::kNone : UnknownDeltaScope::kAllNodes;
 }
 
-// A restored checkpoint stays a base while its stream has any file, so that a pruned one still serves a standby.
+// A restored checkpoint stays a base while its stream has any file, so that a pruned one still serves a
+// standby.
 bool is_origin_deleted(ObjectStore& store, const Catalog& catalog, const std::string& origin) {
   if (const std::optional<RestorePath> path = parse_restore_path(origin))
     return catalog.list_files({path->node_name, Direction::kPush, path->stream}, UINT64_MAX, 1).empty();
@@ -80,7 +81,8 @@ bool is_origin_deleted(ObjectStore& store, const Catalog& catalog, const std::st
 }
 
 // Only one process uses each key, and never after it has released it. So every claim is a candidate.
-StreamRetention compute_pulled_retention(ObjectStore& store, const Catalog& catalog, const std::string& owner_name) {
+StreamRetention compute_pulled_retention(ObjectStore& store, const Catalog& catalog,
+                                         const std::string& owner_name) {
   StreamRetention retention;
   for (const auto& [name, key] : list_pulled_bases(store)) {
     if (name != owner_name) continue;

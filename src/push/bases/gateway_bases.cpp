@@ -2,8 +2,8 @@
 
 namespace obt {
 
-GatewayBases::GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, EncodingQueue& encoder,
-                           StatusPublisher& statuses, FailureDetector& failures,
+GatewayBases::GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store,
+                           EncodingQueue& encoder, StatusPublisher& statuses, FailureDetector& failures,
                            DecommissionList& decommissions,
                            const BaseConfirmer::HistoryPredicate& is_history_known,
                            const std::function<bool()>& is_catalog_current)

@@ -12,8 +12,8 @@ namespace obt {
 
 class GatewayBases {
  public:
-  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, EncodingQueue& encoder, StatusPublisher& statuses,
-               FailureDetector& failures, DecommissionList& decommissions,
+  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, EncodingQueue& encoder,
+               StatusPublisher& statuses, FailureDetector& failures, DecommissionList& decommissions,
                const BaseConfirmer::HistoryPredicate& is_history_known,
                const std::function<bool()>& is_catalog_current);
 
