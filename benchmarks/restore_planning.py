@@ -8,6 +8,7 @@ the plan's rows, at 5% loss and with the planner's default share of failed passe
 import argparse
 import csv
 import datetime
+import os
 import random
 import subprocess
 import tempfile
@@ -56,6 +57,7 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
     )
     node = random.Random(arguments.seed).choice(names)
     write_cluster_file(directory, names)
+    os.environ["OBT_CLUSTER"] = str(directory / "cluster.toml")
     schedule = "plan schedule visibility.csv --stations stations.csv --demand demand.csv"
     (directory / "plan.csv").write_text(run_command(schedule))
     with (directory / "shard").open("wb") as shard:
