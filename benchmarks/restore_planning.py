@@ -32,7 +32,9 @@ def write_cluster_file(directory: Path, orbital_names: list[str]) -> None:
         address = f'"127.0.0.1:{FIRST_PORT + node_id}"'
         lines += ["[[nodes]]", f'name = "{name}"', f"id = {node_id}", f'role = "{role}"']
         lines += [f'data_directory = "data/{name}"', f"listen = {address}", f"api = {address}"]
-    write_lines(directory / "cluster.toml", lines)
+    # keygen adds the archive's id to the first, and release 23e9e9e rejects that setting.
+    for name in ("cluster.toml", "client.toml"):
+        write_lines(directory / name, lines)
 
 
 def compute_arrival_hours(plan: str, node: str, payload_bytes: float) -> float:
@@ -48,8 +50,8 @@ def compute_arrival_hours(plan: str, node: str, payload_bytes: float) -> float:
 
 
 def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
-    def run_command(text: str) -> str:
-        return subprocess.check_output([arguments.binary, *text.split()], cwd=directory, text=True)
+    def run_command(text: str, binary: Path = OBT) -> str:
+        return subprocess.check_output([binary, *text.split()], cwd=directory, text=True)
 
     planning_cases.ORIGIN = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
     names = list(
@@ -64,9 +66,9 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
         for _ in range(1000):
             shard.write(random.randbytes(int(arguments.payload_bytes / PULL_COUNT / 1000)))
     run_command("keygen")
-    with subprocess.Popen([arguments.binary, "serve", "--node=archive"], cwd=directory) as gateway:
+    with subprocess.Popen([OBT, "serve", "--node=archive"], cwd=directory) as gateway:
         try:
-            status = [arguments.binary, "status", "--node=archive"]
+            status = [OBT, "status", "--node=archive"]
             wait_until(
                 lambda: (
                     subprocess.run(status, cwd=directory, capture_output=True, check=False).returncode == 0
@@ -77,7 +79,9 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
                 run_command(
                     f"pull shard --stream job --to {node} --deadline {arguments.deadline} --node archive"
                 )
-            plan = run_command(schedule + " --node archive --changes changes.csv")
+            plan = run_command(
+                schedule + " --cluster client.toml --node archive --changes changes.csv", arguments.binary
+            )
         finally:
             gateway.terminate()
     print(f"node={node} arrival_hours={compute_arrival_hours(plan, node, arguments.payload_bytes):.1f}")
@@ -88,7 +92,7 @@ def main() -> None:
     parser.add_argument("--payload-bytes", type=float, default=40e9 / 1.45)
     parser.add_argument("--deadline", default="12h")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--binary", type=Path, default=OBT, help="an absolute path")
+    parser.add_argument("--binary", type=Path, default=OBT, help="the planner, as an absolute path")
     with tempfile.TemporaryDirectory(prefix="benchmark-", dir=REPOSITORY / "build") as directory:
         measure_case(parser.parse_args(), Path(directory))
 
