@@ -34,8 +34,15 @@ std::vector<EncodedBlock> read_indexed_blocks(std::span<const IndexedBlock> entr
   return blocks;
 }
 
-void decode_file_range(const std::vector<IndexedBlock>& index, const DecodingSources& sources,
+void decode_file_range(const CheckpointRecord& checkpoint, const DecodingSources& sources,
                        std::uint64_t offset, MutableByteView bytes) {
+  const auto& [content, index] = checkpoint;
+  if (offset < content.verbatim_bytes) {
+    const std::size_t count = std::min(bytes.size(), content.verbatim_bytes - offset);
+    sources.read_payload(offset, bytes.first(count));
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
   if (bytes.empty()) return;
   const std::uint64_t end = offset + bytes.size();
   if (index.empty() || offset < index.front().offset || end > index.back().offset + index.back().size_bytes)
@@ -67,7 +74,7 @@ CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256)
 EncodingBase open_checkpoint(ObjectStore& store, const CheckpointRecord& checkpoint) {
   const DecodingSources sources{checkpoint.content.payload_bytes,
                                 open_shard_payload(store, checkpoint.content)};
-  return {checkpoint.index, std::bind_front(decode_file_range, checkpoint.index, sources)};
+  return {checkpoint.index, std::bind_front(decode_file_range, checkpoint, sources)};
 }
 
 }  // namespace obt

@@ -62,8 +62,7 @@ std::vector<IndexedBlock> index_file(const ByteSource& source, const Sha256Diges
     const ByteView bytes = block.bytes.get_view();
     hasher.append_bytes(bytes);
     if (index.size() < kMaximumIndexedBlockCount)
-      index.push_back(
-          {block.key, block.offset, static_cast<std::uint32_t>(bytes.size()), compute_crc32c(bytes)});
+      index.push_back(create_index_entry(block, compute_crc32c(bytes)));
   }
   if (hasher.get_digest() != sha256)
     throw Error(ErrorCode::kMalformedData, "the file no longer has sha256={}", format_hex(sha256));

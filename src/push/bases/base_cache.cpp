@@ -109,8 +109,10 @@ void BaseCache::commit_upload(Manifest& manifest, std::vector<IndexedBlock> inde
     if (copy->file.sequence != 0 && copy->may_be_used()) content.oldest_base_sequence = copy->file.sequence;
   }
   bool is_useful = !index.empty() && content.size_bytes >= kMinimumCopyBytes;
-  if (is_useful &&
-      !policy_.record_checkpoint(manifest.stream, content.size_bytes, offered_base, saved_bytes)) {
+  // A pulled base may be another model, so its gain says nothing about the stream.
+  const bool has_own_base = offered_base && !is_pulled_base(offered_base->sequence);
+  if (is_useful && !policy_.record_checkpoint(manifest.stream, content.size_bytes,
+                                              has_own_base ? offered_base : std::nullopt, saved_bytes)) {
     is_useful = false;
     retire_stream(manifest.stream);
     if (offered_base) {

@@ -76,8 +76,7 @@ void BaseCache::add_pulled_copy(const Manifest& request) {
 // It takes only the storage of its stream's earlier pulls, and what no other copy uses.
 void BaseCache::fill_pulled_copy(Copy& copy, const Path& visible_path) {
   if (copy.usability == Usability::kUnusable) return remove_copy(copy.id);
-  for (const Copy* earlier_copy : list_committed_copies(copy.stream))
-    retire_base(TransferId(earlier_copy->id));
+  for (Copy* earlier_copy : list_committed_copies(copy.stream)) retire_copy(*earlier_copy);
   const std::uint64_t total_bytes = get_stored_bytes() + copy.file.size_bytes;
   if (total_bytes > storage_.get_capacity_bytes() / kTotalShareDivisor ||
       total_bytes - required_bytes_ > storage_.get_free_bytes())
@@ -136,9 +135,9 @@ BaseCache::Copy* BaseCache::select_pulled_base(const Manifest& push, const Copy*
 // The visible push is its stream's next base. A much smaller one may precede the job's full state.
 void BaseCache::retire_replaced_base(const TransferId& push_id) {
   if (!base_ids_.contains(push_id)) return;
-  const Copy& base = copies_.at(base_ids_.at(push_id));
+  Copy& base = copies_.at(base_ids_.at(push_id));
   if (base.is_pulled() && base.file.size_bytes <= kMaximumSizeRatio * copies_.at(push_id).file.size_bytes)
-    retire_base(base_ids_.at(push_id));
+    retire_copy(base);
 }
 
 // The claim of an earlier process keeps the checkpoint until this process has its own.
