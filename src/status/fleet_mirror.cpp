@@ -145,6 +145,30 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
   send_timer_.arm_after(kSendInterval);
 }
 
+void FleetMirror::audit_mirrored_pulls() {
+  catalog_.visit_pending_statuses([this](const TransferStatus& status) {
+    if (status.direction == Direction::kPull && ledger_.find_entry(status.id) == nullptr)
+      audited_ids_.insert(status.id);
+  });
+  query_audited_pulls();
+}
+
+// An owner replies only once its own logs are in the new epoch, so the query is repeated.
+void FleetMirror::query_audited_pulls() {
+  std::map<NodeId, std::vector<TransferId>> queries;
+  for (const TransferId& id : audited_ids_.select_next(kAuditedIdsPerReport)) {
+    if (is_mirrored_only(id)) {
+      queries[peers_.select_gateway(catalog_.find_status(id)->orbital_node)].push_back(id);
+    } else {
+      audited_ids_.erase(id);
+    }
+  }
+  for (const auto& [owner, ids] : queries) {
+    if (peers_.is_open(owner)) auditor_.send_query(owner, ids);
+  }
+  if (!audited_ids_.empty()) audit_timer_.arm_after(kIdleSendInterval);
+}
+
 void FleetMirror::query_inherited_transfers(NodeId orbital_node) {
   const auto inherited = inherited_ids_.find(orbital_node);
   if (inherited == inherited_ids_.end()) return;

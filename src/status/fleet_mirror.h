@@ -1,6 +1,7 @@
 // Shares pending statuses and refusals, which no log has, so that each gateway can show the whole fleet.
 #pragma once
 
+#include "core/round_robin_set.h"
 #include "status/source_tracker.h"
 #include "status/status_publisher.h"
 #include "status/storage_monitor.h"
@@ -12,6 +13,9 @@ class FleetMirror {
   FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
               const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
               StatusPublisher& statuses, SourceTracker& sources);
+
+  // A restored store may have lost outcomes that this gateway had not read. Their owners still know them.
+  void audit_mirrored_pulls();
 
  private:
   // The catalog events that another gateway may have missed while it was out of contact.
@@ -28,6 +32,7 @@ class FleetMirror {
   void handle_status_list(const MessageOrigin& origin, const StatusList& list);
   void record_refusal(TransferStatus status);
   void handle_gateway_contact(NodeId gateway, ContactState state);
+  void query_audited_pulls();
   void query_inherited_transfers(NodeId orbital_node);
   void erase_unknown_transfers(NodeId node, const CustodySignal& signal);
   bool is_mirrored_only(const TransferId& id) const;
@@ -48,6 +53,8 @@ class FleetMirror {
   std::uint64_t delivered_cursor_ = catalog_.get_last_serial();
   std::uint64_t sampled_cursor_ = delivered_cursor_;
   MonotonicTime sample_time_ = context_.get_time();
+  RoundRobinSet<TransferId> audited_ids_;
+  Timer audit_timer_{context_.loop, [this] { query_audited_pulls(); }};
   Timer send_timer_{context_.loop, [this] { send_statuses(); }};
 };
 
