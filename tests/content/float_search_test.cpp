@@ -107,6 +107,19 @@ TEST(FloatRunTest, FollowsEveryChangeOfType) {
             1.01 * measure_payload_bytes(create_safetensors_file(tensors)));
 }
 
+TEST(FloatRunTest, CodesMasterAndWeightsOnceInEitherOrder) {
+  const std::vector<NamedTensor> weights = create_fine_tuned_tensors(FloatType::kBf16, 1);
+  std::vector<NamedTensor> tensors = create_fine_tuned_tensors(FloatType::kFp32, 1);
+  const double master_bytes = measure_payload_bytes(create_safetensors_file(tensors));
+  tensors.insert(tensors.end(), weights.begin(), weights.end());
+  for (int order = 0; order < 2; ++order) {
+    for (const std::string_view separator : {"", "{name of the tensor}."})
+      EXPECT_GT(master_bytes / measure_payload_bytes(join_tensors(tensors, separator)), 0.95)
+          << order << separator;
+    std::ranges::rotate(tensors, tensors.begin() + weights.size());
+  }
+}
+
 TEST(FloatRunTest, FindsNoFloatsInTokensOrText) {
   SplitMix64 random(1);
   Bytes short_tokens(kMebibyte);

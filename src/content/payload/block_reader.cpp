@@ -126,7 +126,11 @@ InputBlock BlockReader::read_found_block(FoundMatrix matrix) {
                    .type = matrix.type,
                    .column_count = matrix.column_count > 0 ? matrix.column_count : kFlatColumnCount,
                    .matched_base = std::move(matrix.base)};
-  match_twin(block, matrix.element_count);
+  if (matrix.element_count >= kMinimumFloatCount) {
+    match_twin(block, matrix.element_count);
+  } else {
+    block = {block.offset, block.bytes, block.key};
+  }
   unread_bytes_ -= input_.read_bytes(block.bytes.get_view());
   search_start_ = input_.get_offset();
   search_credit_bytes_ = std::min(search_credit_bytes_ + std::ssize(block.bytes), kMaximumCreditBytes);
