@@ -76,3 +76,26 @@ A delta pull copied its base and reserved both. With the visible base that was t
 no storage until the user deletes the visible file, and then counts. Wrong guess: that the link ends the need to fetch a base again. An overwrite changes both
 names, and an earlier, larger pull of the stream can need the link's storage, which would be a new deadlock. The pushes' share now follows their peak of the last day
 or two.
+
+## A base that does not pay
+
+On full state in pretraining, only the bf16 weights gain from a delta: the ratio is 1.485 instead of 1.452. For that 2.3% of the payload, the node wrote
+1.68 times the file instead of 0.70 and took 0.55 more CPU s/GB, and the archive retained and read a base.
+
+| Option | Verdict |
+|---|---|
+| The node keeps only the tensors that gain | It keeps the 2.3%, but the node could not send the base again. A retained base may share its blocks with the visible file, so one bad sector would then lose a delta. |
+| Samples of each block, to predict the gain without a copy | Not built: blocks of unparsed containers have no stable keys. |
+| **Measure each delta, and suspend the stream's bases below 3% of the file** | Chosen. A trial every 32 checkpoints costs two copies. |
+
+3% is 0.4 s/GB at 600 Mbit/s, about the node's time for the copy. The encoder estimates the saving from the type, without encoding twice:
+
+| Saved share of the file | Full state, pretraining | Full state, 1e-5 | Full state, frozen | Weights, pretraining | fp32 converted from bf16, frozen |
+|---|---|---|---|---|---|
+| Estimated; true | 0.016; 0.015 | 0.047; 0.047 | 0.348; 0.348 | 0.109; 0.107 | 0.80; 0.30 |
+
+The last error keeps a base, which is the safe side. A stream that keeps its base reads only the tensors that gain. A suspended stream also loses the
+write-back of its newest checkpoint after a store restore, like any file that is not a checkpoint.
+
+Wrong guess: that the manifest's `oldest_base_sequence` could release the last base at once. A restarted node may have that base confirmed while the manifest is
+still pending, and use it again. So a delta that cannot itself be a base only makes the old base obsolete, and the node still has to release it.
