@@ -23,7 +23,7 @@ The floor is about 3.9: the hashes, the kernels and sending. The file's serial h
 | Then no base and no copy (`delta-bases.md`). A twin is decoded again from the payload. Writes fall from 1.68 to 0.70 of the file. | 4.71 to 4.83 | 4.14 to 4.24 |
 | The client reads a directory straight into libcurl's buffer, not through a thread and a socket pair (the client's time) | 0.73 to 0.78 | 0.54 to 0.59 |
 
-Wrong guess: prefetching, and rANS states in registers, left the fp32 encoding kernel at 0.275 s/GB. It is limited by its instructions, and the
+Wrong guess: prefetching, and unrolling to keep the rANS states in registers, left the fp32 encoding kernel at 0.275 s/GB. It is limited by its instructions, and the
 format, which passes raw bits through the states, is fixed by released gateways. Smaller blocks would have fitted the cache without new code, but
 repeat the column scales, for a computed 0.3% to 0.8% of the payload.
 

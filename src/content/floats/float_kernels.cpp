@@ -137,7 +137,7 @@ struct EncodeKernel {
     }
   }
 
-  // Returns the end of the words. The constant count keeps the states in registers.
+  // Returns the end of the words.
   template <std::size_t StateCount>
   static HWY_NOINLINE std::uint16_t* encode_tile(const Model model, const Input input, std::size_t begin,
                                                  std::size_t end, StateArray& stored_states,
@@ -145,18 +145,15 @@ struct EncodeKernel {
     constexpr std::size_t kVectorCount = StateCount / kLaneCount;
     RansWriter writer(words);
     Ints states[kVectorCount];  // std::array cannot construct NEON vectors.
-#pragma GCC unroll 4
     for (std::size_t vector = 0; vector < kVectorCount; ++vector)
       states[vector] = hn::Load(kInts, &stored_states[vector * kLaneCount]);
     while (end > begin) {
       end -= StateCount;
       SplitElements split[kVectorCount];
-#pragma GCC unroll 4
       for (std::size_t vector = 0; vector < kVectorCount; ++vector)
         split[vector] = load_elements(model, input, end + vector * kLaneCount);
 #pragma GCC unroll 2
       for (int step = kRawStepCount<Element> - 1; step >= 0; --step) {
-#pragma GCC unroll 4
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
           const Ints counts = count_step_bits(split[vector].raw_bit_counts, step);
           const Ints bits =
@@ -164,12 +161,10 @@ struct EncodeKernel {
           states[vector] = writer.write_raw_bits(states[vector], keep_low_bits(bits, counts), counts);
         }
       }
-#pragma GCC unroll 4
       for (std::size_t vector = 0; vector < kVectorCount; ++vector)
         states[vector] =
             writer.write_symbols(states[vector], hn::GatherIndex(kInts, input.table, split[vector].symbols));
     }
-#pragma GCC unroll 4
     for (std::size_t vector = 0; vector < kVectorCount; ++vector)
       hn::Store(states[vector], kInts, &stored_states[vector * kLaneCount]);
     return writer.get_end();
@@ -263,17 +258,14 @@ struct DecodeKernel {
     Group group;
     group.states = states;
     for (std::size_t index = begin; index < end; index += StateCount) {
-#pragma GCC unroll 4
       for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
         prefetch_element<Element>(block, index + lane + kTileElementCount);
         look_up_symbols(model, table, index + lane, lane, group);
       }
-#pragma GCC unroll 4
       for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount)
         decode_symbols(model, lane, reader, group);
 #pragma GCC unroll 2
       for (int step = 0; step < kRawStepCount<Element>; ++step) {
-#pragma GCC unroll 4
         for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
           const Ints raw_bits = decode_raw_bits(step, lane, reader, group);
           if (step + 1 < kRawStepCount<Element>) continue;
