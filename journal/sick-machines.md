@@ -60,6 +60,11 @@ the station's signal now also states the delay that its `backhaul_mbps` explains
 A station without `backhaul_mbps` now also declares the backlog of an outage as nominal, which removes the last column in
 `ArchiveOutageCausesNoResendAroundAnUnconfiguredThinBackhaul`. The 15 fleets were not run again.
 
+**A fourth:** that 30 s of silence always justify a resend. In `stale_plan_long_passes` the link is saturated and a partition lasts 66 s: 28.7% of
+the bytes crossed twice, against 0.1% at 23e9e9e. While unsent data waits, the limit is now 2 minutes. Efficiency returns from 0.656 to 0.954,
+and all 18 files arrive. In four of five seeds 5.6% still cross twice, above that scenario's target of 0.5%: the queue empties 9 s before the
+partition ends, and the idle link resends. That is the price of not waiting for a station whose return nobody can predict.
+
 ## Gateways
 
 A station cannot route around a gateway alone, because every other gateway forwards to the owner. So the owner must give up

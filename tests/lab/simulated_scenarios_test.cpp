@@ -37,6 +37,11 @@ TEST_P(SimulatedScenarioTest, StalePlanCausesNeitherDuplicatesNorStarvation) {
   EXPECT_LE(record_figure("uplink_duplicates", *metrics.uplink.get_duplicate_fraction()), 0.005);
 }
 
+TEST_P(SimulatedScenarioTest, ResendAroundAPartitionTakesNoCapacityFromNewData) {
+  load_scenario("stale_plan_long_passes");
+  EXPECT_GE(*expect_all_visible().downlink.get_efficiency(), 0.95);
+}
+
 TEST_P(SimulatedScenarioTest, ArchiveOutageRefusesNoPush) {
   load_scenario("archive_outage");
   expect_all_visible();

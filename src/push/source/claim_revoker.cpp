@@ -35,7 +35,7 @@ ClaimRevoker::ClaimRevoker(NodeContext& context, const PeerTable& peers, Ledger&
 bool ClaimRevoker::is_repair_due(NodeId custodian, Duration ground_silence) const {
   if (ground_silence == Duration::max()) return true;
   const bool is_cut_off = bypass_.is_cut_off(custodian, ground_silence);
-  if (is_cut_off && ground_silence < kTransientPartitionTime && !bypass_.is_bypassed(custodian)) return false;
+  if (is_cut_off && ground_silence < kLongPartitionTime && !bypass_.is_bypassed(custodian)) return false;
   const BitRate rate = estimate_planned_rate(context_, context_.self, Direction::kPush);
   // What a station received after it was cut off must not extend the timeout. A partition that began just
   // before the end of the pass is not recognized as one.

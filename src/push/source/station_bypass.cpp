@@ -171,10 +171,12 @@ std::optional<Duration> StationBypass::compute_grace_time(NodeId station, const 
   // A station that nobody hears may be restarting, which ClaimRevoker waits for.
   const NodeId alternative = find_alternative(station);
   if (alternative == kNoNode || !is_cut_off(station, silence->second)) return std::nullopt;
-  if (silence->second >= kTransientPartitionTime) return 0s;
+  const Duration backlog_time =
+      estimate_resend_time(alternative, schedule_.get_backlog_bytes(Direction::kPush));
+  if (silence->second >= (backlog_time > kAuditInterval ? kLongPartitionTime : kTransientPartitionTime))
+    return 0s;
   // While the link has other data to carry, a later resend does not delay the end of the queue.
-  if (estimate_resend_time(alternative, schedule_.get_backlog_bytes(Direction::kPush)) > kAuditInterval)
-    return kTransientPartitionTime;
+  if (backlog_time > kAuditInterval) return kLongPartitionTime;
   const Duration pass_duration = estimate_pass_duration(context_, context_.self);
   const Duration resend_time = estimate_resend_time(alternative, state.exclusive_bytes.get_total());
   return std::min({from_seconds(kWaitPerAge * to_seconds(get_oldest_age(state))), pass_duration / 2,

@@ -66,5 +66,7 @@ class StationBypass {
 
 // A partition that is younger than this probably ends soon.
 inline constexpr Duration kTransientPartitionTime = 30s;
+// A resend takes a saturated link from other files, so there it waits this long for a partition to end.
+inline constexpr Duration kLongPartitionTime = 2min;
 
 }  // namespace obt
