@@ -65,6 +65,8 @@ void GatewayRole::connect_commands() {
 }
 
 void GatewayRole::connect_pushes() {
+  statuses_.final_observers.add_observer(
+      [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
   statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
     if (!publication_.may_release_pushes()) return std::nullopt;
     return archive_monitor_.get_receipt(status.direction, status.orbital_node);
@@ -87,10 +89,8 @@ void GatewayRole::connect_pushes() {
   publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
     if (outcome.state == TransferState::kRecovered) recovered_files_.schedule_listing();
   });
-  publication_.outcome_observers.add_observer([this](const PublicationOutcome& outcome) {
-    bases_.handle_outcome(outcome);
-    spill_cleaner_.handle_outcome(outcome.manifest.id);
-  });
+  publication_.outcome_observers.add_observer(
+      [this](const PublicationOutcome& outcome) { bases_.handle_outcome(outcome); });
   publication_.missing_base_observers.add_observer(
       std::bind_front(&GatewayBases::handle_missing_base, &bases_));
   sources_.report_observers.add_observer(std::bind_front(&GatewayBases::send_requests, &bases_));

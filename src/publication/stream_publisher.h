@@ -108,7 +108,7 @@ class StreamPublisher {
   std::optional<bool> compare_with_reserved_file(Transfer& transfer, std::uint64_t sequence);
   void handle_staging_result(TransferId id, const StagingResult& result);
   static void reset_staging(Transfer& transfer);
-  void clear_staging_errors();
+  void block_staging(const TransferId& id);
   void set_staging_error(Transfer& transfer, const std::optional<Error>& error);
   void retry_staging(Transfer& transfer);
   void record_fallback_paths(const PublicationOutcome& outcome);
@@ -123,6 +123,7 @@ class StreamPublisher {
   std::set<TransferId> abandonment_requests_;
   std::set<TransferId> logged_abandonments_;  // Those without a sequence number.
   std::set<TransferId> ids_with_errors_;
+  std::optional<TransferId> blocking_id_;  // It has failed, or lacks its base.
   std::set<TransferId> released_ids_;      // The arguments of abandon_predecessors().
   std::set<TransferId> recoverable_ids_;   // Superseded, and possibly complete.
   std::vector<TransferId> unchecked_ids_;  // Their lookup has not started.

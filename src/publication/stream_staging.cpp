@@ -123,13 +123,15 @@ void StreamPublisher::set_staging_error(Transfer& transfer, const std::optional<
 }
 
 // No staging is retried behind a blocked transfer, so those errors would outlive their cause.
-void StreamPublisher::clear_staging_errors() {
+void StreamPublisher::block_staging(const TransferId& id) {
+  blocking_id_ = id;
   while (!ids_with_errors_.empty()) set_staging_error(transfers_.at(*ids_with_errors_.begin()), std::nullopt);
 }
 
 void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& result) {
   Transfer& transfer = transfers_.at(id);
   request_update_();
+  if (blocking_id_ == id) blocking_id_.reset();
   if (const auto* object = std::get_if<StagedObject>(&result)) {
     transfer.object = *object;
     set_staging_error(transfer, std::nullopt);
@@ -141,7 +143,7 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
   if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
-    set_staging_error(transfer, *error);
+    if (!blocking_id_ || !order_.is_before(*blocking_id_, id)) set_staging_error(transfer, *error);
     if (written_bytes > 0 && std::exchange(transfer.has_wasted_writes, true)) {
       *transfer.retry_time +=
           std::min(*compute_transmission_time(written_bytes, kMaximumWastedRate), kMaximumStagingRetryDelay);
@@ -152,11 +154,11 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
     transfer.source = id;
     context_.client.handle_local_copy_mismatch(id);
   } else if (std::holds_alternative<MissingBase>(result)) {
-    clear_staging_errors();
+    block_staging(id);
     context_.client.handle_missing_base(id);
   } else if (error) {
     transfer.is_failed = true;
-    clear_staging_errors();
+    block_staging(id);
     context_.client.handle_failure(id, error->what());
   } else {
     context_.client.handle_corrupt_ranges(id, std::get<IntervalSet>(result));

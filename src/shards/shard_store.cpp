@@ -177,7 +177,11 @@ Fragment read_shard_fragment(ObjectStore& store, const Content& content, const P
   try {
     return read_payload_fragment(store, content, descriptor, range, object);
   } catch (const Error& error) {
-    if (!content.base || !content.encoded_origin.empty() || !is_data_lost(error)) throw;
+    if (!is_data_lost(error)) throw;
+    // A restored store has the job again that creates a recompressed payload.
+    if (has_recompression_job(store, content))
+      throw Error(ErrorCode::kUnavailable, "the shard is being recompressed");
+    if (!content.base || !content.encoded_origin.empty()) throw;
   }
   // No user can put a delta again, so it is encoded again.
   const std::unique_lock lock(encoding_mutex, std::try_to_lock);

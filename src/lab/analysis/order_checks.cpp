@@ -157,7 +157,7 @@ class OrderChecker {
       return nullptr;
     return run_.faults.find_fault([&](const ObservedFault& fault) {
       return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault > &loss &&
-             fault.start <= file_time && fault.snapshot_time >= run_.scenario.transfers[row_index].time;
+             fault.start <= file_time && fault.snapshot_time > 0s && fault.snapshot_time <= loss.start;
     });
   }
 
