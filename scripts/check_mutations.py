@@ -49,8 +49,9 @@ MUTATIONS = [
         "publish_unverified",
         "integrity",
         "src/publication/staging_task.cpp",
-        "verifier_.verify_part(reader, part, [](ByteView) {});",
+        "verifier_.verify_part(*reader, part, [](ByteView) {});",
         "",
+        "tests/lab/histories/corruption_on_gateway.history",
     ),
     Mutation(
         "publish_out_of_order",
@@ -65,6 +66,7 @@ MUTATIONS = [
         "src/push/sink/ground_survey.cpp",
         "if (decommissions_.is_out_of_service(node)) continue;",
         "if (!peers_.is_open(node)) continue;",
+        "tests/lab/histories/silent_station_after_wipe.history",
     ),
     Mutation(
         "resend_acknowledged_ranges",
