@@ -49,7 +49,7 @@ MUTATIONS = [
         "publish_unverified",
         "integrity",
         "src/publication/staging_task.cpp",
-        "if (!corrupt_ranges.empty()) return report_result(corrupt_ranges);",
+        "verifier_.verify_part(*reader, part, [](ByteView) {});",
         "",
         "tests/lab/histories/corruption_on_gateway.history",
     ),
