@@ -325,9 +325,13 @@ def test_directories_of_pytorch_files_travel_as_deltas_both_ways(cluster):
 
 @pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 @pytest.mark.parametrize("change", ["delete", "overwrite"])
-def test_pull_fetches_its_base_again_only_if_the_user_overwrites_it(fleet, change):
+def test_pull_fetches_its_base_again_only_if_the_user_overwrites_it(fleet, change, tmp_path):
+    # The files of FIXTURES repeat each other, so their recompressed payload is smaller than a delta.
     for step in (1, 2):
-        fleet.run_command("archive-1", "put", FIXTURES / f"step-{step}", f"model-{step}")
+        (tmp_path / f"step-{step}/adapter").mkdir(parents=True)
+        for directory, weight_count in ((".", 200_000), ("adapter", 100_000)):
+            write_checkpoint(tmp_path / f"step-{step}" / directory, step, weight_count)
+        fleet.run_command("archive-1", "put", tmp_path / f"step-{step}", f"model-{step}")
     base_directory = Path(fleet.run_json("sat-01", "pull", "model-1", "--stream", "models", "--wait")["path"])
     fleet.kill_nodes("gs-01")
     pull = fleet.run_json("sat-01", "pull", "model-2", "--stream", "models")
@@ -342,7 +346,7 @@ def test_pull_fetches_its_base_again_only_if_the_user_overwrites_it(fleet, chang
     fleet.start_nodes("sat-01", "gs-01")
     pull = fleet.wait_for_file(pull)
     assert pull["base_sequence"] == 1
-    assert read_tree(pull["path"]) == read_tree(FIXTURES / "step-2")
+    assert read_tree(pull["path"]) == read_tree(tmp_path / "step-2")
     streams = {status["stream"] for status in fleet.run_json("sat-01", "status")["transfers"]}
     assert (streams == {"models"}) == (change == "delete")
     wait_until(lambda: not list(fleet.get_data_directory("sat-01").glob("bases/inbox/models/*")))
