@@ -8,7 +8,6 @@ using Step = GatewayComparison::Step;
 constexpr ProblemKind kGatewaySlow{"gateway_slow", Severity::kWarning};
 constexpr Duration kFlowCheckInterval = 100ms;
 constexpr Duration kTrafficSampleTime = 250ms;
-constexpr std::uint64_t kMinimumTrafficBytes = 1000;  // A link with less in a sample is idle, not congested.
 constexpr Duration kMinimumCongestionTime = 700ms;
 constexpr int kRequiredSendingCheckCount = 3;
 constexpr int kCongestionRoundTrips = 4;
@@ -174,9 +173,7 @@ void GatewayHandover::compare_traffic(NodeId alternative, const GatewayCompariso
   if (peers_.get_state_age(result.station) < kMinimumCongestionTime) return;
   const std::uint64_t start_bytes = count_link_bytes(result.direction);
   context_.loop.schedule_callback(context_.get_time() + kTrafficSampleTime, [=, this] {
-    const std::uint64_t traffic_bytes = count_link_bytes(result.direction) - start_bytes;
-    if (traffic_bytes < kMinimumTrafficBytes) return;
-    const BitRate rate = compute_rate(traffic_bytes, kTrafficSampleTime);
+    const BitRate rate = compute_rate(count_link_bytes(result.direction) - start_bytes, kTrafficSampleTime);
     if (result.rate.bits_per_second < kRequiredRateRatio * rate.bits_per_second) return;
     start_handover(fmt::format(
         "its congested link carries {:.2f} Mbit/s, and the link between {} and {} carries {:.2f} Mbit/s",
