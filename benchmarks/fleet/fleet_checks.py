@@ -11,6 +11,7 @@ from operator import attrgetter, itemgetter
 from fleet_history import CLOCK_TOLERANCE_SECONDS, RECOVERED_LOCATION, Appearance, History, get_location
 from fleet_monitor import FINAL_STATES
 from fleet_records import Record, group_records
+from fleet_streams import RESTORE_SOURCES, format_transfer_name, parse_transfer_name
 
 DEADLINE_STATUS_DELAY_SECONDS = 2
 # The longest round trip, the emulator's queue, a station's sync and the checkpoint interval.
@@ -57,8 +58,43 @@ def check_uniqueness(history: History) -> Iterator[str]:
     yield from (f"{path} has {count} files" for (path, _), count in sequence_counts.items() if count > 1)
 
 
+def is_expired(history: History, name: str, prune: Record) -> bool:
+    """Whether the file has as many successors as `prune` keeps."""
+    file = history.appearances_by_name.get(name)
+    return file is not None and int(prune["keep"]) <= sum(
+        (other.node, other.stream) == (prune["node"], prune["stream"]) and other.sequence > file.sequence
+        for other in history.appearances
+    )
+
+
+def may_be_pruned(history: History, transfer: Record, end_time: float) -> bool:
+    """Whether a prune that started by `end_time` named the file, or applied to it and got no reply."""
+    records = history.prune_records[transfer["node"], transfer["stream"]]
+    return any(
+        transfer["name"] in reply["names"] if "names" in reply else is_expired(history, transfer["name"], request)
+        for request, reply in itertools.pairwise([*records, {}])
+        if request["kind"] == "prune_request" and request["time"] < end_time + CLOCK_TOLERANCE_SECONDS
+    )
+
+
+def check_deletions(history: History) -> Iterator[str]:
+    """A prune deletes only expired files of its stream, and they never return."""
+    listings = [
+        (listing["start_time"], set(map(parse_transfer_name, listing["keys"])))
+        for listing in history.records["listing"]
+        if listing["is_complete"] and listing["location"] == "archive"
+    ]
+    for prune in history.records["prune_reply"]:
+        for name in prune["names"]:
+            if history.transfers[name]["stream"] != prune["stream"] or not is_expired(history, name, prune):
+                yield f"{name} was deleted by a prune of {prune['stream']} with keep={prune['keep']}"
+            for start_time, names in listings:
+                if name in names and prune["time"] + CLOCK_TOLERANCE_SECONDS < start_time:
+                    yield f"{name} was deleted at {prune['time']} and listed at {start_time}"
+
+
 def check_durability(history: History) -> Iterator[str]:
-    """A file reported as visible is in every later complete listing, such as after a power loss."""
+    """A file reported as visible is in every later complete listing, until it is pruned."""
     listings = group_records(
         (record for record in history.records["listing"] if record["is_complete"]), "location"
     )
@@ -69,10 +105,11 @@ def check_durability(history: History) -> Iterator[str]:
             if get_location(transfer) == location
         }
         for listing in location_listings:
-            for name in report_times.keys() - {key.rpartition("/")[2] for key in listing["keys"]}:
-                is_lost = history.count_disk_losses(
-                    location, history.transfers[name]["time"], listing["time"]
-                )
+            for name in report_times.keys() - set(map(parse_transfer_name, listing["keys"])):
+                transfer = history.transfers[name]
+                if may_be_pruned(history, transfer, listing["time"]):
+                    continue
+                is_lost = history.count_disk_losses(location, transfer["time"], listing["time"])
                 if report_times[name] + CLOCK_TOLERANCE_SECONDS < listing["start_time"] and not is_lost:
                     yield f"{name} was visible at {report_times[name]} and missing at {listing['start_time']}"
 
@@ -222,10 +259,19 @@ def check_listing(history: History) -> Iterator[str]:
                 yield f"{observer} omitted {record['id']} at {record['time']}"
 
 
+def is_restore_of_pruned_file(history: History, restore: Record) -> bool:
+    """Whether the prune started before the restore was accepted."""
+    return restore["stream"] in RESTORE_SOURCES and any(
+        format_transfer_name(restore["stream"], name) == restore["name"]
+        and may_be_pruned(history, push, restore["reply_time"])
+        for name, push in history.transfers.items()
+    )
+
+
 def may_fail(history: History, transfer: Record, failure_time: float) -> bool:
-    """A pull fails only without its shard. A push needs the loss of its source, or of two other disks."""
+    """A pull fails only without its source. A push needs the loss of its node's disk, or of two others."""
     if transfer["direction"] == "pull":
-        return not transfer["digest"]
+        return not transfer["digest"] or is_restore_of_pruned_file(history, transfer)
     lost_nodes = [
         loss["node"]
         for loss in history.records["disk_loss"]
@@ -365,6 +411,7 @@ CHECKS = (
     check_paths,
     check_uniqueness,
     check_durability,
+    check_deletions,
     check_report_times,
     check_completion,
     check_outcomes,

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from operator import itemgetter
 
 from fleet_records import Record, RecordsByKind, group_records
+from fleet_streams import parse_transfer_name
 
 CLOCK_TOLERANCE_SECONDS = 0.1
 RECOVERED_LOCATION = "recovered"
@@ -51,6 +52,9 @@ class History:
         self.statuses = group_records(records["status"], "id")
         self.omissions = group_records(records["unlisted"], "id")
         self.abandonment_times = {record["id"]: record["time"] for record in reversed(records["abandonment"])}
+        self.prune_records = group_records(
+            sorted(records["prune_request"] + records["prune_reply"], key=itemgetter("time")), "node", "stream"
+        )
         self.malformed_keys: set[str] = set()
         self.appearances = self.find_appearances()
         self.appearances_by_name = {appearance.name: appearance for appearance in reversed(self.appearances)}
@@ -77,7 +81,7 @@ class History:
                         match[1],
                         match[2],
                         int(match[3]),
-                        match[4],
+                        parse_transfer_name(key),
                         listing["time"],
                     )
                     appearances.setdefault((location, disk_index, key), appearance)

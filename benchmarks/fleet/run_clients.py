@@ -13,11 +13,12 @@ from functools import partial
 from pathlib import Path
 
 from configure_fleet import format_time
-from fleet_api import Fleet, create_parser, retry_request
+from fleet_api import Fleet, UnavailableError, create_parser, retry_request
 from fleet_checkpoints import CheckpointSeries
 from fleet_content import DIRECTORY_SUFFIX, draw_content, draw_size, hash_chunks, hash_path, write_tree
 from fleet_monitor import FINAL_STATES, POLL_INTERVAL_SECONDS, Monitor
 from fleet_records import Record, Recorder
+from fleet_streams import PRUNED_STREAMS, RESTORE_SOURCES, format_transfer_name
 
 PUSH_STREAM_SHARES = {"checkpoints": 0.7, "metrics": 0.2, "logs": 0.1}
 PULL_STREAM_SHARES = {"training": 0.7, "orders": 0.3}
@@ -25,7 +26,15 @@ PULL_STREAM_SHARES = {"training": 0.7, "orders": 0.3}
 PUSH_SERIES_SHARES = {"weights": 0.4}
 PULL_SERIES_SHARES = {"model": 0.4}
 SERIES_SIZE_FRACTIONS = (0.03, 0.15)  # The range of a checkpoint's size, relative to the maximum file size.
-GROUND_ORDER_STREAM = "orders"
+GROUND_ORDER_STREAMS = ("orders", "ordered-restores")
+# The streams that --retention adds.
+PRUNED_SERIES_SHARES = dict(zip(PRUNED_STREAMS, (0.4, 0.8, 0.8), strict=True))
+RESTORE_SHARES = dict.fromkeys(RESTORE_SOURCES, 1.0)
+LARGE_SERIES_SIZE_FRACTIONS = {"large-weights": (0.5, 1.0), "sharded-weights": (0.3, 0.8)}
+DIRECTORY_SERIES_STREAM = "sharded-weights"
+SERIES_STREAMS = {*PUSH_SERIES_SHARES, *PULL_SERIES_SHARES, *PRUNED_STREAMS}
+PRUNE_INTERVAL_SECONDS = 2
+PRUNE_AGE_SECONDS = 10  # The watcher must hash a file before it is deleted.
 BUSY_NODE_INTERVAL = 8
 BUSY_NODE_WEIGHT = 4
 DIRECTORY_PROBABILITY = 0.05
@@ -50,6 +59,7 @@ class NodeClient:
         }
         self.load_end_time = time.time() + options.duration
         self.drain_end_time = self.load_end_time + options.drain_timeout
+        self.unrestored_pushes: dict[str, Record] = {}  # The submissions, by id.
 
     def create_streams(self) -> list["StreamClient"]:
         is_busy = self.fleet.select_nodes("orbital").index(self.node) % BUSY_NODE_INTERVAL == 0
@@ -57,17 +67,19 @@ class NodeClient:
         return [
             StreamClient(self, direction, stream, weight * share * rate_mbps * 1e6 / 8)
             for direction, shares, rate_mbps in (
-                ("push", PUSH_STREAM_SHARES | PUSH_SERIES_SHARES, self.options.push_mbps),
-                ("pull", PULL_STREAM_SHARES | PULL_SERIES_SHARES, self.options.pull_mbps),
+                ("push", PUSH_STREAM_SHARES | PUSH_SERIES_SHARES | PRUNED_SERIES_SHARES, self.options.push_mbps),
+                ("pull", PULL_STREAM_SHARES | PULL_SERIES_SHARES | RESTORE_SHARES, self.options.pull_mbps),
             )
             for stream, share in shares.items()
             if rate_mbps and self.is_stream_enabled(stream)
         ]
 
     def is_stream_enabled(self, stream: str) -> bool:
-        if stream in PUSH_SERIES_SHARES | PULL_SERIES_SHARES:
+        if stream in PRUNED_SERIES_SHARES | RESTORE_SHARES and not self.options.retention:
+            return False
+        if stream in SERIES_STREAMS:
             return not self.options.large_files
-        return stream != GROUND_ORDER_STREAM or bool(self.options.ground_orders)
+        return stream not in GROUND_ORDER_STREAMS or bool(self.options.ground_orders)
 
     def is_drained(self) -> bool:
         """The orbital node's final state suffices for an unreachable gateway, which may never return."""
@@ -97,6 +109,19 @@ class NodeClient:
                     if state == "failed" and monitor.is_reachable:
                         self.abandon_transfer(transfer_id, observer, self.node)
 
+    def prune_streams(self, stop_event: threading.Event) -> None:
+        generator = random.Random(f"{self.options.seed}/{self.node}")
+        while self.options.retention and not stop_event.wait(PRUNE_INTERVAL_SECONDS):
+            rule = {"node": self.node, "stream": generator.choice(PRUNED_STREAMS), "keep": generator.randrange(4)}
+            self.recorder.write_record("prune_request", **rule)
+            with contextlib.suppress(UnavailableError):
+                reply = self.fleet.send_request(
+                    generator.choice(self.gateways), "POST", "/v1/prune", older_than=f"{PRUNE_AGE_SECONDS}s", **rule
+                )
+                self.recorder.write_record(
+                    "prune_reply", names=[file["name"] for file in reply.get("files", ())], **rule
+                )
+
 
 class StreamClient:
     """Submits one transfer at a time, so that the order of acceptance is known."""
@@ -110,11 +135,42 @@ class StreamClient:
         self.generator = random.Random(f"{client.options.seed}/{client.node}/{stream}")
         self.maximum_bytes: int = vars(client.options)[f"max_{direction}_bytes"]
         self.series = None
-        if stream in PUSH_SERIES_SHARES | PULL_SERIES_SHARES:
-            size_bytes = int(self.maximum_bytes * self.generator.uniform(*SERIES_SIZE_FRACTIONS))
+        if stream in SERIES_STREAMS:
+            size_fractions = LARGE_SERIES_SIZE_FRACTIONS.get(stream, SERIES_SIZE_FRACTIONS)
+            size_bytes = int(self.maximum_bytes * self.generator.uniform(*size_fractions))
             self.series = CheckpointSeries(self.generator, size_bytes)
 
     def run_load(self) -> None:
+        if self.stream in RESTORE_SOURCES:
+            self.submit_restores()
+        else:
+            self.submit_files()
+
+    def submit_restores(self) -> None:
+        """Restores recent visible pushes of the node. A concurrent prune may be about to delete them."""
+        node, pushes = self.client.node, self.client.unrestored_pushes
+        while time.time() < self.client.load_end_time:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            statuses = self.client.monitors[node].statuses.copy()
+            candidates = [
+                statuses[push_id]
+                for push_id, push in pushes.copy().items()
+                if push["stream"] in RESTORE_SOURCES[self.stream]
+                and statuses.get(push_id, {}).get("state") == "visible"
+            ]
+            if not candidates:
+                continue
+            status = self.generator.choice(candidates[-4:])
+            push = pushes.pop(status["id"])
+            name, target = format_transfer_name(self.stream, push["name"]), self.draw_pull_target()
+            path = f"objects/{node}/{push['stream']}/{status['sequence']}"
+            parameters = {"name": path, "node": node, "stream": self.stream, "idempotency_key": name}
+            request = partial(self.fleet.send_request, target, "POST", "/v1/pulls", **parameters)
+            self.submit_transfer(target, request, name, push["size_bytes"], push["digest"], parameters)
+            remaining_seconds = max(0, self.client.load_end_time - time.time())
+            time.sleep(min(push["size_bytes"] / self.bytes_per_second, remaining_seconds))
+
+    def submit_files(self) -> None:
         options = self.client.options
         submit = self.submit_push if self.direction == "push" else self.submit_pull
         next_time = time.time()
@@ -129,7 +185,7 @@ class StreamClient:
                 return
             time.sleep(max(0, next_time - time.time()))
             is_directory = not options.large_files and self.generator.random() < DIRECTORY_PROBABILITY
-            suffix = DIRECTORY_SUFFIX if is_directory else ".bin"
+            suffix = DIRECTORY_SUFFIX if is_directory or self.stream == DIRECTORY_SERIES_STREAM else ".bin"
             submit(f"{self.client.node}-{self.stream}-{options.seed}-{index}{suffix}", size_bytes)
 
     def draw_parameters(self, name: str) -> Record:
@@ -184,12 +240,14 @@ class StreamClient:
             )
             return hash_path(path)
 
+    def draw_pull_target(self) -> str:
+        is_ground_order = self.stream in GROUND_ORDER_STREAMS
+        return self.generator.choice(self.client.gateways) if is_ground_order else self.client.node
+
     def submit_pull(self, name: str, size_bytes: int) -> None:
         is_missing = self.generator.random() < MISSING_SHARD_PROBABILITY
         digest = None if is_missing else self.put_shard(name, size_bytes)
-        target = self.client.node
-        if self.stream == GROUND_ORDER_STREAM:
-            target = self.generator.choice(self.client.gateways)
+        target = self.draw_pull_target()
         parameters = {"name": name, "node": self.client.node, **self.draw_parameters(name)}
         request = partial(self.fleet.send_request, target, "POST", "/v1/pulls", **parameters)
         self.submit_transfer(target, request, name, size_bytes, digest, parameters)
@@ -222,6 +280,9 @@ class StreamClient:
         if fields["state"] in (None, "refused"):
             return
         self.client.monitors[target].known_times.setdefault(reply["id"], start_time)
+        if self.direction == "push" and self.series:
+            push = {"name": name, "stream": self.stream, "size_bytes": size_bytes, "digest": digest}
+            self.client.unrestored_pushes[reply["id"]] = push
         if digest is None:
             targets = [target]
         elif not self.client.options.large_files and self.generator.random() < ABANDON_PROBABILITY:
@@ -236,12 +297,14 @@ def run_node_client(options: argparse.Namespace, node: str) -> None:
     client = NodeClient(options, node)
     streams = client.create_streams()
     stop_event = threading.Event()
-    with ThreadPoolExecutor(len(client.monitors) + len(streams)) as executor, contextlib.ExitStack() as stack:
+    operators = (client.abandon_failed_transfers, client.prune_streams)
+    thread_count = len(client.monitors) + len(streams) + len(operators)
+    with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as stack:
         stack.callback(stop_event.set)
         futures = [
             executor.submit(monitor.poll_until_stopped, stop_event) for monitor in client.monitors.values()
         ]
-        futures.append(executor.submit(client.abandon_failed_transfers, stop_event))
+        futures += [executor.submit(operator, stop_event) for operator in operators]
         list(executor.map(StreamClient.run_load, streams))
         client.wait_until_drained()
     for future in futures:
@@ -262,6 +325,7 @@ def main() -> None:
     parser.add_argument("--max-push-bytes", type=int, default=50_000_000)
     parser.add_argument("--max-pull-bytes", type=int, default=3_000_000)
     parser.add_argument("--ground-orders", action="store_true", help="also order pulls at the gateways")
+    parser.add_argument("--retention", action="store_true", help="add large checkpoints, restores and pruning")
     parser.add_argument(
         "--large-files", action="store_true", help="only plain files, of at least half the maximum"
     )

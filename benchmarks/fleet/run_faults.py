@@ -21,6 +21,7 @@ class LocalHost:
         self.options = options
         self.name = name
         self.obt_path = options.old_obt or options.obt
+        self.cluster_path = options.old_cluster or options.cluster
         self.data_directories = [fleet.get_data_directory(node) for node in fleet.select_nodes(host=name)]
         self.processes: list[subprocess.Popen[bytes]] = []
 
@@ -33,7 +34,7 @@ class LocalHost:
             "--host",
             self.name,
         ]
-        command += ["--cluster", self.options.cluster, "--output", self.options.output]
+        command += ["--cluster", self.cluster_path, "--output", self.options.output]
         return subprocess.Popen(command, start_new_session=True)
 
     def start_processes(self) -> None:
@@ -71,7 +72,7 @@ class LocalHost:
         self.kill_processes()
         time.sleep(outage_seconds)
         if fault == "upgrade":
-            self.obt_path = self.options.obt
+            self.obt_path, self.cluster_path = self.options.obt, self.options.cluster
         elif fault in ("wipe", "rollback"):
             self.replace_disk(is_rollback=fault == "rollback")
         elif "rollback" in self.options.faults:
@@ -83,12 +84,13 @@ def inject_faults(options: argparse.Namespace, hosts: list[LocalHost]) -> None:
     """Also upgrades `hosts` in their order, at equal intervals."""
     generator = random.Random(options.seed)
     start_time = time.time()
-    upgraded_count = 0 if options.old_obt else len(hosts)
+    upgraded_hosts = [host for host in hosts if options.old_obt and host.name not in options.old_hosts]
+    upgraded_count = 0
     while (progress := (time.time() - start_time) / options.duration) < 1:
         time.sleep(options.gap * generator.uniform(0.5, 1.5))
         host, fault = generator.choice(hosts), generator.choice(options.faults)
-        if upgraded_count < int(progress * (len(hosts) + 1)):
-            host, fault = hosts[upgraded_count], "upgrade"
+        if upgraded_count < int(progress * (len(upgraded_hosts) + 1)):
+            host, fault = upgraded_hosts[upgraded_count], "upgrade"
             upgraded_count += 1
         host.inject_fault(fault, generator.uniform(0.5, MAXIMUM_OUTAGE_SECONDS))
 
@@ -107,6 +109,8 @@ def main() -> None:
         help="repeat a fault to draw it more often",
     )
     parser.add_argument("--old-obt", help="start with this binary, and upgrade to --obt during the run")
+    parser.add_argument("--old-cluster", type=Path, help="the cluster.toml of --old-obt, if it needs its own")
+    parser.add_argument("--old-hosts", nargs="+", default=[], help="the hosts that keep --old-obt")
     parser.add_argument("--upgrade-order", nargs=len(ROLES), choices=ROLES, default=ROLES)
     options = parser.parse_args()
     fleet = Fleet(options.cluster, options.obt)

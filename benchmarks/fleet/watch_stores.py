@@ -11,6 +11,7 @@ from fleet_api import Fleet, create_host_parser
 from fleet_history import RECOVERED_LOCATION
 from fleet_records import Recorder
 from fleet_stores import DirectoryStore, S3Store, Store
+from fleet_streams import PRUNED_STREAMS, parse_stream
 
 SCAN_INTERVAL_SECONDS = 0.05
 HASH_THREAD_COUNT = 8
@@ -29,6 +30,8 @@ class Watcher:
             digest = self.store.hash_object(key)
         except (OSError, http.client.HTTPException, tarfile.TarError) as error:
             digest = repr(error)
+        if parse_stream(key) in PRUNED_STREAMS and key not in self.store.list_keys():
+            return  # It was deleted during the read. check_durability() judges that.
         self.recorder.write_record("digest", location=self.location, key=key, digest=digest)
 
     def record_digests(self, keys: Iterable[str]) -> None:

@@ -18,6 +18,7 @@ from s3_support import BUCKET
 
 FIRST_KEY = "sat/data/00000001/first"
 THIRD_KEY = "sat/data/00000003/third"
+PRUNE = {"time": 15, "node": "sat", "stream": "data", "keep": 1}
 
 
 def create_order_records(sequence):
@@ -95,6 +96,8 @@ MUTATIONS = [
     ("check_uniqueness", "listing third", {"keys": ["sat/data/00000004/third"]}),
     ("check_uniqueness", "listing third", {"keys": ["sat/data/00000003/second"]}),
     ("check_durability", "listing final", {"keys": [FIRST_KEY]}),
+    ("check_deletions", "prune_reply", PRUNE | {"names": ["first"]}),
+    ("check_deletions", "prune_reply", PRUNE | {"time": 21, "names": ["third"]}),
     ("check_report_times", "status third", {"time": 9}),
     ("check_completion", "status third", {"state": "active"}),
     ("check_completion", "reply third", {"state": None}),
@@ -161,6 +164,26 @@ def test_only_a_disk_loss_of_the_source_during_the_transfer_excuses(check_name, 
     for node, loss_time, is_excused in (("sat", 3.5, True), ("sat", -1, False), ("station", 3.5, False)):
         records["disk_loss"] = {"time": loss_time, "node": node}
         assert any(getattr(fleet_checks, check_name)(create_history(records))) != is_excused
+
+
+@pytest.mark.parametrize(
+    ("request_changes", "deleted_names", "is_excused"),
+    [
+        ({}, ["first"], True),
+        ({}, [], False),
+        ({}, None, True),
+        ({"keep": 2}, None, False),
+        ({"stream": "other"}, None, False),
+        ({"time": 21}, None, False),
+    ],
+)
+def test_only_a_prune_that_covers_a_file_excuses_its_absence(request_changes, deleted_names, is_excused):
+    """`deleted_names` is None if the prune got no reply."""
+    records = create_valid_records() | {"prune_request": PRUNE | request_changes}
+    records["listing final"]["keys"] = [THIRD_KEY]
+    if deleted_names is not None:
+        records["prune_reply"] = PRUNE | {"time": 16, "names": deleted_names}
+    assert any(find_violations(create_history(records))) != is_excused
 
 
 def test_disk_loss_excuses_no_reordering():
