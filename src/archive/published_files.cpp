@@ -4,6 +4,7 @@
 
 #include "archive/catalog_indexer.h"
 #include "archive/restore_claims.h"
+#include "manifest/base_file.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -29,6 +30,15 @@ struct DeletionRecord {
 bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
   return file.direction == Direction::kPush && !file.is_missing &&
          pulled_files.contains(file.content->sha256);
+}
+
+// Advances `query` to the following page. A resent base is a transfer, but no published file: only
+// BaseCollector may remove it, and that is not recorded.
+CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
+  CatalogPage page = catalog.list_statuses(query);
+  if (page.is_truncated) query.before = page.statuses.front().id;
+  std::erase_if(page.statuses, [](const TransferStatus& status) { return is_supply_stream(status.stream); });
+  return page;
 }
 
 void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
@@ -79,9 +89,8 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
   FilePage result;
   std::size_t skipped_count = 0;
   for (bool has_more = true; has_more && !result.is_truncated;) {
-    CatalogPage page = catalog_.list_statuses(query);
+    CatalogPage page = read_next_page(catalog_, query);
     has_more = page.is_truncated;
-    if (has_more) query.before = page.statuses.front().id;
     query.limit = std::min(2 * query.limit, kMaximumPageSize);
     mark_absent_files(page.statuses);
     if (query.direction == Direction::kPush &&
@@ -190,9 +199,8 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
   if (query.direction == Direction::kPush) apply_new_deletions();
   query.limit = kMaximumBatchSize;
   for (bool has_more = true; has_more;) {
-    CatalogPage page = catalog_.list_statuses(query);
+    CatalogPage page = read_next_page(catalog_, query);
     has_more = page.is_truncated;
-    if (has_more) query.before = page.statuses.front().id;
     for (TransferStatus& file : page.statuses) file.is_deleted = false;
     mark_absent_files(page.statuses);
     std::erase_if(page.statuses,

@@ -162,6 +162,11 @@ def test_node_resends_a_corrupt_base(fleet, tmp_path):
     assert [stream.name for stream in (fleet.store / "objects" / "sat-01").iterdir()] == ["checkpoints"]
     assert {file["stream"] for file in fleet.run_json("archive-1", "ls")["files"]} == {"checkpoints"}
 
+    wait_until(lambda: list_retained_sequences(fleet) == [2])
+    vanished_count = 1 if fleet.minio else 0  # The removal of the resent base does not count.
+    assert fleet.run_json("archive-1", "verify", expected_status=1)["absent_count"] == vanished_count
+    assert fleet.run_json("archive-1", "prune", "--vanished")["file_count"] == vanished_count
+
 
 def test_node_resends_a_base_that_a_restored_store_lacks(fleet, tmp_path):
     fleet.publish_file("first", stream="other")
