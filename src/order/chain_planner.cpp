@@ -28,7 +28,8 @@ bool ChainPlanner::add_lineage(const Lineage& lineage, LineageSource source) {
     if (!is_decided || header.chain == order_.get_head().chain) {
       const auto [entry, is_new] = statements_.try_emplace(header.chain, Statement{header, ancestors});
       entry->second.after.insert(after.begin(), after.end());
-      entry->second.has_manifest |= source == LineageSource::kManifest;
+      entry->second.has_manifest |= source != LineageSource::kReport;
+      entry->second.has_lost_link |= source == LineageSource::kLinkedManifest;
       if (ancestors.size() > entry->second.ancestors.size()) entry->second.ancestors = ancestors;
       has_new_chain |= is_new && !is_decided;
     }
@@ -109,6 +110,9 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
   if (std::vector<ChainDecision> restored = restore_lost_ordinals(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
   if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
+  // The links of its ancestors may be lost too, and only the node's report names those.
+  if (disk_history_.empty() && !has_node_ended && std::ranges::any_of(list_undecided(order_), &Statement::has_lost_link))
+    return {};
   ChainOrder order = order_;
   std::vector<ChainDecision> decisions;
   const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict) {

@@ -93,7 +93,7 @@ void NodePublisher::add_manifest_lineage(const Manifest& manifest) {
   ChainHeader header{manifest.position.chain};
   if (manifest.base.chain != kInitialChain && manifest.base.chain != header.chain)
     header.after = {manifest.base.chain};
-  add_lineage({header}, LineageSource::kManifest);
+  add_lineage({header}, LineageSource::kLinkedManifest);
 }
 
 // Another gateway may have decided a chain that is new here.

@@ -71,6 +71,14 @@ TEST_F(ChainPlannerTest, LinkRestoresThePreviousOneIfItsRecordHasExpired) {
   EXPECT_EQ(reread_order.find_ordinal({1}), 1);
 }
 
+TEST_F(ChainPlannerTest, ChainWithALostLinkWaitsForTheReportOfItsAncestors) {
+  planner.add_lineage({ChainHeader{.chain = {2}}}, LineageSource::kLinkedManifest);
+  EXPECT_THAT(log_decisions(), IsEmpty());
+  planner.set_disk_history({.chains = {ChainId{1}}}, {ChainHeader{.chain = {2}}});
+  planner.add_forgotten_ancestors();
+  EXPECT_THAT(log_decisions(), ElementsAre("link 1", "link 2"));
+}
+
 TEST_F(ChainPlannerTest, WipedNodeIsLinkedOnceItHasHeardOfTheHead) {
   link_first_chain();
   add_push({make_header(2)});

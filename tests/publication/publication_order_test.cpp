@@ -230,6 +230,7 @@ TEST_F(PublicationOrderTest, RestatedOutcomeKeepsItsSequenceNumberWithoutItsChai
                         [&] { gateway->publisher->set_recovering(false); });
   TestTransfer successor = make_push_after_restart(10, 2);
   successor.manifest.lineage.clear();
+  gateway->publisher->get_node(kOrbitalNode).set_disk_history({}, {{successor.manifest.position.chain}});
   deliver_transfers({successor});
   EXPECT_TRUE(gateway->outcomes.at({2, 0}).is_missing);
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000003"));

@@ -26,6 +26,7 @@ TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_numbe
                                        .payload_bytes = payload.size(),
                                        .payload_sha256 = digest},
                     .position = {kFirstChain, predecessor_number + 1}};
+  manifest.lineage = {{kFirstChain}};
   if (predecessor_number > 0) manifest.predecessor = TransferId{predecessor_number, 0};
   return {manifest, std::move(payload)};
 }
@@ -37,6 +38,7 @@ TestTransfer make_transfer(std::uint64_t number, std::uint64_t predecessor_numbe
 TestTransfer convert_to_pull(TestTransfer transfer) {
   transfer.manifest.direction = Direction::kPull;
   transfer.manifest.position = {};
+  transfer.manifest.lineage.clear();
   return transfer;
 }
 

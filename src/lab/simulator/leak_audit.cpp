@@ -53,9 +53,14 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
         return fmt::format("the staged object {} was never discarded", name);
     }
   }
-  // A base or a spilled range may be all that remains of a file that a restore has removed.
+  // A base or a spilled range may be all that remains of a file that a restore has removed. If every
+  // disk has forgotten a file's outcome, its base looks like that of a pending push.
   const auto is_missing = [&](const ObservedFile& file) {
-    return file.direction == Direction::kPush && !store_disk.get_status(file.path) &&
+    const auto has_lost_disk = [&](NodeId node) {
+      return faults.find_disk_loss(node, {file.time, file.time}, context.get_time()) != nullptr;
+    };
+    const bool is_forgotten = has_lost_disk(file.node) && std::ranges::all_of(context.cluster.list_nodes(Role::kArchive), has_lost_disk);
+    return file.direction == Direction::kPush && (is_forgotten || !store_disk.get_status(file.path)) &&
            faults.find_record_loss(kObjectStore, {file.time, file.time}, context.get_time());
   };
   if (std::ranges::any_of(context.observation.files, is_missing)) return std::nullopt;
