@@ -4,7 +4,9 @@ namespace obt {
 namespace {
 
 constexpr Duration kSendInterval = 500ms;
-constexpr Duration kIdleSendInterval = 10s;  // Problems also appear and clear without any transfer.
+// Problems also appear and clear without any transfer.
+constexpr Duration kIdleSendInterval = 10s;
+constexpr Duration kProblemSendInterval = 1s;
 // By then a status has reached another gateway's disk, or the contact with that gateway has closed.
 constexpr Duration kDeliveryTimeout = 5s;
 constexpr std::size_t kStatusesPerMessage = 32;
@@ -94,8 +96,9 @@ void FleetMirror::send_statuses() {
   for (const NodeId gateway : peers_.get_open_gateways()) {
     send_backlog(gateway);
     send_status_lists(gateway, statuses);
-    router_.send_message(gateway, NodeReport{storage_.summarize_node()});
-    send_timer_.arm_after(kIdleSendInterval);
+    const NodeReport report{storage_.summarize_node()};
+    router_.send_message(gateway, report);
+    send_timer_.arm_after(report.summary.problems.empty() ? kIdleSendInterval : kProblemSendInterval);
   }
 }
 

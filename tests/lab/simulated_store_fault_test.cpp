@@ -93,6 +93,25 @@ TEST_P(SimulatedStoreFaultTest, StoreOutageOfOneGatewayIsNoRollbackAndEndsWithEq
   }
 }
 
+TEST_P(SimulatedStoreFaultTest, IdleGatewaySoonReportsTheEndOfItsStoreOutage) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pass(kStation, 40s, 45s);
+  add_push(1000, 40s);
+  simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, kArchive, 5s, 18s}};
+  std::set<Duration> listed_times;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    const NodeSnapshot snapshot = nodes.at(kArchive + 1).get_engine().get_snapshot();
+    for (const NodeSummary& summary : snapshot.nodes) {
+      for (const ProblemGroup& group : summary.problems) {
+        if (group.kind == "store_unavailable") listed_times.insert(context.get_time());
+      }
+    }
+  };
+  expect_all_visible();
+  ASSERT_FALSE(listed_times.empty());
+  EXPECT_LE(*listed_times.rbegin(), 26s);
+}
+
 // Row 2 is spilled, and waits for row 1, which is at the partitioned gs-2.
 TEST_P(SimulatedStoreFaultTest, GatewayThatStartsWithoutItsStoreFindsItsSpilledPayloadLater) {
   scenario.nodes[kArchive - 1].storage_bytes = 150'000;
