@@ -31,6 +31,14 @@ BitRate compute_rate(std::uint64_t size_bytes, Duration duration) {
   return {static_cast<std::uint64_t>(8.0 * size_bytes / to_seconds(duration))};
 }
 
+// A commit then waits for the object store, which is as slow for every other gateway.
+bool has_spilled_ranges(const CustodyStore& store) {
+  std::uint64_t durable_bytes = 0;
+  for (const PayloadDescriptor& payload : store.list_payloads())
+    durable_bytes += store.get_durable_ranges(payload.id).count_bytes();
+  return std::max(durable_bytes, store.get_pending_bytes()) > store.get_used_bytes();
+}
+
 bool has_backlog(const OutboundFlow& flow) {
   return flow.is_sending() || flow.get_outstanding_bytes() >= kMinimumProbeBytes;
 }
@@ -198,7 +206,7 @@ void GatewayHandover::check_disk() {
 void GatewayHandover::record_commit_latency(Duration latency) {
   const NodeId alternative = find_alternative(context_.self);
   if (latency < kSlowCommitLatency || alternative == kNoNode || is_active_ ||
-      context_.store.get_used_bytes() > kLightLoadBytes) {
+      context_.store.get_used_bytes() > kLightLoadBytes || has_spilled_ranges(context_.store)) {
     slow_commit_count_ = 0;
   } else if (++slow_commit_count_ == 1) {
     alternative_latency_.reset();

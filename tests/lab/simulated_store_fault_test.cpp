@@ -112,6 +112,24 @@ TEST_P(SimulatedStoreFaultTest, IdleGatewaySoonReportsTheEndOfItsStoreOutage) {
   EXPECT_LE(*listed_times.rbegin(), 26s);
 }
 
+TEST_P(SimulatedStoreFaultTest, SpillToASlowStoreIsNoSlowDisk) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pass(kStation, 10s, 60s);
+  add_push(10 * kBytesPerSecond, 10s);
+  for (const NodeId gateway : {kArchive, NodeId{kArchive + 1}}) {
+    scenario.nodes[gateway - 1].storage_bytes = 150'000;
+    simulation_case.device_faults.push_back({DeviceFaultType::kSlowStore, gateway, 11s, 15s});
+  }
+  options.inspect_nodes = [](const SimulationContext&, const SimulatedNodes& nodes) {
+    const NodeSnapshot snapshot = nodes.at(kArchive).get_engine().get_snapshot();
+    for (const NodeSummary& summary : snapshot.nodes) {
+      for (const ProblemGroup& group : summary.problems)
+        ASSERT_THAT(group.examples.at(0).message, testing::Not(testing::HasSubstr("s on its disk")));
+    }
+  };
+  expect_all_visible();
+}
+
 // Row 2 is spilled, and waits for row 1, which is at the partitioned gs-2.
 TEST_P(SimulatedStoreFaultTest, GatewayThatStartsWithoutItsStoreFindsItsSpilledPayloadLater) {
   scenario.nodes[kArchive - 1].storage_bytes = 150'000;
