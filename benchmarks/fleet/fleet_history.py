@@ -53,7 +53,9 @@ class History:
         self.omissions = group_records(records["unlisted"], "id")
         self.abandonment_times = {record["id"]: record["time"] for record in reversed(records["abandonment"])}
         self.prune_records = group_records(
-            sorted(records["prune_request"] + records["prune_reply"], key=itemgetter("time")), "node", "stream"
+            sorted(records["prune_request"] + records["prune_reply"], key=itemgetter("time")),
+            "node",
+            "stream",
         )
         self.malformed_keys: set[str] = set()
         self.appearances = self.find_appearances()

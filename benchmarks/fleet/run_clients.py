@@ -67,7 +67,11 @@ class NodeClient:
         return [
             StreamClient(self, direction, stream, weight * share * rate_mbps * 1e6 / 8)
             for direction, shares, rate_mbps in (
-                ("push", PUSH_STREAM_SHARES | PUSH_SERIES_SHARES | PRUNED_SERIES_SHARES, self.options.push_mbps),
+                (
+                    "push",
+                    PUSH_STREAM_SHARES | PUSH_SERIES_SHARES | PRUNED_SERIES_SHARES,
+                    self.options.push_mbps,
+                ),
                 ("pull", PULL_STREAM_SHARES | PULL_SERIES_SHARES | RESTORE_SHARES, self.options.pull_mbps),
             )
             for stream, share in shares.items()
@@ -112,11 +116,19 @@ class NodeClient:
     def prune_streams(self, stop_event: threading.Event) -> None:
         generator = random.Random(f"{self.options.seed}/{self.node}")
         while self.options.retention and not stop_event.wait(PRUNE_INTERVAL_SECONDS):
-            rule = {"node": self.node, "stream": generator.choice(PRUNED_STREAMS), "keep": generator.randrange(4)}
+            rule = {
+                "node": self.node,
+                "stream": generator.choice(PRUNED_STREAMS),
+                "keep": generator.randrange(4),
+            }
             self.recorder.write_record("prune_request", **rule)
             with contextlib.suppress(UnavailableError):
                 reply = self.fleet.send_request(
-                    generator.choice(self.gateways), "POST", "/v1/prune", older_than=f"{PRUNE_AGE_SECONDS}s", **rule
+                    generator.choice(self.gateways),
+                    "POST",
+                    "/v1/prune",
+                    older_than=f"{PRUNE_AGE_SECONDS}s",
+                    **rule,
                 )
                 self.recorder.write_record(
                     "prune_reply", names=[file["name"] for file in reply.get("files", ())], **rule
@@ -325,7 +337,9 @@ def main() -> None:
     parser.add_argument("--max-push-bytes", type=int, default=50_000_000)
     parser.add_argument("--max-pull-bytes", type=int, default=3_000_000)
     parser.add_argument("--ground-orders", action="store_true", help="also order pulls at the gateways")
-    parser.add_argument("--retention", action="store_true", help="add large checkpoints, restores and pruning")
+    parser.add_argument(
+        "--retention", action="store_true", help="add large checkpoints, restores and pruning"
+    )
     parser.add_argument(
         "--large-files", action="store_true", help="only plain files, of at least half the maximum"
     )

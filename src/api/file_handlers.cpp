@@ -151,8 +151,11 @@ HttpResponse delete_file(const ApiCall& call) {
   const TransferStatus file = get_published_transfer(call);
   call.node.get_catalog().wait_until_durable();
   const bool has_reappeared =
-      file.is_deleted && file.direction == Direction::kPush &&
+      (file.is_deleted || file.is_missing) && file.direction == Direction::kPush &&
       call.node.open_file_store()->find_absent_objects({format_file_key(file)}).empty();
+  // The deletion of a missing file removes no object, so that object would stay without being listed.
+  if (has_reappeared && !file.is_deleted)
+    throw Error(ErrorCode::kAlreadyExists, "{} has returned, and will be visible within seconds", file.path);
   if (!file.is_deleted || has_reappeared) call.get_published_files().delete_files({&file, 1});
   return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup()));
 }

@@ -23,6 +23,31 @@ std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const
   return catalog.read_position(format_log_source(node_name, store.find_log_registry()->get_epoch()->number));
 }
 
+// The log does not record that a missing file has returned, so an older record of its loss must not replace
+// the stored status.
+void keep_returned_files(ObjectStore& store, std::vector<CatalogRow>& rows) {
+  std::set<std::string> keys;
+  for (const CatalogRow& row : rows) {
+    if (row.status.is_missing) keys.insert(format_file_key(row.status));
+  }
+  if (keys.empty()) return;
+  const std::set<std::string> absent_keys = store.find_absent_objects(keys);
+  for (CatalogRow& row : rows) {
+    if (row.status.is_missing && !absent_keys.contains(format_file_key(row.status)))
+      row.is_amendment = row.ends_loss = false;
+  }
+}
+
+// The database selects the page. An amendment that has not reached it takes precedence in the statuses.
+std::vector<TransferStatus> read_next_statuses(const Catalog& catalog, CatalogQuery& query) {
+  query.limit = kPageSize;
+  CatalogPage page = catalog.list_statuses(query);
+  query.before = page.is_truncated ? std::optional(page.statuses.front().id) : std::nullopt;
+  for (TransferStatus& status : page.statuses) status = catalog.read_status(status.id).value_or(status);
+  std::erase_if(page.statuses, [](const TransferStatus& status) { return !is_final(status.state); });
+  return std::move(page.statuses);
+}
+
 RetryOptions create_retry_options(std::string subject, std::string action) {
   return {.problem_kind = kCatalogIncomplete,
           .subject = std::move(subject),
@@ -53,6 +78,7 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
         visitor(change.rows.back().status);
       }
     }
+    keep_returned_files(store, change.rows);
     catalog.apply_change(change);
   }
 }
@@ -63,15 +89,11 @@ void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& 
 }
 
 std::vector<TransferStatus> list_next_page(const Catalog& catalog, CatalogQuery& query) {
-  query.limit = kPageSize;
-  CatalogPage page = catalog.list_statuses(query);
-  query.before = page.is_truncated ? std::optional(page.statuses.front().id) : std::nullopt;
-  // An amendment that has not reached the database takes precedence.
-  for (TransferStatus& status : page.statuses) status = catalog.read_status(status.id).value_or(status);
-  std::erase_if(page.statuses, [&](const TransferStatus& status) {
-    return !is_final(status.state) || !query.states.contains(get_reported_state(status));
+  std::vector<TransferStatus> statuses = read_next_statuses(catalog, query);
+  std::erase_if(statuses, [&](const TransferStatus& status) {
+    return !query.states.contains(get_reported_state(status));
   });
-  return std::move(page.statuses);
+  return statuses;
 }
 
 bool has_deleted_pushes(const Catalog& catalog, const std::string& node_name) {
@@ -152,8 +174,13 @@ JobAttempt CatalogIndexer::prepare_file_check() {
   return {[this, files, query] {
             files_.finish_deletions();
             if (catalog_.get_missing_count() == 0) return query->before.reset();
-            *files = list_next_page(catalog_, *query);
+            // A file that returns during index_log() is missing only in the database, and is amended again.
+            *files = read_next_statuses(catalog_, *query);
+            std::erase_if(*files,
+                          [](const TransferStatus& file) { return file.is_deleted || file.path.empty(); });
             files_.mark_absent_files(*files);
+            std::erase_if(*files,
+                          [](const TransferStatus& file) { return file.is_deleted && !file.is_missing; });
           },
           [this, files, query] {
             missing_query_ = *query;
@@ -166,7 +193,7 @@ JobAttempt CatalogIndexer::prepare_file_check() {
 void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page) {
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {
-      if (catalog_.find_status(file.id).value_or(file).is_missing)
+      if (catalog_.find_status(file.id).value_or(file).path == file.path)
         catalog_.amend_status(copy_with_missing_flag(file, false));
       continue;
     }

@@ -111,7 +111,8 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
   const Statement* newest = find_newest();
   if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
   // The links of its ancestors may be lost too, and only the node's report names those.
-  if (disk_history_.empty() && !has_node_ended && std::ranges::any_of(list_undecided(order_), &Statement::has_lost_link))
+  if (disk_history_.empty() && !has_node_ended &&
+      std::ranges::any_of(list_undecided(order_), &Statement::has_lost_link))
     return {};
   ChainOrder order = order_;
   std::vector<ChainDecision> decisions;

@@ -38,7 +38,7 @@ class ChainPlanner {
     std::vector<ChainId> ancestors;  // Oldest first.
     std::set<ChainId> after;         // With the ancestors, and what they come after.
     bool has_manifest = false;       // Of this chain or a descendant.
-    bool has_lost_link = false;  // The chain was linked, in a record that the log lacks.
+    bool has_lost_link = false;      // The chain was linked, in a record that the log lacks.
 
     bool is_after(const ChainId& chain) const { return chain == kInitialChain || after.contains(chain); }
     bool has_ancestor(const ChainId& chain) const { return std::ranges::count(ancestors, chain) > 0; }

@@ -89,6 +89,22 @@ def test_missing_files_can_be_put_back_or_abandoned(cluster):
     assert cluster.list_files() == {1: "a", 2: "b", 4: "d"}
 
 
+def test_returned_file_stays_listed_when_its_loss_is_indexed(cluster):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    transfer = cluster.publish_file("b")
+    restore_backup(cluster, "restored")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfer, "failed")
+    key = "objects/sat-01/s/00000002"
+    copy_path(cluster.directory / "lost-store" / key, cluster.store / key)
+    cluster.run_command("archive-1", "abandon", transfer["id"], expected_status=None)  # It is too late.
+    wait_for_state(cluster, transfer, "visible")
+    # The lookup indexes the log, as a gateway also does every hour.
+    cluster.run_command("archive-1", "pull", "objects/sat-01/s/1", "--stream", "s", "--to", "sat-01")
+    assert cluster.list_files("sat-01/s/latest") == {2: "b"}
+
+
 def test_pulls_continue_after_a_restore(cluster, tmp_path):
     cluster.publish_file("a")
     cluster.run_command("archive-1", "put", tmp_path / "a", "shard")

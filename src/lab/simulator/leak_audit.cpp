@@ -59,7 +59,8 @@ std::optional<std::string> find_leaked_object(const SimulationContext& context, 
     const auto has_lost_disk = [&](NodeId node) {
       return faults.find_disk_loss(node, {file.time, file.time}, context.get_time()) != nullptr;
     };
-    const bool is_forgotten = has_lost_disk(file.node) && std::ranges::all_of(context.cluster.list_nodes(Role::kArchive), has_lost_disk);
+    const bool is_forgotten = has_lost_disk(file.node) &&
+                              std::ranges::all_of(context.cluster.list_nodes(Role::kArchive), has_lost_disk);
     return file.direction == Direction::kPush && (is_forgotten || !store_disk.get_status(file.path)) &&
            faults.find_record_loss(kObjectStore, {file.time, file.time}, context.get_time());
   };
