@@ -259,6 +259,21 @@ TEST_F(PromiseCheckerTest, DetectsSilentlyMissedDeadline) {
   expect_violation("no_silent_drop", "after its deadline");
 }
 
+TEST_F(PromiseCheckerTest, OrderIsForgottenOnlyWithNodeGatewayAndStore) {
+  observation.files[0].time = 20s;
+  std::swap(observation.files[0].sequence, observation.files[1].sequence);
+  const std::vector<ObservedFault> losses{{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
+                                          {FaultType::kDiskLoss, kArchive, 3s, 4s},
+                                          {FaultType::kDiskLoss, kObjectStore, 3s, 3s}};
+  for (std::size_t index = 0; index < losses.size(); ++index) {
+    observation.faults = losses;
+    observation.faults.erase(observation.faults.begin() + index);
+    expect_violation("stream_order", "before row 1");
+  }
+  observation.faults = losses;
+  expect_exemption("stream_order, row 1: limit forgotten_fact, after disk_loss of the store at 3.000 s");
+}
+
 TEST_F(PromiseCheckerTest, DestroyedCopyCountsOnlyUntilEvictingNodeIsTold) {
   for (ObservedFile& file : observation.files) file.time = 19s;
   observation.faults = {{FaultType::kDiskLoss, kArchive, 13s, 14s}};
