@@ -53,7 +53,11 @@ void check_commands(const RunIndex& run, Findings& findings) {
                                            Limit::kForgottenFact, *row_index);
     const NodeId recorder = run.is_orbital(command.node) ? command.node : kObjectStore;
     // After the second kind of loss, the row has a second transfer, which the command did not name.
-    if (is_exempt(run.faults.find_record_loss(recorder, {command.request_time, command.reply_time}, *time)) ||
+    if (is_exempt(run.faults.find_record_loss(
+            recorder,
+            {run.observation.transfers[*row_index].abandon_request_time.value_or(command.request_time),
+             command.reply_time},
+            *time)) ||
         is_exempt(run.find_submission_loss(*row_index, run.observation.transfers[*row_index].reply_time)))
       continue;
     findings.violations.push_back(

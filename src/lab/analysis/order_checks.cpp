@@ -130,7 +130,8 @@ class OrderChecker {
         run_.find_submission_loss(earlier_index, run_.observation.transfers[later_index].reply_time);
     if (loss == nullptr) return false;
     const Duration end_time = earlier_file ? earlier_file->time : later_file.time;
-    if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time))) return true;
+    if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time)))
+      return true;
     if (earlier_file)
       return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, *loss));
     const std::set<NodeId> holders = list_manifest_holders(earlier_index, {loss->start, later_file.time});
@@ -163,12 +164,16 @@ class OrderChecker {
     });
   }
 
-  // The fault that removed the logged order of a row that its node has lost, if no gateway remembers it either.
+  // The fault that removed the logged order of a row that its node has lost, if no gateway remembers it
+  // either.
   const ObservedFault* find_order_loss(std::size_t row_index, Duration time) const {
     const Period period{run_.scenario.transfers[row_index].time, time};
-    const auto has_forgotten = [&](NodeId gateway) { return run_.faults.find_disk_loss(gateway, period, time) != nullptr; };
+    const auto has_forgotten = [&](NodeId gateway) {
+      return run_.faults.find_disk_loss(gateway, period, time) != nullptr;
+    };
     return std::ranges::all_of(list_nodes(run_.scenario, Role::kArchive), has_forgotten)
-               ? run_.faults.find_record_loss(kObjectStore, period, time) : nullptr;
+               ? run_.faults.find_record_loss(kObjectStore, period, time)
+               : nullptr;
   }
 
   // The ground nodes that had the row's manifest throughout `period`.

@@ -72,7 +72,9 @@ void FailureDetector::evaluate_entry(CustodyEntry& entry) {
     return change_observers.notify_observers(entry);
   }
   const auto [search, is_new] = searches_.try_emplace(entry.id);
-  for (const NodeId node : is_new ? peers_.list_other_ground_nodes() : std::vector<NodeId>())
+  // A signal that preceded the manifest has no ranges, because their segment size was unknown.
+  const bool needs_audits = is_new || (entry.manifest && !search->second.has_manifest);
+  for (const NodeId node : needs_audits ? peers_.list_other_ground_nodes() : std::vector<NodeId>())
     auditor_.request_audit(entry, node);
   const CopySearch current{is_source_lost, entry.manifest.has_value(), explain_missing_ranges(entry)};
   const bool has_failed = current.result && current.result->code == ReasonCode::kDataLost;
