@@ -219,7 +219,8 @@ SendQueue::ChunkMap::iterator SendQueue::find_ready_chunk() {
       continue;
     }
     const CustodyEntry* entry = ledger_.find_entry(position->first.id);
-    if (entry != nullptr && !entry->is_closed()) {
+    // A pull's node may have chosen another payload since the read.
+    if (entry != nullptr && !entry->is_closed() && entry->descriptor == chunk.fragment->descriptor) {
       const Range required = entry->get_progress(peer_).in_flight.find_first_overlap(chunk.remaining);
       if (!required.empty()) {
         consume_chunk(chunk, required.begin);

@@ -12,6 +12,13 @@ constexpr Duration kMergeTimeout = 250ms;
 constexpr Duration kBlindManifestInterval = 500ms;
 constexpr std::size_t kMaximumRepeatedManifests = 16;
 
+// A station may have another payload of such a pull, from a reply or a prefetch, until it has the request.
+bool has_payload_choice(const Manifest& request) {
+  const std::optional<Content>& content = request.content;
+  return content && !is_final(request.state) &&
+         (request.offered_base || !content->alternatives.empty() || !content->get_origin().empty());
+}
+
 }  // namespace
 
 DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, MessageRouter& router,
@@ -94,9 +101,10 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
     return progress.claim.manifest_revision >= entry.get_manifest_revision();
   };
   const PeerProgress& progress = entry.get_progress(station);
-  const bool is_required = progress.in_flight.empty() && progress.claim.ranges.empty()
-                               ? std::ranges::none_of(entry.peers | std::views::values, has_manifest)
-                               : !has_manifest(progress);
+  const bool is_required =
+      progress.in_flight.empty() && progress.claim.ranges.empty() && !has_payload_choice(*entry.manifest)
+          ? std::ranges::none_of(entry.peers | std::views::values, has_manifest)
+          : !has_manifest(progress);
   return is_required ? &*entry.manifest : nullptr;
 }
 
