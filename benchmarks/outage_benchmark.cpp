@@ -12,7 +12,7 @@
 #include "custody/storage_budget.h"
 #include "lab/generator/scenario_generator.h"
 #include "lab/simulator/simulation.h"
-#include "status/pass_log.h"
+#include "status/pass_history.h"
 
 namespace obt {
 namespace {

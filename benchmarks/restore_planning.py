@@ -68,7 +68,7 @@ def measure_case(arguments: argparse.Namespace, directory: Path) -> None:
     run_command("keygen")
     with subprocess.Popen([OBT, "serve", "--node=archive"], cwd=directory) as gateway:
         try:
-            status = [OBT, "status", "--node=archive"]
+            status = [str(OBT), "status", "--node=archive"]
             wait_until(
                 lambda: (
                     subprocess.run(status, cwd=directory, capture_output=True, check=False).returncode == 0

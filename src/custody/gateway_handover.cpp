@@ -218,9 +218,8 @@ void GatewayHandover::record_commit_latency(Duration latency) {
     start_handover(fmt::format("a commit takes at least {:.3f} s on its disk, and {:.3f} s on that of {}",
                                to_seconds(latency), to_seconds(*alternative_latency_),
                                context_.get_name(alternative)));
-  } else if (slow_commit_count_ > kMaximumSlowCommitCount) {
-    slow_commit_count_ = 0;
   }
+  if (slow_commit_count_ > kMaximumSlowCommitCount) slow_commit_count_ = 0;
 }
 
 void GatewayHandover::start_handover(const std::string& cause) {

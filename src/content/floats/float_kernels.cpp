@@ -31,10 +31,8 @@ HWY_INLINE Ints count_step_bits(Ints raw_bit_counts, int step) {
 // A block exceeds the L2 cache, and the hardware does not prefetch across pages. `index` may be out of range.
 template <typename Element>
 HWY_INLINE void prefetch_element(const void* elements, std::size_t index) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(
-      reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(elements) + index * sizeof(Element)), 0,
-      2);
+  const std::uintptr_t address = reinterpret_cast<std::uintptr_t>(elements) + index * sizeof(Element);
+  __builtin_prefetch(reinterpret_cast<const void*>(address), 0, 2);  // NOLINT(performance-no-int-to-ptr)
 }
 
 template <typename Model>

@@ -17,7 +17,8 @@ std::set<Path> list_objects(const SimulatedFileSystem& disk, const Path& path) {
   disk.visit_files(path, [&](const Path& file_path, const SparseBytes&) {
     Path object;
     for (const Path& name : file_path) {
-      if (parse_transfer_name((object /= name).filename().native())) break;
+      object /= name;
+      if (parse_transfer_name(object.filename().native())) break;
     }
     objects.insert(object);
   });

@@ -1,5 +1,7 @@
 #include "pull/sink/inbox.h"
 
+#include <spdlog/spdlog.h>
+
 #include "manifest/restore_path.h"
 
 namespace obt {
