@@ -15,7 +15,7 @@ export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ru
 CODE_DIRECTORIES := $(wildcard src tests benchmarks experiments scripts)
 PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py')
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
-PYTEST := /usr/bin/python3 -m pytest -ra --dist loadfile --numprocesses $(shell expr \( $(JOBS) + 7 \) / 8)
+PYTEST := /usr/bin/python3 -m pytest -ra --dist loadfile --numprocesses $(shell expr \( $(JOBS) + 3 \) / 4)
 CONFIGURE_CLANG := cmake -S . -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_BUILD_TYPE=None
 SANITIZER_FLAGS := -O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 # Named after the package list, so that it is created again when that changes.

@@ -71,8 +71,8 @@ def test_credentials_are_refreshed_without_a_restart(minio, start_cluster, tmp_p
     cluster = start_cluster(settings=format_archive_settings(minio.port))
     minio.kill_process()
     monkeypatch.setenv("MINIO_ROOT_PASSWORD", "the second secret")
+    write_credentials()  # First, because the lab itself reads the bucket and ends at a refusal.
     minio.start_process()
-    write_credentials()
     push_path(cluster, write_random_file(tmp_path / "model"), "--timeout", 60)
 
 
