@@ -40,6 +40,7 @@ class BulkWriter {
   BulkWriter(FileSystem& file_system, const Path& path);
 
   void write_at(std::uint64_t offset, ByteView bytes);  // Thread-safe.
+  void preallocate_range(Range range) { direct_file_->preallocate_range(range); }
   void sync_data() { buffered_file_->sync_data(); }
 
  private:

@@ -34,6 +34,8 @@ class File {
   virtual std::uint64_t get_size() = 0;
   virtual void set_size(std::uint64_t size_bytes) = 0;
   virtual void punch_hole(Range range) = 0;
+  // A hint that `range` will be written. It may extend the file to range.end, and never throws.
+  virtual void preallocate_range(Range /*range*/) {}
 };
 
 // kCreateExecutable is kCreateExclusive with the execute permissions that the umask allows.

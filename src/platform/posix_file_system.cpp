@@ -132,6 +132,10 @@ class PosixFile final : public File {
     if (TEMP_FAILURE_RETRY(ftruncate(descriptor_, size_bytes)) != 0) throw_errno("resize", path_);
   }
 
+  // ext4 runs a file's direct writes concurrently only if they allocate no blocks. The writes report any
+  // error.
+  void preallocate_range(Range range) override { fallocate(descriptor_, 0, range.begin, range.size()); }
+
   void punch_hole(Range range) override {
     constexpr int kMode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
     if (range.empty()) return;

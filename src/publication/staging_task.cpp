@@ -325,6 +325,7 @@ void StagingTask::begin_object(const PayloadReader* reader) {
                             ? descriptor_
                             : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes);
   writer_ = object_store_.begin_object(staging_name_, written_descriptor_);
+  writer_->set_final_size(content_.size_bytes);
   free_bytes_ = writer_->measure_free_bytes();
   if (content_.size_bytes >= kMinimumProgressBytes && uses_pipeline()) resume_staging();
   if (resumed_parts_.count_bytes() > 0 || retained_sequence_ != 0) return;

@@ -391,6 +391,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
     file_.write_at(offset, bytes);
   }
 
+  void set_final_size(std::uint64_t size_bytes) override { file_.set_final_size(size_bytes); }
   void add_tar_members(const IntervalSet& members) override { file_.add_members(members); }
   std::uint64_t measure_free_bytes() override {
     return file_system_.get_available_bytes(staged_path_.parent_path());

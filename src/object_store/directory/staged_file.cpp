@@ -1,8 +1,16 @@
 #include "object_store/directory/staged_file.h"
 
 #include "content/tar_packer.h"
+#include "core/rounding.h"
 
 namespace obt {
+namespace {
+
+constexpr std::uint64_t kMinimumPreallocatedFileBytes = 32 * kMebibyte;
+// Allocating a whole file would take the space of one that awaits its next contact.
+constexpr std::uint64_t kPreallocationBytes = 256 * kMebibyte;
+
+}  // namespace
 
 Path StagedFile::get_path(std::uint64_t member_offset) const {
   if (const auto member = extracted_members_.find(member_offset); member != extracted_members_.end())
@@ -43,6 +51,16 @@ void StagedFile::read_headers(Range range, ByteView bytes) {
   }
 }
 
+// file_range is the part of the archive that the extent's file holds, or empty if that file has holes.
+StagedFile::Extent StagedFile::create_extent(Range range, Range file_range) {
+  if (file_range.size() < kMinimumPreallocatedFileBytes || preallocated_ranges_.contains_range(range))
+    return {range, file_range.begin};
+  const Range window{std::max(range.begin - range.begin % kPreallocationBytes, file_range.begin),
+                     std::min(round_up_to_multiple(range.end, kPreallocationBytes), file_range.end)};
+  preallocated_ranges_.add_range(window);
+  return {range, file_range.begin, {window.begin - file_range.begin, window.end - file_range.begin}};
+}
+
 std::vector<StagedFile::Extent> StagedFile::assign_extents(Range range, ByteView bytes) {
   const std::scoped_lock lock(mutex_);
   if (is_tar_) read_headers(range, bytes);
@@ -53,18 +71,22 @@ std::vector<StagedFile::Extent> StagedFile::assign_extents(Range range, ByteView
     const Range overlap{std::max(range.begin, member->first),
                         std::min(range.end, member->first + member->second.size_bytes)};
     if (overlap.empty()) break;
-    extents.push_back({overlap, member->first});
+    extents.push_back(create_extent(overlap, {member->first, member->first + member->second.size_bytes}));
     other_ranges.remove_range(overlap);
   }
-  for (const Range other_range : other_ranges) extents.push_back({other_range});
+  for (const Range other_range : other_ranges)
+    extents.push_back(create_extent(other_range, {0, is_tar_ ? 0 : final_size_bytes_}));
   return extents;
 }
 
 void StagedFile::write_at(std::uint64_t offset, ByteView bytes) {
-  for (const auto& [range, member_offset] : assign_extents({offset, offset + bytes.size()}, bytes)) {
+  for (const auto& [range, member_offset, preallocated_range] :
+       assign_extents({offset, offset + bytes.size()}, bytes)) {
     const ByteView extent = bytes.subspan(range.begin - offset, range.size());
     const WriteChecksums::Write write{extent.size(), compute_crc32c(extent)};
-    BulkWriter(file_system_, get_path(member_offset)).write_at(range.begin - member_offset, extent);
+    BulkWriter writer(file_system_, get_path(member_offset));
+    if (!preallocated_range.empty()) writer.preallocate_range(preallocated_range);
+    writer.write_at(range.begin - member_offset, extent);
     const std::scoped_lock lock(mutex_);
     (member_offset == 0 ? state_.checksums : state_.members.at(member_offset).checksums)
         .writes[range.begin - member_offset] = write;

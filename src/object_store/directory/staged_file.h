@@ -25,7 +25,9 @@ class StagedFile {
   void write_at(std::uint64_t offset, ByteView bytes);
   Bytes save_state();  // Syncs the writes that have returned.
 
-  void restore_state(ByteView state);  // Call it before any other method.
+  // Call these before the first write.
+  void set_final_size(std::uint64_t size_bytes) { final_size_bytes_ = size_bytes; }
+  void restore_state(ByteView state);
 
   // Call the remaining methods after the last write.
   void check_size() const;  // Throws kUnavailable if the file was deleted or replaced since its writes.
@@ -54,11 +56,13 @@ class StagedFile {
   struct Extent {
     Range range;
     std::uint64_t member_offset = 0;  // 0 for the archive's file.
+    Range preallocated_range;         // Of that file, before the write.
   };
 
   Path get_path(std::uint64_t member_offset) const;
   void add_member(Range range);
   void read_headers(Range range, ByteView bytes);
+  Extent create_extent(Range range, Range file_range);
   std::vector<Extent> assign_extents(Range range, ByteView bytes);
 
   FileSystem& file_system_;
@@ -67,6 +71,8 @@ class StagedFile {
   std::mutex mutex_;
   State state_;
   TarHeaderWalker walker_;
+  std::uint64_t final_size_bytes_ = 0;  // 0 if it is unknown.
+  IntervalSet preallocated_ranges_;
   std::set<Path> unsynced_paths_;
   std::map<std::uint64_t, ExtractedMember> extracted_members_;
   std::map<Path, std::uint64_t> modification_stamps_;  // Of complete members, before their read-back.
