@@ -61,4 +61,4 @@ Each deadline is a target for the node's uplink bytes up to that time, with the 
 | Ratio 1.45 | 14.5 to 15.9 |
 | And a deadline of 12 hours | 10.8 to 11.8 |
 
-Visibility is the limit. With an impossible deadline of 7 hours, the first half arrived 43 minutes later than with unlimited antennas.
+With an impossible deadline of 7 hours, the plan carried 13.4 of the 27.6 GB in time, and warned.
