@@ -48,7 +48,8 @@ def test_restored_store_reports_the_missing_file_and_reuses_no_sequence_number(c
     assert not (cluster.store / "objects/sat-01/other").exists()
     cluster.accept_rollback()
     wait_until(lambda: "streams_await_report" in cluster.list_problem_kinds())
-    assert cluster.get_status(transfers[1])["reason_code"] == "waiting_for_report"
+    # The error of a staging attempt before `accept` is the reason until the next attempt.
+    wait_until(lambda: cluster.get_status(transfers[1])["reason_code"] == "waiting_for_report")
 
     cluster.start_nodes("gs-01", "sat-01")
     assert [cluster.wait_for_file(transfer)["sequence"] for transfer in transfers] == [3, 1]
