@@ -256,6 +256,20 @@ TEST(DiskFaultTest, ManyPayloadsShareSlowSyncsAlthoughOneIsRemoved) {
   }
 }
 
+TEST(DiskFaultTest, PullDoesNotWaitForTheCoalescingOfManyPushes) {
+  SimulatedFileSystem disk;
+  StoreProcess process(disk);
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    process.store->write_fragment(slice_fragment(generate_payload(seed, kFilePayloadBytes), {0, kSegment}),
+                                  [](WriteOutcome) {});
+  }
+  Fragment pull = generate_payload(400, kFilePayloadBytes);
+  pull.descriptor.direction = Direction::kPull;
+  const MonotonicTime start_time = process.loop.get_time();
+  EXPECT_EQ(process.write_fragment(pull), WriteOutcome::kDurable);
+  EXPECT_LT(process.loop.get_time() - start_time, 50ms);
+}
+
 TEST(DiskFaultTest, SlowWritesEnlargeBatchesAndDoNotLimitTheRate) {
   constexpr Duration kFragmentInterval = 14ms;  // 600 Mbit/s.
   SimulatedFileSystem disk;

@@ -1,5 +1,7 @@
 #include "store/payload/fragment_writer.h"
 
+#include <algorithm>
+
 #include "manifest/hash_chain.h"
 #include "store/disk_space.h"
 
@@ -77,8 +79,12 @@ void FragmentWriter::write_fragment(Fragment fragment, std::function<void(WriteO
   queued_bytes_ += range.size();
   ++queue.unfinished_count;
   if (queue.writes.empty()) {
-    queue.enqueue_time = loop_.get_time();
-    waiting_queues_.push_back(&queue);
+    // A station sends a pull's fragments only once they are durable, so coalescing them would idle the
+    // uplink.
+    const bool is_urgent =
+        descriptor.direction == Direction::kPull && file_queue_count_ > kMaximumRunningSyncs;
+    queue.enqueue_time = loop_.get_time() - (is_urgent ? kMaximumCoalescingDelay : Duration::zero());
+    waiting_queues_.insert(is_urgent ? waiting_queues_.begin() : waiting_queues_.end(), &queue);
   }
   queue.writes.push_back(
       {sequence, range, std::move(fragment), std::move(callback), std::move(reserved_ranges)});
