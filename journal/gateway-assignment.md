@@ -59,3 +59,10 @@ cannot publish, and peers rank it last. It is not excluded: when the store is do
   read, so they now send it again themselves.
 - A full local disk shows as no free space or as a commit that takes 3 s. The gateway then stays last for 5 s, because each
   change of owner moves data.
+
+## Third decision: configured weights
+
+Measured loads would need a record in the store that stations cannot read, and would move nodes, and their data, whenever traffic shifts.
+An operator knows each node's checkpoint size and interval, so `traffic_weight` in `cluster.toml` states it. Nodes are assigned heaviest first,
+and the bound applies to weights. With every eighth node at 4, the bound is 9 against a mean of 8.25, or 1.09. Without weights the ranking
+is the earlier one, so mixed versions agree, and skew that nobody configures stays at 1.43.

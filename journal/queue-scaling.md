@@ -55,3 +55,16 @@ In the long run with deadlines, each node's contact closed and reopened once. Th
 Profiles at 500,000 show no single cost above 30%: look-ups in large tables, the scans at the start of a contact, and journal
 compaction. A pending transfer takes about 5 kB in orbit. Three steps still take time in proportion to the queue in one
 callback: the periodic whole schedule, marking the claims of a restarted custodian, and signing again after a key rotation.
+
+## The 23 s with deadlines
+
+A log of each probe showed a plateau of 5 to 10 s, and one push of 23.3 s. The code had two causes:
+
+- On the backhaul, every file with a deadline went before every file without one. Now a long queue's deadline does so only within
+  10 minutes plus twice the backlog's time.
+- The gateway staged in order of arrival, and one node may have 256 streams with 12 tasks each. Now a file's rank is 10 ms later for each
+  job of its node that waits.
+
+With both, most probes took 0.2 to 2 s at 500,000 pending, and the longest 4.2 s. The first probe, which includes the station's return
+from its pause, took 6.9 s, and 6.3 s before. Both runs were stopped after 15 minutes, before the node reported an empty queue.
+Two complete runs with 100,000, side by side on a machine three times oversubscribed, gave 46 s before and 17 s after, at equal CPU time.
