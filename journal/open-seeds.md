@@ -1,28 +1,30 @@
-# Seeds that fail at ab1658c
+# Histories that still fail
 
-Of 150,000 fresh seeds, in batches from 70,000,000 and from 1,070,000,000, 46 failed. The sweep was stopped there, because the
-target of no failure in a million was already missed. Replay one at that commit with `obt lab simulate --seed N --verbose`. Later code
-gives a seed another history.
+The target is no failure in 1,000,000 random seeds, and none in 1,000 seeds for each pair of fault kinds. It is missed.
 
-| Count | Store fault | Violation | Seeds |
-|---|---|---|---|
-| 2 | Unmounted | A visible file disappears | 70002005, 71005093 |
-| 8 | Unmounted | A transfer or a gateway stalls, or a pull fails | 70001643, 70100837, 70302145, 70700503, 70705674, 70905528, 71200983, 71500816 |
-| 5 | Restored | An absent file stays `visible` | 70107020, 70207065, 70601604, 70700435, 70705475 |
-| 3 | Restored | A pull appears twice; a sequence number does not ascend; a pull stalls | 70606481; 70700492; 70706329 |
-| 1 | None | A station's eviction leaves one copy | 70905057 |
-| 1 | None | A gateway releases a transfer that is neither visible nor abandoned | 1070004099 |
-| 13 | None | A delta is `failed` with `base_lost`, which the checker does not accept | 1070002532, 1070002827, 1070007623 and others |
-| 7 | None | A push stays pending | 70002199, 1070003995 and others |
-| 4 | None | A pull waits for storage without end | 1070502637, 1071002504, 1071203340 and another |
-| 1 | None | A needless repair | 1070809477 |
-| 1 | None | The checker throws on a file in `recovered/` that belongs to no row | 1071408426 |
+| Sweep | Runs | Failures |
+|---|---|---|
+| `--seeds 2000000..2799999` | 800,000 | 166 |
+| `--seeds 1002000000..1002199999`, with checkpoints | 200,000 | 69 |
+| `--seeds 2000000..2001023 --fault-pairs`, of which 992 seeds finished | 773,760 | 46 |
 
-Only two were read. In 70100837 a wiped gateway gave the bare mount point a new identity, and the fleet then refused the real
-store. A new gateway gives up waiting for other nodes after 2 s, so there a timeout still decides an outcome. Orbital nodes do not
-remember the identity. In 70002199 a push waits behind one that was lost with its node's disk, and the node's reason does not say so.
+The [checker](strict-checker.md) is stricter than that of 23e9e9e, which failed 46 of 150,000, and the histories have more kinds of
+fault. Its first sweep failed 17% of the seeds. Several fixes and one exemption are newer than this sweep, and later code gives a
+seed other timing. No run crashed, and none published wrong bytes.
 
-Two more faults are known from real processes:
+Of 229 minimized failures, 145 need a store that has lost records. Only those with a cause below were read.
 
-- `EIO` on an old commit record blocks its node's publication, and on `identity/archive` it stops the gateway's start.
-- One S3 unit test failed once with `SignatureDoesNotMatch`. The cause was not found.
+| Count | Violation | Cause |
+|---|---|---|
+| 41 | A file overtakes another | Four that were read need a restore, a wiped gateway and a lost orbital disk. The checker now excuses that if every gateway has lost the order. |
+| 27 | A station keeps a push | In one, a restore lost a delta and its base. The gateway keeps the copies, and the simulated operator never abandons a missing file. |
+| 19 | A false `gateway_slow` | In one, the link was idle during the comparison. |
+| 19 | A spilled chunk stays | |
+| 14 | A push is `recovered` although its node lost no disk | Those seen follow expired or restored records. |
+| 13 | A gateway counts ranges that a station never stored | One is of a pull, after a rollback of the gateway. |
+| 12 | `store_request_failed` outlives its cause | A failed recompression is retried after up to 10 minutes. |
+| 11 | An absent file stays `visible` | |
+| 9 | A stream waits for an occupied sequence number | Every record and every node has forgotten a file that still exists. The operator must move it. |
+| 3 | A file is published twice | One follows expired records. |
+| 1 | A gateway released a file that was not durable | It followed a failed sync and a bit flip of a hard-linked payload. Not explained. |
+| 112 | Others: mostly stalls and stale reasons, with a few wrong `failed` states and evictions | In one, a missing spilled chunk made the gateway discard its intact neighbours. |

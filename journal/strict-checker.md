@@ -11,7 +11,7 @@ file and passed. A failing seed could not be kept either, because each change of
 |---|---|---|
 | How to keep a failure | A scenario directory | Rejected: its writer rounds rates and losses, and it has no device faults. |
 | | One record a line, with exact decimals | Chosen. 32 old seeds replayed with the same event log as 23e9e9e. |
-| How to shrink it | Delta debugging of records, then of fields, while the violation's text stays the same without its values | Seed 92000510 went from 60 records to 17, and with its fix reverted that history fails under 30 of 30 seeds. A few take over a minute, so the minimizer stops at `--timeout`. |
+| How to shrink it | Delta debugging of records, then of fields, while the violation's text stays the same without its values | Seed 92000510 went from 60 records to 17, and with its fix reverted that history failed under 30 of 30 seeds. After later changes of timing it failed under none of 2,000, so the test keeps the whole history, which fails under 16 of 20. A few take over a minute, so the minimizer stops at `--timeout`. |
 | What excuses a transfer | The product's own log ("the survey was incomplete") | Removed. A wrong product excuses itself. |
 | | A replay of the trace and the injected faults (`CopyTracker`) | Chosen. A destroyed copy counts until the evicting node has traced its revocation. It needed one more trace event, for manifests. |
 | When a reason must be gone | Its cause's end plus a constant | Wrong for orbital nodes, which hear nothing between passes. |
@@ -40,13 +40,19 @@ Each has a history in `tests/lab/histories/`. Those of restores are in [archive-
   wrong transfer. A rollback that waited for a stalled job was recorded with its planned snapshot time.
 - The first fix for a wiped gateway's chunks remembered them from start-up. After a restore they no longer existed, and the
   gateway signalled custody of them. It now lists them again.
+- A threshold that told an idle gateway link from a congested one stopped a false handover, but also a real one: a very slow link can
+  deliver nothing during a sample. It was reverted.
 
 ## Cost
 
 A profile of 200 seeds showed no single cause: bzip3 took 15%, the allocator 12%, and copies 10%. Text content is now limited to
-140 kB. A random seed takes about 0.2 CPU seconds, a checkpoint seed 0.27 and a directed one 0.17.
+140 kB. A random seed takes about 0.18 CPU seconds, a checkpoint seed 0.24 and a directed one 0.16.
 
 ## Not covered
 
 The object store is always a directory. S3's replies are imitated, and its multipart uploads are not. No history pulls a published
 push, or decommissions an orbital node.
+
+The leak check is tied to nodes and faults, not to transfers. It skips staged objects after a store or disk error, and bases after a
+delayed gateway, because a daily and an hourly job delete those. The resend check keeps three time constants: an outage of 1 s, 10 s
+to reconnect, and 2 s of stale demands after a pause.

@@ -149,7 +149,10 @@ class ResendChecker {
   bool is_revocation_exempt(NodeId custodian, const ObservedTraceEvent& revocation) {
     const Duration now = revocation.time;
     const ObservedFault* silence = run_.faults.find_fault([&](const ObservedFault& fault) {
-      if (fault.type == FaultType::kDecommission) return fault.node == custodian && fault.start <= now;
+      // A decommission ends when the node is heard.
+      if (fault.type == FaultType::kDecommission)
+        return fault.node == custodian && fault.start <= now &&
+               !run_.faults.has_converged({fault.start, now}, kNoNode);
       // A gateway cannot confirm the custody that it keeps in a store that it cannot read.
       if (fault.type == FaultType::kStoreError && run_.scenario.get_node(custodian).role == Role::kArchive)
         return run_.faults.find_outage(custodian, {fault.start, now}) && fault.start <= now &&
