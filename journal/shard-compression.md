@@ -97,7 +97,8 @@ These options were compared by analysis; only the last was built.
 | Issue the ticket without content, and look it up later | A second put would change the version, and two gateways could choose differently. |
 | A provisional ticket, and a final one in the pull log | One more append for each batch. Version, ETA and protection from the collector hold from the start. |
 
-The price: while a ticket is provisional, no station has its data, so an archive outage that begins then costs the pass. A request from orbit
+The price: prose that is pulled in the contact of its put is about 1.5 times as large as before. Waiting would cost more, because 32 MiB take 13 s to
+recompress and then save 1.3 s of uplink. And while a ticket is provisional, no station has its data, so an archive outage that begins then costs the pass. A request from orbit
 that must wait for its ticket is answered without one after 2 s; the first version answered at once, and so gave zstd to every request of a first contact.
 
 **Memory of 500 concurrent uploads of 1 MiB,** on 32 cores. Puts took 1,042 MiB with one permit for each core, and take 391 with 16 permits and buffers
