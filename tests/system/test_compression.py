@@ -254,6 +254,30 @@ def test_archived_base_does_not_block_its_stream(fleet, tmp_path, archived_prefi
     assert any(stream.startswith(".obt-base-") for stream in streams) == ("objects" in archived_prefixes)
 
 
+@pytest.mark.parametrize("archive_cluster", ["s3"], indirect=True)
+def test_checkpoint_that_is_abandoned_during_its_restoration_leaves_no_object(fleet, tmp_path):
+    transfer = push_path(fleet, write_checkpoint(tmp_path, 1), "--wait")
+    fleet.kill_nodes("archive-1")
+    remove_path(fleet.store / "objects")
+    methods = []
+
+    def abandon_at_first_write(request):
+        if "/objects/sat-01/" in request.path:
+            if request.command == "POST" and "POST" not in methods:
+                fleet.run_command("archive-1", "abandon", transfer["id"])
+            methods.append(request.command)
+        return False
+
+    with FaultyProxy(fleet.minio.port, [None], is_denied=abandon_at_first_write) as proxy:
+        text = fleet.cluster_file.read_text()
+        fleet.cluster_file.write_text(text.replace(f":{fleet.minio.port}", f":{proxy.server_port}"))
+        fleet.start_nodes("archive-1")
+        fleet.run_command("archive-1", "archive", "accept")
+        wait_until(lambda: "DELETE" in methods and not list(fleet.store.glob("objects/**/*.safetensors")))
+        assert fleet.get_status(transfer)["state"] == "abandoned"
+        fleet.kill_nodes("archive-1")
+
+
 class CopyCountingHandler(FaultyHandler):
     """Counts the bytes of uploaded parts and of reads of the second base. May refuse UploadPartCopy."""
 

@@ -23,11 +23,16 @@ BaseFile describe_base(const TransferStatus& file) {
 // A node ignores a request for a final transfer, so the request has an id that no transfer has.
 TransferId derive_request_id(const TransferId& file_id) { return {0, file_id.nonce}; }
 
-// Returns whether the file exists afterwards.
-bool restore_file(ObjectStore& store, const TransferStatus& file) {
+// Returns false if the file remains missing.
+bool restore_file(ObjectStore& store, const Catalog& catalog, const TransferStatus& file) {
   if (store.find_absent_objects({format_file_key(file)}).empty()) return true;
   if (!BaseStore(store, "objects/" + file.node_name, file.stream).restore_visible_file(describe_base(file)))
     return false;
+  // An abandonment during the write has found no object to remove.
+  if (catalog.read_status(file.id).value_or(file).is_deleted) {
+    store.remove_object(format_file_key(file));
+    return true;
+  }
   spdlog::warn("event=checkpoint_restored id={} path={}", to_string(file.id), file.path);
   return true;
 }
@@ -69,7 +74,8 @@ JobAttempt CheckpointRestorer::prepare_restoration() {
             for (const std::string& name : node_names) {
               for (TransferStatus& file : catalog_.list_missing_files(kMaximumFilesPerNode, name)) {
                 if (file.state == TransferState::kVisible && file.content && file.content->can_be_base &&
-                    (lost_request_ids.contains(derive_request_id(file.id)) || !restore_file(store_, file)))
+                    (lost_request_ids.contains(derive_request_id(file.id)) ||
+                     !restore_file(store_, catalog_, file)))
                   files->push_back(std::move(file));
               }
             }
