@@ -301,3 +301,61 @@ Later runs found the causes: see [gateway-overload.md](gateway-overload.md) and 
 
 The catalog now uses `synchronous = FULL`. It interleaves rows from the journal and from the archive, so only the database knew
 their order. The fleet check was not repeated with that change.
+
+## After the archive's epochs, staging in any order and compressed restores
+
+The load had no file of several parts with a base, and never deleted or restored a push. `--retention` adds three checkpoint
+series (one of directories), restores from orbit and from the ground, and a prune every 2 s for each node. A file may now be absent
+only if a prune named it, or covered it and got no reply. The layout is unchanged, with 3 or 4 cores for each node, TLS, and 120 MB
+on each gateway, so that large files spill. Each run was made once. The reviewer wrote none of the product before seed 11201, and then
+wrote the fixes below.
+
+| Seed | Commit | Load | Largest file | Faults besides power losses |
+|---|---|---|---|---|
+| 11101 | d81e3c5 | 200 s | 70 MB | Paused gateways; gateways cut off from each other, the stations and S3 |
+| 11201 | 4ff5622 | 200 s, above the busy node's link capacity | 180 MB | A backup under load, restored 30 s later; a paused gateway |
+| 11301 | 94f6a5e before its rebase | 230 s | 150 MB | The machines of an S3 gateway and the busiest orbital node were replaced, and a station was wiped. That delayed a partition, a gateway's wipe and the last power losses beyond the load. |
+| 11401 | abac98d | 190 s | 150 MB | As 11201 |
+
+| Seed | Store | Recorded restarts (orbital, station, gateway) | Submissions | Visible deltas (push, pull) | Push p50, p99 | Findings |
+|---|---|---|---|---|---|---|
+| 11101 | Directory | 36 (14, 19, 3) | 2,306 | 173, 276 | 1.0 s, 10 s | None |
+| 11101 | S3 | 42 (14, 19, 9) | 2,193 | 172, 280 | 0.8 s, 8 s | None |
+| 11201 | Directory | 16 (4, 3, 9) | 2,379 | 90, 343 | 2.7 s, 59 s | 14, 15 |
+| 11201 | S3 | 34 (4, 3, 27) | 1,795 | 64, 236 | 32 s, 146 s | 16. The gateways first started before MinIO, and exited as documented. |
+| 11301 | Directory | 15 (7, 4, 4) | 1,796 | 62, 125 | 0.6 s, 17 s | None |
+| 11301 | S3 | 20 (7, 4, 9) | 1,753 | 72, 123 | 0.6 s, 56 s | None |
+| 11401 | Directory | 17 (8, 3, 6) | 2,122 | 43, 307 | 0.7 s, 28 s | None |
+| 11401 | S3 | 29 (8, 3, 18) | 2,024 | 43, 317 | 0.9 s, 28 s | 17 |
+
+`check_records.py` knows nothing of a restored store. With seeds 11201 and 11401 it reported the files and deletions that the backup lacked,
+under durability, deletions, outcomes, states and deadlines. Its checks of contents, paths, uniqueness, order, events and resends passed. A one-off script
+then required that all nodes agree on each transfer's last state, that each `visible` push is in the store or pruned, that no `abandoned` one is, and that
+only transfers from between the backup and the restore had failed. Restores of pushes were exempt from that last rule.
+
+14. **A file that had returned left `ls` and `latest` for good.** The gateway wrote a lost checkpoint back from its base. The catalog's indexer
+    later read the older record of the loss, and wrote it over the database's row. The check of missing files skipped that row, because the journal was
+    newer. The hourly indexing would have done the same to a file that an operator had copied back. No test indexed the log after a return.
+15. **Abandoning a file that had just returned left its object unlisted.** The request is now refused.
+16. **Three gateways handed their nodes to each other 21 times for a slow disk.** Their commits were waiting for spill writes to one busy MinIO. A gateway
+    with spilled ranges no longer judges its disk. Seed 11401 had no handover, but also less load, so its latency does not isolate the gain.
+17. **As finding 15, with the abandonment during the write.** The gateway now removes the object after the write. An abandonment at another
+    gateway in the last 5 s of the write can still leave it.
+
+### Rolling upgrades and accidents on one machine
+
+Four loaded fleets (two orbital nodes, two stations, two gateways; both stores) were upgraded from 23e9e9e one node at a time, between kills and pauses.
+One orbital node stayed old, and `obt archive format` ran under load. Their 5,787 submissions broke no promise. One alarm was the new checker's: a restore
+that is requested after its file's deletion is `failed`, as in the release. The checker now permits that if the prune started before the acceptance.
+
+Directed accidents on real processes covered bases that were edited through their hard link, pruned, unreadable or lost with a restore; staged files that were
+damaged before their staging resumed; old gateways after new ones; and deltas against a pulled checkpoint whose source was then deleted. They found one fault:
+
+18. **`obt verify` exited with 1 once a resent base had been collected.** It counted the base as a vanished file. Its advice, `prune --vanished`, recorded a
+    deletion of the base's key, so a later prune could have removed the same base while a delta needed it.
+
+Two wrong guesses: a node that still listed a returned file as `failed` was only waiting for the next query, which takes up to 20 s; and the bases of
+an old orbital node's backlog are not leaked, but stay until two more of its pushes are visible.
+
+The review of the simulator's checker found three exemptions that were broader than their limit, and weaker than at 23e9e9e. A restore excused every repeated
+sequence number and every second publication, also after `obt archive accept`. A decommission excused every later repair. Their authors narrowed all three.

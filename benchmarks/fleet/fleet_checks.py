@@ -74,7 +74,7 @@ def may_be_pruned(history: History, transfer: Record, end_time: float) -> bool:
         transfer["name"] in reply["names"]
         if "names" in reply
         else is_expired(history, transfer["name"], request)
-        for request, reply in itertools.pairwise([*records, {}])
+        for request, reply in itertools.pairwise([*records, Record()])
         if request["kind"] == "prune_request" and request["time"] < end_time + CLOCK_TOLERANCE_SECONDS
     )
 
