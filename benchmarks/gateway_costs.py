@@ -138,8 +138,8 @@ class Fleet(ExitStack):
         rows = [PLAN_HEADER, *(f"{node},{contact}" for node in self.orbital_nodes)]
         (self.directory / "plan.csv").write_text("\n".join(rows) + "\n")
         self.run_command("gateway", "keygen")
-        help_text = subprocess.check_output([self.arguments.binary, "--help"], text=True)
-        if self.relay and "\n  archive " in help_text:  # Older releases lack the command.
+        help_text = subprocess.run([self.arguments.binary, "archive", "--help"], capture_output=True).stdout
+        if self.relay and b"\n  format " in help_text:  # Older releases lack the command.
             self.run_command("gateway", "archive", "format")
         for name in roles:
             self.start_node(name)
