@@ -60,14 +60,26 @@ name of its own, so that the cleaner cannot remove it. The read-back at the end 
 | `UploadPartCopy` | Uploads 2.00 to 1.00 |
 | The cache | Downloads 0.29 to 0.00, for 0.14 more local writes |
 | Checking free space first | 2 GB of zeros and a store of 300 MiB: 8.8 GB written in a minute before, and none now |
+| `fallocate` ahead of the parts, since ext4 serializes allocating writes | Sixteen plain writers gained 1.4 to 2.5 times on a busy disk, but only 6 to 10% on an idle one. Through `obt` it was within the noise. |
 | `std::copy_n` for `std::ranges::copy` | g++ 12 compiles the latter, from const bytes, to a byte loop. It was 27% of the gateway's CPU time on a frozen model. |
 
 Lanes, fewer copies and the omitted payload hash were not measured separately. With the links they took CPU time from 3.8 to 4.0 s/GB to 2.5 to 2.7,
 where 0.2.0 had 1.9 to 2.1. What remains is SHA-256 of the file (20%) and of arriving fragments (14%), decoding (26%) and CRCs (23%). The CRCs mostly
 wait for memory, since they are the first to touch what the disk has read.
 
+## Misses
+
+48 deltas at once reach a third of the target, and less than 0.2.0 does with uncompressed files. The four cores are saturated at 5 to 6 s/GB. That test
+has bf16 deltas, the most expensive codec, and tmpfs, which allocates and copies every page. But even 2.4 s/GB, the cost on a disk, allows only 13 Gbit/s
+on these machines, where 0.2.0 also takes 1.7 times the CPU time from which the target was derived.
+
+A frozen model's bytes cross the disk three times: the base is read, and the file is written and read back. Only reflinks of unchanged tensors would avoid that.
+
 ## Memory and threads
 
 One job takes a part from the payload to the store, so memory follows the number of running jobs, which one queue bounds for all files. Spill writes
 have a queue too. S3's concurrent requests share one pool instead of starting threads for each call. A pool that is refused a thread goes on with
 those that it has, or runs the job in the caller. The lanes keep their own pools, so that a stalled store cannot take the threads that feed a link.
+
+24 spilling nodes took 588 MiB and 49 threads in one run, where 1.4 GB and 163 had been reported. But one file now uses all 16 jobs instead of a window of 64 MiB, so its peak rose
+from about 200 to 240 to 330 MiB. We accept that for a bound that no longer grows with the number of files.
