@@ -14,7 +14,7 @@ bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& oth
   if (chains.has_verdict(other.chain, ChainVerdict::kExclude)) return true;
   if (other.chain == position.chain) return other.index <= position.index;
   // After a loss of records, the cursor's chain may have been linked after the cursor entered it.
-  const std::uint64_t current_ordinal = std::max(ordinal, chains.find_ordinal(position.chain).value_or(0));
+  const std::uint64_t current_ordinal = chains.find_ordinal(position.chain).value_or(ordinal);
   return chains.find_ordinal(other.chain).value_or(current_ordinal) < current_ordinal;
 }
 

@@ -21,11 +21,14 @@ void ChainPublisher::force_link(const ChainId& chain) {
 
 std::optional<ChainUpdate> ChainPublisher::propose_update() {
   is_survey_outdated_ |= planner_.add_forgotten_ancestors();
-  if (planner_.list_undecided_headers().empty() && !chains_.is_loss_suspected()) {
+  const bool has_undecided_chains = !planner_.list_undecided_headers().empty();
+  ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
+  // These decisions restore lost ordinals. Without them, a cursor in such a chain passes its successors.
+  if (!has_undecided_chains && !update.decisions.empty()) return update;
+  if (!has_undecided_chains && !chains_.is_loss_suspected()) {
     if (std::exchange(survey_, nullptr)) client_.cancel_survey(orbital_node_);
     return std::nullopt;
   }
-  ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
   const bool has_link = std::ranges::any_of(update.decisions, &ChainDecision::ordinal);
   if (!has_link && !update.decisions.empty()) return update;  // No survey can change these exclusions.
 

@@ -1,8 +1,18 @@
 #include "publication/chain_verifier.h"
 
 #include "manifest/hash_chain.h"
+#include "publication/spilled_payload.h"
 
 namespace obt {
+namespace {
+
+// A restore can remove any of a payload's spilled chunks, and a chunk can be as short as one segment.
+std::uint64_t get_discard_unit_bytes(const PayloadReader& reader) {
+  const auto* payload = dynamic_cast<const SpilledPayload*>(&reader);
+  return payload != nullptr ? payload->get_descriptor().segment_bytes : kMaximumSegmentBytes;
+}
+
+}  // namespace
 
 ChainVerifier::ChainVerifier(const Content& content)
     : payload_bytes_(content.payload_bytes),
@@ -45,8 +55,9 @@ std::optional<Fragment> ChainVerifier::read_valid_fragment(PayloadReader& reader
 
 void ChainVerifier::record_corrupt_segments(PayloadReader& reader, Range range) {
   IntervalSet segments;
-  for (std::uint64_t offset = range.begin; offset < range.end; offset += kMaximumSegmentBytes) {
-    const Range segment{offset, std::min(offset + kMaximumSegmentBytes, range.end)};
+  const std::uint64_t unit_bytes = get_discard_unit_bytes(reader);
+  for (std::uint64_t offset = range.begin; offset < range.end; offset += unit_bytes) {
+    const Range segment{offset, std::min(offset + unit_bytes, range.end)};
     if (!read_valid_fragment(reader, segment)) segments.add_range(segment);
   }
   const std::scoped_lock lock(mutex_);

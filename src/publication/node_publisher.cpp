@@ -166,7 +166,8 @@ void NodePublisher::update_node() {
   }
   const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_;
   std::optional<ChainUpdate> chain_update = may_propose ? propose_chain_update() : std::nullopt;
-  CandidatesByStream candidates = is_caught_up_ ? advance_streams() : CandidatesByStream();
+  // Staging needs sequence numbers, which a closed log may lack until it reserves those of the stored files.
+  CandidatesByStream candidates = is_caught_up_ && !is_closed() ? advance_streams() : CandidatesByStream();
   schedule_poll();
   if (is_log_busy_) return;
   IntentRecord intent =
@@ -348,7 +349,13 @@ void NodePublisher::apply_chain_update(const ChainUpdate& update) {
 }
 
 void NodePublisher::apply_decision(const Decision& decision) {
-  restatements_.erase(decision.manifest.id);
+  // A record of a file's publication does not replace the restatement of its loss.
+  if (const auto restatement = restatements_.find(decision.manifest.id); restatement != restatements_.end()) {
+    const Decision& restated = restatement->second;
+    const bool is_loss_unlogged = restated.is_missing && !decision.is_missing &&
+                                  restated.kind == decision.kind && restated.time == decision.time;
+    if (!is_loss_unlogged) restatements_.erase(restatement);
+  }
   const std::optional<PublicationOutcome> outcome =
       get_stream(decision.manifest.stream).apply_decision(decision);
   if (context_.pending_streams.contains(decision.manifest.id)) add_manifest_lineage(decision.manifest);

@@ -16,6 +16,22 @@ bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fr
          next.begin_state == last.end_state && chunk.size_bytes + next.data.size() <= kMaximumFragmentBytes;
 }
 
+// Blocks. Returns all of the unreadable `range` if each of its segments is readable by itself.
+IntervalSet find_lost_segments(SpilledPayload& storage, Range range) {
+  IntervalSet segments;
+  const std::uint64_t segment_bytes = storage.get_descriptor().segment_bytes;
+  for (std::uint64_t offset = range.begin; offset < range.end; offset += segment_bytes) {
+    const Range segment{offset, std::min(offset + segment_bytes, range.end)};
+    try {
+      storage.read_fragment(segment);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kMalformedData) throw;
+      segments.add_range(segment);
+    }
+  }
+  return segments.empty() ? IntervalSet(range) : segments;
+}
+
 }  // namespace
 
 SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& local_store,
@@ -190,16 +206,25 @@ void SpillArea::read_fragment(const TransferId& id, Range range,
                               std::function<void(std::optional<Fragment>)> callback) {
   const std::shared_ptr<SpilledPayload> storage = payloads_.at(id).storage;
   const auto fragment = std::make_shared<std::optional<Fragment>>();
-  loop_.submit_work(
-      WorkLane::kRequest, [storage, fragment, range] { *fragment = storage->read_fragment(range); },
-      [this, storage, fragment, range, callback = std::move(callback)](const std::optional<Error>& error) {
-        Payload* payload = find_payload(*storage);
-        if (!payload || !payload->durable_ranges.contains_range(range)) return callback(std::nullopt);
-        if (error) spdlog::warn("payload read failed: {}", error->what());
-        if (error && error->get_code() == ErrorCode::kMalformedData)
-          payload->durable_ranges.remove_range(range);
-        callback(std::move(*fragment));
-      });
+  const auto lost_ranges = std::make_shared<IntervalSet>();
+  const auto read_range = [storage, fragment, lost_ranges, range] {
+    try {
+      *fragment = storage->read_fragment(range);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kMalformedData) *lost_ranges = find_lost_segments(*storage, range);
+      throw;
+    }
+  };
+  loop_.submit_work(WorkLane::kRequest, read_range,
+                    [this, storage, fragment, lost_ranges, range,
+                     callback = std::move(callback)](const std::optional<Error>& error) {
+                      Payload* payload = find_payload(*storage);
+                      if (!payload || !payload->durable_ranges.contains_range(range))
+                        return callback(std::nullopt);
+                      if (error) spdlog::warn("payload read failed: {}", error->what());
+                      payload->durable_ranges -= *lost_ranges;
+                      callback(std::move(*fragment));
+                    });
 }
 
 void SpillArea::remove_payload(const TransferId& id) {

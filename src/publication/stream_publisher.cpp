@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "config/removed_node.h"
+#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -11,6 +12,15 @@ constexpr std::size_t kMaximumLocalProposals = 256;
 // Each remote object takes a round trip, and none is reported before its batch ends.
 constexpr std::size_t kMaximumRemoteProposals = 32;
 constexpr int kMaximumSkippedObstacles = 64;
+
+// The sequence number of a `position` that `cursor` has passed, or 0 if it is in another chain. Each index of
+// a chain consumes one sequence number.
+std::uint64_t compute_passed_sequence(const StreamCursor& cursor, const ChainPosition& position) {
+  if (!position || position.chain != cursor.position.chain || position.index > cursor.position.index)
+    return 0;
+  return subtract_saturating(cursor.last_sequence - cursor.reserved_count,
+                             cursor.position.index - position.index);
+}
 
 }  // namespace
 
@@ -41,6 +51,9 @@ void StreamPublisher::reopen_transfers(const std::function<void(const Manifest&)
     if (std::exchange(transfer.is_superseded, false)) order_.add_transfer(transfer.manifest);
     transfer.compared_sequence = 0;
     transfer.is_reserved_file.reset();
+    // No staging is retried while the log is closed, so its errors would outlive their cause.
+    if (!transfer.object) reset_staging(transfer);
+    set_staging_error(transfer, std::nullopt);
     visitor(transfer.manifest);
   }
   request_update_();
@@ -66,6 +79,12 @@ std::vector<ChainEnd> StreamPublisher::list_chain_ends(const ChainUpdate& update
 void StreamPublisher::add_manifest(const Manifest& manifest) {
   const auto [entry, is_new] = transfers_.try_emplace(manifest.id);
   Transfer& transfer = entry->second;
+  // A logged abandonment is not reported again, and the client may have its outcome only on disk.
+  if (!context_.is_inbox && logged_abandonments_.contains(manifest.id) &&
+      !context_.client.has_outcome(manifest.id)) {
+    context_.defer_callback(
+        [&client = context_.client, id = manifest.id] { client.load_outcomes({id}, [] {}); });
+  }
   if (is_new) {
     context_.pending_streams[manifest.id] = this;
     order_.add_transfer(manifest);
@@ -293,8 +312,17 @@ void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candi
       id = recoverable_ids_.erase(id);
       continue;
     }
-    if (transfer.staging_error) transfer.missing_sequence = 0;  // Another file may occupy its path.
     const std::uint64_t sequence = transfer.missing_sequence;
+    // The store may have the push's file, and have lost only its record.
+    const std::uint64_t passed_sequence = compute_passed_sequence(cursor_, transfer.manifest.position);
+    if (sequence == 0 && passed_sequence > 0) {
+      const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, passed_sequence);
+      if (!is_same_file.has_value()) break;
+      if (*is_same_file) {
+        unordered.push_back({{*id++, passed_sequence}, DecisionKind::kPublish});
+        continue;
+      }
+    }
     if (!advance_staging(transfer, sequence, load)) break;
     if (transfer.object)
       unordered.push_back({{*id, sequence}, sequence > 0 ? DecisionKind::kPublish : DecisionKind::kRecover});

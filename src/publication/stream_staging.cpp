@@ -140,6 +140,8 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   const std::uint64_t written_bytes = transfer.task->get_written_bytes();
   retry_staging(transfer);
   const auto* error = std::get_if<Error>(&result);
+  // Another file occupies the path of the missing one, so the push goes to recovered/.
+  if (error && error->get_code() == ErrorCode::kAlreadyExists) transfer.missing_sequence = 0;
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
   if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());

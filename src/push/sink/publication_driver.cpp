@@ -192,8 +192,9 @@ void PublicationDriver::handle_outcome(const PublicationOutcome& outcome) {
   // After a restore, the log can hold another outcome than the one that this gateway has recorded.
   if (const auto known = catalog_.find_status(outcome.manifest.id); known && is_final(known->state)) {
     const TransferStatus logged = describe_outcome(outcome);
-    if (known->state != logged.state || known->sequence != logged.sequence ||
-        known->is_missing != logged.is_missing)
+    // index_log() can end a loss in the database while `known` still has is_missing set.
+    if (known->state != logged.state || known->sequence != logged.sequence || known->is_missing ||
+        logged.is_missing)
       catalog_.amend_status(logged);
   }
   statuses_.publish_outcome(outcome);
