@@ -28,3 +28,38 @@ Of 229 minimized failures, 145 need a store that has lost records. Only those wi
 | 3 | A file is published twice | One follows expired records. |
 | 1 | A gateway released a file that was not durable | It followed a failed sync and a bit flip of a hard-linked payload. Not explained. |
 | 112 | Others: mostly stalls and stale reasons, with a few wrong `failed` states and evictions | In one, a missing spilled chunk made the gateway discard its intact neighbours. |
+
+## Causes after a loss of records
+
+Of those 145 histories, 52 passed with later code, which may only have changed their timing. These fixes leave 65.
+
+| Fixed cause | History |
+|---|---|
+| A missing spilled chunk made the gateway discard 64 KiB, or a whole read, with intact segments that had no other copy. | `missing_spilled_chunk_in_staging`, `missing_spilled_chunk_in_read` |
+| A push behind the cursor was written to `recovered/` although its file was visible and only its record was lost. | `passed_push_without_record` |
+| Any staging error sent a missing file to `recovered/`. Now only an occupied path does. | `staging_error_of_missing_file` |
+| Lost ordinals were restored only beside a new chain, and a cursor kept the ordinal that it had guessed. | `expired_ordinal_without_new_chain` |
+| A closed log staged files before it had reserved the stored sequence numbers, and told the operator to delete a valid file. | `staging_in_closed_log`, `staging_error_before_closed_log` |
+| A replayed publication record cancelled the restatement of the file's loss. | `restated_loss_and_replayed_record` |
+| A cached status with `is_missing` hid a second loss from the database. | `file_lost_by_two_restores` |
+| A push that arrived after its logged abandonment was never released if the outcome was only in the database. | `abandonment_only_in_database` |
+
+The open causes come from reading the named seeds. The counts are of histories with the same violation.
+
+| Count | Seeds | Open cause |
+|---|---|---|
+| 14 | 2574371 | A restore returns spilled chunks of a final transfer. They stay until the hourly cleanup, which a new epoch should start. |
+| 8 | 2437639, 1002150022 | A missing delta has lost its base. Gateway and station keep its copies until it is abandoned. |
+| 8 | 2228776, 2170439 | Every record and receipt of a file is lost, so no epoch reserves its sequence number. |
+| 4 | 2330944 | A pull overtakes another after the store and the gateway have lost its ticket. |
+| 4 | 2368845 | An absent file stays `visible`. In this seed, two restores between probes fail no receipt. |
+| 3 | 2006128 | `streams_await_report` stays while the survey awaits a destroyed gateway. |
+| 2 | 2043713, 2152016 | A chain whose link has expired is adopted after its successor, and two pushes wait for each other. |
+| 2 | 2235554, 2634967 | Abandoning predecessors ends a visible push whose record has expired. |
+| 1 | 2213731 | A restored ordinal waits for a survey while the log reopens. A push is `recovered`, and its successor then waits for it. `ChainPublisher` should log every restored ordinal without a survey. |
+| 19 | | Not explained. |
+
+`ChainVerifier` still discards a local payload in units of 64 KiB, because it does not store `segment_bytes`.
+
+`find_order_loss` is wider than the limit `forgotten_fact`. It accepts any gateway rollback and any record loss between the
+submission and the file's appearance, also if the snapshot still has the order or the lost records are another node's.
