@@ -49,7 +49,7 @@ The open causes come from reading the named seeds. The counts are of histories w
 | Count | Seeds | Open cause |
 |---|---|---|
 | 14 | 2574371 | A restore returns spilled chunks of a final transfer. They stay until the hourly cleanup, which a new epoch should start. |
-| 8 | 2437639, 1002150022 | A missing delta has lost its base. Gateway and station keep its copies until it is abandoned. |
+| 9 | 2437639, 1002150022 | A missing delta has lost its base. Gateway and station keep its copies until it is abandoned. |
 | 8 | 2228776, 2170439 | Every record and receipt of a file is lost, so no epoch reserves its sequence number. |
 | 4 | 2330944 | A pull overtakes another after the store and the gateway have lost its ticket. |
 | 4 | 2368845 | An absent file stays `visible`. In this seed, two restores between probes fail no receipt. |
@@ -57,7 +57,7 @@ The open causes come from reading the named seeds. The counts are of histories w
 | 2 | 2043713, 2152016 | A chain whose link has expired is adopted after its successor, and two pushes wait for each other. |
 | 2 | 2235554, 2634967 | Abandoning predecessors ends a visible push whose record has expired. |
 | 1 | 2213731 | A restored ordinal waits for a survey while the log reopens. A push is `recovered`, and its successor then waits for it. `ChainPublisher` should log every restored ordinal without a survey. |
-| 19 | | Not explained. |
+| 18 | | Not explained. |
 
 `ChainVerifier` still discards a local payload in units of 64 KiB, because it does not store `segment_bytes`.
 
