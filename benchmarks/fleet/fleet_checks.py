@@ -69,12 +69,12 @@ def is_expired(history: History, name: str, prune: Record) -> bool:
 
 def may_be_pruned(history: History, transfer: Record, end_time: float) -> bool:
     """Whether a prune that started by `end_time` named the file, or applied to it and got no reply."""
-    records = history.prune_records[transfer["node"], transfer["stream"]]
+    records: list[Record] = [*history.prune_records[transfer["node"], transfer["stream"]], {}]
     return any(
         transfer["name"] in reply["names"]
         if "names" in reply
         else is_expired(history, transfer["name"], request)
-        for request, reply in itertools.pairwise([*records, Record()])
+        for request, reply in itertools.pairwise(records)
         if request["kind"] == "prune_request" and request["time"] < end_time + CLOCK_TOLERANCE_SECONDS
     )
 
