@@ -147,21 +147,27 @@ struct EncodeKernel {
       states[vector] = hn::Load(kInts, &stored_states[vector * kLaneCount]);
     while (end > begin) {
       end -= StateCount;
-      SplitElements split[kVectorCount];
-      for (std::size_t vector = 0; vector < kVectorCount; ++vector)
-        split[vector] = load_elements(model, input, end + vector * kLaneCount);
+      // An implicit constructor, such as that of SplitElements, cannot construct NEON vectors.
+      Ints symbols[kVectorCount];
+      Ints raw_bits[kVectorCount];
+      Ints raw_bit_counts[kVectorCount];
+      for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+        const SplitElements split = load_elements(model, input, end + vector * kLaneCount);
+        symbols[vector] = split.symbols;
+        raw_bits[vector] = split.raw_bits;
+        raw_bit_counts[vector] = split.raw_bit_counts;
+      }
 #pragma GCC unroll 2
       for (int step = kRawStepCount<Element> - 1; step >= 0; --step) {
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-          const Ints counts = count_step_bits(split[vector].raw_bit_counts, step);
-          const Ints bits =
-              step == 0 ? split[vector].raw_bits : hn::ShiftRight<kMaximumStepBits>(split[vector].raw_bits);
+          const Ints counts = count_step_bits(raw_bit_counts[vector], step);
+          const Ints bits = step == 0 ? raw_bits[vector] : hn::ShiftRight<kMaximumStepBits>(raw_bits[vector]);
           states[vector] = writer.write_raw_bits(states[vector], keep_low_bits(bits, counts), counts);
         }
       }
       for (std::size_t vector = 0; vector < kVectorCount; ++vector)
         states[vector] =
-            writer.write_symbols(states[vector], hn::GatherIndex(kInts, input.table, split[vector].symbols));
+            writer.write_symbols(states[vector], hn::GatherIndex(kInts, input.table, symbols[vector]));
     }
     for (std::size_t vector = 0; vector < kVectorCount; ++vector)
       hn::Store(states[vector], kInts, &stored_states[vector * kLaneCount]);
