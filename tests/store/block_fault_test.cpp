@@ -122,6 +122,24 @@ TEST_P(BlockFaultTest, StagedPayloadWhoseRecordsAreLostIsStoredAgain) {
   EXPECT_TRUE(process.can_read(payload, payload.get_range()));
 }
 
+TEST_P(BlockFaultTest, RepairOfAStagedPayloadIsWrittenAgainAfterAFailedSync) {
+  SimulatedFileSystem gateway_disk;
+  StoreProcess process(gateway_disk);
+  const Fragment payload = generate_payload(2, kFilePayloadBytes);
+  process.write_fragment(payload);
+  gateway_disk.create_hard_link(kDataPath, "/staged");
+  gateway_disk.damage_block(kDataPath, 0, GetParam());
+  EXPECT_FALSE(process.read_fragment(payload.descriptor.id, payload.get_range()));
+  process.wait_for_commit();
+  gateway_disk.fail_next_syncs(1);
+  EXPECT_EQ(process.write_fragment(payload), WriteOutcome::kFailed);
+  EXPECT_EQ(process.write_fragment(payload), WriteOutcome::kDurable);
+
+  SimulatedFileSystem durable_disk;
+  durable_disk.restore_snapshot(gateway_disk.take_durable_snapshot(kDataPath), "/payload");
+  EXPECT_EQ(compute_sha256(read_whole_file(durable_disk, "/payload")), payload.end_state);
+}
+
 TEST_P(BlockFaultTest, MirroredFileSurvivesAnyOneBlock) {
   const Bytes bytes(5000, 7);
   const Bytes content = encode_mirrored_file(bytes);

@@ -105,17 +105,25 @@ void FileStorage::write_run(std::span<const Fragment> run) {
     std::ranges::copy(create_segment_records(fragment), std::back_inserter(records));
     parts.emplace_back(fragment.data.get_view());
   }
-  if (files_.is_hard_linked()) {
-    if (has_conflict(files_.read_records(segment_index, records.size()), records, segment_index)) {
+  const bool is_hard_linked = files_.is_hard_linked();
+  if (is_hard_linked) {
+    const std::vector<SegmentRecord> stored_records = files_.read_records(segment_index, records.size());
+    if (has_conflict(stored_records, records, segment_index)) {
       throw Error(ErrorCode::kIo, "a write at offset {} would change the published file of payload {}",
                   offset, to_string(get_descriptor().id));
     }
     // Writing equal bytes would still change the published file's modification time.
-    if (std::ranges::all_of(run, std::bind_front(&FileStorage::has_fragment_data, this)))
+    if (stored_records == records &&
+        std::ranges::all_of(run, std::bind_front(&FileStorage::has_fragment_data, this)))
       return files_.write_records(segment_index, records);
+    // Bytes whose sync failed are readable but not durable. The records are invalid until the sync succeeds,
+    // so that a retry does not skip the write.
+    std::vector<SegmentRecord> invalid_records(records.size());
+    files_.write_records(segment_index, invalid_records);
   }
   const std::scoped_lock lock(write_mutex_);
   files_.write_data(offset, std::move(parts));
+  if (is_hard_linked) files_.open_file(PayloadFile::kData)->sync_data();
   files_.write_records(segment_index, records);
 }
 
