@@ -2,6 +2,7 @@
 
 #include "plan/pass.h"
 #include "status/status_text.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {
@@ -11,6 +12,17 @@ constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
 constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
 constexpr std::size_t kMaximumSearchedPasses = 256;
+constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
+
+// Returns when a gateway first started with this disk, and records the current time at that first start.
+MonotonicTime ensure_first_start_time(const NodeContext& context) {
+  const WallTime now = context.get_wall_time();
+  const auto first_start_time = read_node_record<WallTime>(context.store, kFirstStartTimeRecord);
+  if (first_start_time >= kEarliestSetClock)
+    return context.get_time() - (now - std::min(first_start_time, now));
+  put_node_record(context.store, kFirstStartTimeRecord, now);
+  return context.get_time();
+}
 
 }  // namespace
 
@@ -21,7 +33,8 @@ GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, Message
       router_(router),
       ledger_(ledger),
       receiver_(receiver),
-      decommissions_(decommissions) {
+      decommissions_(decommissions),
+      start_time_(ensure_first_start_time(context)) {
   router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
   decommissions_.change_observers.add_observer([this] { evaluation_timer_.arm_after(0s); });
   peers_.contact_observers.add_observer([this](NodeId node, ContactState) {
@@ -113,11 +126,14 @@ bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& h
   const WallTime now = context_.get_wall_time();
   const Duration silence = peers_.get_silence(station);
   // A silence that this process has not seen begin may be of any age. But a new node's plan may have old
-  // passes.
-  const bool is_silence_older =
-      silence >= context_.get_time() - start_time_ && header.recorded_time != WallTime();
-  const WallTime silence_start =
-      is_silence_older ? header.recorded_time : now - silence - kSilenceDetectionDelay;
+  // passes, so for an empty disk only the passes since this gateway's first start count.
+  const Duration uptime = peers_.get_state_age(context_.self);
+  WallTime silence_start = now - silence - kSilenceDetectionDelay;
+  if (silence >= uptime) {
+    silence_start = header.recorded_time != WallTime()
+                        ? header.recorded_time
+                        : now - (context_.get_time() - start_time_) - kSilenceDetectionDelay;
+  }
   const WallTime start_time =
       header.start_time < std::max(header.recorded_time, kEarliestSetClock) ? now : header.start_time;
   const std::vector<Pass> passes = list_upcoming_passes(
