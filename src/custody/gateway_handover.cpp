@@ -43,6 +43,13 @@ bool has_backlog(const OutboundFlow& flow) {
   return flow.is_sending() || flow.get_outstanding_bytes() >= kMinimumProbeBytes;
 }
 
+// The peer's free storage or memory then limits `flow`, and not the link.
+bool is_limited_by_credit(const OutboundFlow& flow, const PeerStatus* peer_status) {
+  return flow.is_peer_full() || (peer_status != nullptr &&
+                                 peer_status->credit_units <=
+                                     (flow.get_outstanding_bytes() + kMaximumSegmentBytes) / kLoadUnitBytes);
+}
+
 }  // namespace
 
 GatewayHandover::GatewayHandover(NodeContext& context, const LinkLayer& link, PeerTable& peers,
@@ -104,7 +111,8 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
     return;
   }
   // One check can coincide with the arrival of a fragment, also on a link that has spare capacity.
-  state.sending_check_count = flow.is_sending() ? state.sending_check_count + 1 : 0;
+  const bool awaits_link = flow.is_sending() && !is_limited_by_credit(flow, peers_.find_status(peer));
+  state.sending_check_count = awaits_link ? state.sending_check_count + 1 : 0;
   const Duration busy_time = now - *state.busy_start_time;
   if (busy_time <
       kMinimumCongestionTime + kCongestionRoundTrips * link_.get_status(alternative).round_trip_time)
@@ -176,11 +184,15 @@ std::uint64_t GatewayHandover::count_link_bytes(Direction direction) const {
 
 // A busy gateway is slow for each station, so the other link must be faster than all of its traffic together.
 void GatewayHandover::compare_traffic(NodeId alternative, const GatewayComparison& result) {
-  if (result.direction == Direction::kPull && !has_backlog(flows_.get_flow(result.station))) return;
+  const auto is_pull_flow_idle = [this, result] {
+    return result.direction == Direction::kPull && !has_backlog(flows_.get_flow(result.station));
+  };
+  if (is_pull_flow_idle()) return;
   // The congestion of a younger contact was an outage.
   if (peers_.get_state_age(result.station) < kMinimumCongestionTime) return;
   const std::uint64_t start_bytes = count_link_bytes(result.direction);
   context_.loop.schedule_callback(context_.get_time() + kTrafficSampleTime, [=, this] {
+    if (is_pull_flow_idle()) return;  // The sample includes idle time, so it underestimates the link.
     const BitRate rate = compute_rate(count_link_bytes(result.direction) - start_bytes, kTrafficSampleTime);
     if (result.rate.bits_per_second < kRequiredRateRatio * rate.bits_per_second) return;
     start_handover(fmt::format(
