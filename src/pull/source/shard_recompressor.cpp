@@ -13,6 +13,10 @@ constexpr Duration kBusyListingInterval = 1s;
 constexpr Duration kIdleListingInterval = 10s;
 constexpr Duration kListingDelayPerJob = 200us;
 constexpr Duration kJobPollInterval = 20ms;
+// The limit of a job's backoff grows with the cost of the retries, up to kMaximumJobRetryDelay.
+constexpr Duration kSmallJobRetryDelay = 10s;
+constexpr Duration kRetryDelayPerMebibyte = 1s;
+constexpr Duration kRetryDelayPerFailedJob = 1s;
 constexpr Duration kMaximumJobRetryDelay = 10min;
 constexpr int kJobNiceness = 10;
 constexpr const char* kJobProblemSubject = "recompression";
@@ -118,7 +122,10 @@ void ShardRecompressor::finish_job(const RecompressionJob& job, const std::optio
     return start_jobs();
   }
   Backoff& backoff = failed_jobs_[job];
-  backoff = {std::min(2 * backoff.delay, kMaximumJobRetryDelay), context_.get_time() + backoff.delay};
+  const Duration delay_limit = kSmallJobRetryDelay + kRetryDelayPerFailedJob * std::ssize(failed_jobs_) +
+                               kRetryDelayPerMebibyte * static_cast<std::int64_t>(job.size_bytes / kMebibyte);
+  backoff = {std::min({2 * backoff.delay, delay_limit, kMaximumJobRetryDelay}),
+             context_.get_time() + backoff.delay};
   context_.problems.report_problem(kStoreRequestFailed,
                                    {.subject = kJobProblemSubject,
                                     .message = fmt::format("cannot recompress the shard with sha256={}: {}",
