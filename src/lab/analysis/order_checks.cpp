@@ -133,7 +133,7 @@ class OrderChecker {
     if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time)))
       return true;
     if (earlier_file)
-      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, *loss));
+      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, later_index, *loss));
     const std::set<NodeId> holders = list_manifest_holders(earlier_index, {loss->start, later_file.time});
     if (holders.empty()) return is_exempt(Limit::kForgottenFact, earlier_index, loss);
     return std::ranges::all_of(holders, [&](NodeId holder) {
@@ -148,9 +148,10 @@ class OrderChecker {
             run_.scenario.transfers[row_index].if_infeasible == InfeasiblePolicy::kRefuse);
   }
 
-  // The rollback that brought back the disk of `loss`, whose inbox lacks the later files. For a push it also
-  // takes a wrong clock, and the file must be marked.
-  const ObservedFault* find_disk_return(std::size_t row_index, const ObservedFault& loss) const {
+  // The rollback that brought back a disk that was lost between first_loss and the later submission. Its
+  // inbox lacks the later files. For a push it also takes a wrong clock, and the file must be marked.
+  const ObservedFault* find_disk_return(std::size_t row_index, std::size_t later_index,
+                                        const ObservedFault& first_loss) const {
     const Duration file_time = find_first_file(row_index)->time;
     const bool is_marked =
         std::ranges::any_of(run_.rows[row_index].final_statuses,
@@ -158,9 +159,16 @@ class OrderChecker {
     if (direction_ == Direction::kPush &&
         !(is_marked && run_.faults.find_fault(node_, {FaultType::kClockError}, {{}, file_time})))
       return nullptr;
-    return run_.faults.find_fault([&](const ObservedFault& fault) {
-      return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault > &loss &&
-             fault.start <= file_time && fault.snapshot_time > 0s && fault.snapshot_time <= loss.start;
+    const auto is_disk_loss = [&](const ObservedFault& fault) {
+      return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault >= &first_loss;
+    };
+    return run_.faults.find_fault([&](const ObservedFault& rollback) {
+      const auto is_reverted_loss = [&](const ObservedFault& loss) {
+        return is_disk_loss(loss) && &loss < &rollback && rollback.snapshot_time <= loss.start &&
+               loss.start <= run_.observation.transfers[later_index].reply_time;
+      };
+      return is_disk_loss(rollback) && rollback.start <= file_time && rollback.snapshot_time > 0s &&
+             run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
   }
 

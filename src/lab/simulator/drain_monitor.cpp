@@ -49,8 +49,16 @@ void DrainMonitor::free_full_inboxes() {
                                   if (node.get_disk().get_status(path)->link_count == 1)
                                     pull_bytes += bytes.get_size();
                                 });
-    if (node.count_inbox_bytes() + pull_bytes > *storage_bytes / 2)
-      publications_.delete_files(id, Direction::kPull);
+    if (node.count_inbox_bytes() + pull_bytes <= *storage_bytes / 2) continue;
+    publications_.delete_files(id, Direction::kPull);
+    // A rollback can restore files that the user has deleted, which publications_ no longer tracks.
+    for (const ObservedFile& file : context_.observation.files) {
+      if (file.node != id || file.direction != Direction::kPull ||
+          !node.get_disk().take_durable_snapshot(file.path))
+        continue;
+      context_.record_fault(FaultType::kFileLoss, id, 0s).row_index = parse_transfer_name(file.name).value();
+      node.get_disk().restore_snapshot(nullptr, file.path);
+    }
   }
 }
 
