@@ -83,6 +83,9 @@ One core of a loaded machine, in CPU time, on the first 32 MiB. The headers are 
 and released nodes accept no zstd block above 2 MiB. Telling zstd the size of a small file saves its 12 MB of tables, but made some files up to
 42 bytes larger; shrinking only the window changes no size. Of 71 files from 100 bytes to 14 MB, none is larger than in 0.2.0.
 
+On an idle machine the median `put` is 7% slower than in 0.2.0 on 4 cores, and 18% on 16. It now decodes and hashes its own payload, as every
+source must, and jobs may start beside it. Their shares were not measured.
+
 **Wrong guess.** Fixing the bzip3 fault was expected to shrink the masks. They are 31% larger with bzip3 than with zstd, so the job now compares.
 Version 1.2.2 rejects a block whose Burrows-Wheeler index equals its size. A gateway with 1.5 would verify such a block and send it to a node with 1.2.2, so
 the encoder reads the index and refuses the block itself. Blocks of 1.2.2 and 1.5.2 decode with the other version.
