@@ -259,7 +259,7 @@ struct DecodeKernel {
                                              DecodingOutput& output) {
     std::uint8_t* elements = output.begin_tile((end - begin) * sizeof(Element)).data();
     const std::uint8_t* block = output.get_block().data();
-    Group group;
+    Group group{};  // An implicit constructor cannot construct NEON vectors.
     group.states = states;
     for (std::size_t index = begin; index < end; index += StateCount) {
       for (std::ptrdiff_t lane = StateCount - kLaneCount; lane >= 0; lane -= kLaneCount) {
