@@ -234,7 +234,8 @@ class ArchivingHandler(FaultyHandler):
         return self.relay_request()
 
     def do_DELETE(self):
-        self.server.archived_keys = [key for key in self.server.archived_keys if key not in self.path]
+        if "uploadId" not in self.path:  # Aborting an upload leaves the object archived.
+            self.server.archived_keys = [key for key in self.server.archived_keys if key not in self.path]
         self.relay_request()
 
 
