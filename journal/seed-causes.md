@@ -12,6 +12,8 @@ These are from the sweep in [open-seeds.md](open-seeds.md). Seed 2411532 also ha
 | 6 | Stale `store_request_failed`. A recompression's backoff reached 10 minutes at any size. | Its limit is 10 s, plus 1 s for each MiB and each failed job, up to 10 minutes. | `recompression_after_store_errors` |
 | 8 | Simulator: a rollback restored a deleted inbox file, which the simulated user never deleted again. A pull waited for its storage. | The user deletes restored files too. | `rollback_restores_deleted_inbox_file` |
 | 6 | Checker: a submission overlapped one disk loss and was lost in a second, whose disk returned. The limit `silence` was matched against the first loss only. | Any loss before the later submission counts. | `disk_returns_after_second_loss` |
+| 2 | One copy remained (1002105213, 2444409). A station assumed that the source holds every unpinned range. The source had evicted it on another station's pin, and that station then lost its copy. | The station keeps and replicates such ranges until another station pins them, or the station that lost them falls silent. Pinning them instead could fill its transit storage until the transfer is final, which is a deadlock. | `pinned_ranges_lost_in_peer_wipe`, `pinned_ranges_discarded_by_full_peer` |
+| 1 | Overtake (1002050113). A wiped gateway lost its first start time, and ignored a silent station's earlier pass. | A survey while `disk_replaced` is listed sets the first start to the earliest time, so all passes count from then on. A gateway without a survey in those 24 hours still misses such a pass. | `silent_station_before_gateway_wipe` |
 
 ## Not fixed
 
@@ -19,11 +21,12 @@ These causes come from reading logs and code. No patch has confirmed them.
 
 | Count | Seeds | Cause |
 |---|---|---|
-| 2 | 1002105213, 2444409 | One copy remains. `PushForwarder::select_evictable_ranges` assumes that the source holds every unpinned range. The source had evicted it on another station's pin, and that station then lost its copy. A station should pin what a peer stops claiming as replicated. |
 | 10 | 2474720, 1000001232 | A node counts pull ranges that a station never stored. A `Holding` has segment indices but no descriptor, and the two nodes have different encodings of the shard. The signal needs a field that identifies the encoding. |
-| 1 | 1002050113 | Overtake as above, but the gateway was wiped, and so lost its first start time. |
-| 2 | 2710972, 2117503 | A pull overtakes another after wipes of the node and a gateway, and lost shards. Not traced. |
 | 5 | 2352478, 2056770 | False `gateway_slow`. In 2000936 the push flow was idle during the sample; only the station knows its backlog. |
 | 1 | 2000033, `partition,store_crash` | Checker: `audit_release` also audits a gateway that drops an entry without manifest or data. |
-| 1 | 1002175942 | After rollbacks, abandoning a pull's predecessors abandoned a pull that was submitted later. |
-| 12 | | Not read: four resends, three stalls, three false reasons, a stale problem and a lost priority change. |
+| 2 | 2710972, 2117503 | A pull overtakes another. A wiped node adopts an old pull that is `failed` for a lost shard and has no ticket, and the new disk's pull gets the earlier ticket. Requests do not identify their disk, and `TicketBook::list_next_requests` orders two successors of one request only by whether the node knows them, and then by id. |
+| 2 | 1002175942, 2354763 | Abandoning a pull's predecessors abandons a pull that was submitted later, on another disk. Probably the same ticket order: in the first an older disk returns, and in the second a clock step gives the later pull the lower id. |
+| 1 | 2263734 | A priority change for a ground request is acknowledged and has no effect, after a rollback and a wipe of the node. |
+| 3 | 2059912, 2485999, 2660137 | Stalls. A station resends a pull without end after a rollback of the node and a wipe of the gateway. A gateway keeps a push of a wiped node `queued`. A pull waits without end for a ground request that precedes it. Not traced. |
+| 4 | 2073712, 2076777, 2370216, 2639284 | Unnecessary resends. Three revoke the claim of a custodian that has the range, and one follows a restart of the node. |
+| 3 | 1002121999, 2501998, 2731600 | Status. `publication_blocked` outlasts a full disk by 119 s. A station is briefly reported as silent. `archive_unreachable` is stale. |

@@ -127,6 +127,10 @@ IntervalSet ClaimTracker::replace_claim(CustodyEntry& entry, NodeId custodian, C
   }
   const IntervalSet delivered = acknowledged & (progress.in_flight | progress.unconfirmed);
   trace_acknowledgments(entry, custodian, claim);
+  // Between stations, `lost` has the ranges that `custodian` had pinned and no longer holds.
+  if (entry.direction == Direction::kPush && context_.is_station(context_.self) &&
+      context_.is_station(custodian))
+    progress.lost = (progress.lost | progress.claim.replicated) - claim.ranges;
   progress.claim = std::move(claim);
   if (is_source(entry)) {
     record_losses(entry, custodian, lost);

@@ -37,7 +37,7 @@ void GroundTopology::track_claims(const CustodyEntry& entry, bool is_released) {
   for (const auto& [peer, progress] : entry.peers) {
     if (!context_.is_station(peer)) continue;
     auto& ids = claimed_ids_[peer];
-    if (is_released || progress.claim.is_empty()) {
+    if (is_released || (progress.claim.is_empty() && progress.lost.empty())) {
       ids.erase(entry.id);
       if (ids.empty()) claimed_ids_.erase(peer);
     } else if (ids.insert(entry.id).second && ids.size() == 1) {

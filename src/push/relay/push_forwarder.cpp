@@ -31,6 +31,20 @@ IntervalSet omit_growing_runs(const CustodyEntry& entry, IntervalSet ranges) {
   return long_runs;
 }
 
+// The ranges that a live station pinned and then lost, and that no other station has pinned since. Their
+// source may have evicted them. A silent station cannot take them back, so it must not block transit storage.
+IntervalSet get_lost_pins(const NodeContext& context, const GroundTopology& topology,
+                          const CustodyEntry& entry) {
+  IntervalSet lost = entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
+    return topology.is_live(peer) ? progress.lost : IntervalSet();
+  });
+  for (const auto& [peer, progress] : entry.peers) {
+    if (!lost.empty() && context.is_station(peer) && topology.is_live(peer))
+      lost -= progress.claim.replicated;
+  }
+  return lost;
+}
+
 }  // namespace
 
 PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& ledger, StorageBudget& storage,
@@ -197,14 +211,19 @@ IntervalSet PushForwarder::get_unreplicated_ranges(const CustodyEntry& entry) co
   const NodeId gateway = peers_.select_gateway(entry.orbital_node);
   const bool is_archive_available = gateway != kNoNode && peers_.can_publish(gateway);
   const bool is_handover = is_draining_ && gateway != kNoNode;
-  if (entry.is_closed() || (is_archive_available && !is_handover)) return {};
+  if (entry.is_closed()) return {};
+  // These ranges occupy transit storage until another station pins them again.
+  IntervalSet retained = get_lost_pins(context_, topology_, entry);
+  if (!retained.empty()) retained &= ledger_.get_held_ranges(entry) - pins_.get(entry.id).pinned;
+  if (is_archive_available && !is_handover) return retained;
   IntervalSet required = ledger_.get_held_ranges(entry);
   if (is_handover) required &= pins_.get(entry.id).pinned;
-  return required - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
+  required -= entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     if (!topology_.is_live(peer)) return IntervalSet();
     if (context_.is_gateway(peer)) return is_handover ? IntervalSet() : progress.claim.ranges;
     return progress.claim.replicated | (progress.claim.ranges & pins_.get(entry.id).standby);
   });
+  return required | retained;
 }
 
 // The ranges that `peer` keeps until the transfer is final, if it is a ground node in contact.
@@ -217,9 +236,10 @@ IntervalSet PushForwarder::get_second_copies(const CustodyEntry& entry) const {
   return entry.unite_ranges(std::bind_front(&PushForwarder::get_second_copy, this));
 }
 
-// An unpinned range was never signalled as replicated, so its source still has it.
+// A range that no station pinned was never signalled as replicated, so its source still has it.
 IntervalSet PushForwarder::select_evictable_ranges(const CustodyEntry& entry) const {
-  return (ledger_.get_held_ranges(entry) - pins_.get(entry.id).pinned - get_unforwarded_ranges(entry)) &
+  return (ledger_.get_held_ranges(entry) - pins_.get(entry.id).pinned - get_unforwarded_ranges(entry) -
+          get_lost_pins(context_, topology_, entry)) &
          get_second_copies(entry);
 }
 

@@ -14,14 +14,29 @@ constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
 constexpr std::size_t kMaximumSearchedPasses = 256;
 constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
 
+MonotonicTime convert_to_monotonic_time(const NodeContext& context, WallTime past_time) {
+  const WallTime now = context.get_wall_time();
+  return context.get_time() - (now - std::min(past_time, now));
+}
+
 // Returns when a gateway first started with this disk, and records the current time at that first start.
 MonotonicTime ensure_first_start_time(const NodeContext& context) {
-  const WallTime now = context.get_wall_time();
   const auto first_start_time = read_node_record<WallTime>(context.store, kFirstStartTimeRecord);
-  if (first_start_time >= kEarliestSetClock)
-    return context.get_time() - (now - std::min(first_start_time, now));
-  put_node_record(context.store, kFirstStartTimeRecord, now);
+  if (first_start_time >= kEarliestSetClock) return convert_to_monotonic_time(context, first_start_time);
+  put_node_record(context.store, kFirstStartTimeRecord, context.get_wall_time());
   return context.get_time();
+}
+
+bool is_disk_replaced(const NodeContext& context) {
+  return std::ranges::any_of(context.problems.list_problems(/*maximum_example_count=*/0),
+                             [](const ProblemGroup& group) { return group.kind == "disk_replaced"; });
+}
+
+// Records and returns the earliest possible first start, for a gateway that lost the true one with its disk.
+MonotonicTime reset_first_start_time(const NodeContext& context) {
+  const WallTime first_start_time = kEarliestSetClock;
+  put_node_record(context.store, kFirstStartTimeRecord, first_start_time);
+  return convert_to_monotonic_time(context, first_start_time);
 }
 
 }  // namespace
@@ -144,6 +159,7 @@ bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& h
 }
 
 void GroundSurvey::evaluate_surveys() {
+  if (!surveys_.empty() && is_disk_replaced(context_)) start_time_ = reset_first_start_time(context_);
   for (auto next = surveys_.begin(); next != surveys_.end();) {
     auto& [orbital_node, survey] = *next++;
     std::vector<NodeId> silent_nodes;
