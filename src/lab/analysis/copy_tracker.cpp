@@ -3,6 +3,11 @@
 namespace obt {
 namespace {
 
+void record_offer(PayloadCopy& copy, const IntervalSet& ranges, Duration time) {
+  copy.offered |= ranges;
+  copy.first_offer_time = std::min(copy.first_offer_time, time);
+}
+
 void add_ranges(PayloadCopy& copy, const IntervalSet& ranges, Duration time) {
   if ((ranges - copy.held).empty()) return;
   copy.ever_stored |= ranges;
@@ -91,17 +96,15 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
   switch (event.type) {
     case TraceEventType::kSent:
     case TraceEventType::kSentBlind:
-    case TraceEventType::kSentRepair: {
-      PayloadCopy& peer_copy = transfer->copies[event.peer];
-      peer_copy.offered |= event.ranges;
-      peer_copy.first_offer_time = std::min(peer_copy.first_offer_time, time);
-      return;
-    }
+    case TraceEventType::kSentRepair:
+      return record_offer(transfer->copies[event.peer], event.ranges, time);
     case TraceEventType::kManifestStored:
       if (!copy.manifest_time || run_.find_ledger_loss(node, *copy.manifest_time, time))
         copy.manifest_time = time;
       return;
     case TraceEventType::kStored:
+      // PayloadDeduplicator copies ranges between a station's pulls without a kSent event.
+      if (event.direction == Direction::kPull) record_offer(copy, event.ranges, time);
       last_change_time_ = time;
       return add_ranges(copy, event.ranges, time);
     case TraceEventType::kSignalled:
