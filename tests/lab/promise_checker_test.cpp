@@ -274,6 +274,26 @@ TEST_F(PromiseCheckerTest, OrderIsForgottenOnlyWithNodeGatewayAndStore) {
   expect_exemption("stream_order, row 1: limit forgotten_fact, after disk_loss of the store at 3.000 s");
 }
 
+TEST_F(PromiseCheckerTest, OrderLossNeedsOwnRecordsAndSnapshotWithoutManifest) {
+  scenario.nodes.push_back({"sat-2", Role::kOrbital});
+  scenario.transfers.push_back({1s, kArchive + 1, Direction::kPush, "stream", kWholeFile.end});
+  observation.transfers.emplace_back();
+  observation.files[0].time = 20s;
+  std::swap(observation.files[0].sequence, observation.files[1].sequence);
+  add_event(1400ms, kArchive, kManifestStored);
+  observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
+                        {FaultType::kDiskLoss, kArchive, 5s, 6s, 1200ms},
+                        {FaultType::kRecordLoss, kObjectStore, 5s, 5s, 4s}};
+  expect_no_violation();
+
+  observation.faults[2].row_index = 2;  // The lost records belong to sat-2.
+  expect_violation("stream_order", "before row 1");
+
+  observation.faults[2].row_index = 0;
+  observation.faults[1].snapshot_time = 4900ms;
+  expect_violation("stream_order", "before row 1");
+}
+
 TEST_F(PromiseCheckerTest, DestroyedCopyCountsOnlyUntilEvictingNodeIsTold) {
   for (ObservedFile& file : observation.files) file.time = 19s;
   observation.faults = {{FaultType::kDiskLoss, kArchive, 13s, 14s}};

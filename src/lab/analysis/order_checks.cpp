@@ -175,13 +175,33 @@ class OrderChecker {
   // The fault that removed the logged order of a row that its node has lost, if no gateway remembers it
   // either.
   const ObservedFault* find_order_loss(std::size_t row_index, Duration time) const {
-    const Period period{run_.scenario.transfers[row_index].time, time};
+    const Duration submission_time = run_.scenario.transfers[row_index].time;
     const auto has_forgotten = [&](NodeId gateway) {
-      return run_.faults.find_disk_loss(gateway, period, time) != nullptr;
+      // A snapshot that contains the row's manifest counts as containing its order.
+      const Duration manifest_time = get_manifest_time(row_index, gateway, time);
+      if (run_.faults.find_disk_loss(gateway, {submission_time, manifest_time}, time)) return true;
+      const ObservedFault* loss = run_.find_ledger_loss(gateway, manifest_time, time);
+      return loss != nullptr && loss->type == FaultType::kDiskLoss;
     };
-    return std::ranges::all_of(list_nodes(run_.scenario, Role::kArchive), has_forgotten)
-               ? run_.faults.find_record_loss(kObjectStore, period, time)
-               : nullptr;
+    if (!std::ranges::all_of(list_nodes(run_.scenario, Role::kArchive), has_forgotten)) return nullptr;
+    // A restore rolls back the records of every node.
+    if (const auto* restore = run_.faults.find_disk_loss(kObjectStore, {submission_time, time}, time))
+      return restore;
+    return run_.faults.find_fault([&](const ObservedFault& fault) {
+      return fault.type == FaultType::kRecordLoss && fault.snapshot_time >= submission_time &&
+             fault.start <= time && fault.row_index < run_.scenario.transfers.size() &&
+             run_.scenario.transfers[fault.row_index].node == node_;
+    });
+  }
+
+  // When `gateway` first stored the row's manifest, or `time` if that is earlier.
+  Duration get_manifest_time(std::size_t row_index, NodeId gateway, Duration time) const {
+    const auto& reply = run_.observation.transfers[row_index].reply;
+    for (const auto& [event_time, node, event] : run_.observation.trace) {
+      if (event.type == TraceEventType::kManifestStored && node == gateway && reply && event.id == reply->id)
+        time = std::min(time, event_time);
+    }
+    return time;
   }
 
   // The ground nodes that had the row's manifest throughout `period`.

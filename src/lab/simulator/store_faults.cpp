@@ -11,6 +11,27 @@ namespace {
 
 constexpr std::array kLogDirectories{"records", "pulls", "deletions", "logs"};
 
+// Records one kRecordLoss for each orbital node that owns one of record_paths, with the node's first row as
+// row_index. For an owner without rows, row_index is the row count.
+void record_log_loss(SimulationContext& context, const std::vector<Path>& record_paths,
+                     Duration snapshot_time) {
+  const auto& transfers = context.scenario.transfers;
+  std::set<std::size_t> row_indexes;
+  for (const Path& path : record_paths) {
+    const auto is_owner = [&](const ScenarioTransfer& transfer) {
+      return std::find(path.begin(), path.end(), Path(context.scenario.get_node(transfer.node).name)) !=
+             path.end();
+    };
+    row_indexes.insert(
+        static_cast<std::size_t>(std::ranges::find_if(transfers, is_owner) - transfers.begin()));
+  }
+  for (const std::size_t row_index : row_indexes) {
+    ObservedFault& fault = context.record_fault(FaultType::kRecordLoss, kObjectStore, 0s);
+    fault.snapshot_time = snapshot_time;
+    fault.row_index = row_index;
+  }
+}
+
 }  // namespace
 
 StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes, SimulatedFileSystem& disk,
@@ -75,15 +96,14 @@ void StoreFaults::expire_records(const StoreFault& fault) {
   ++removal_count_;
   SimulatedFileSystem old_store;
   old_store.restore_snapshot(backups_[&fault].snapshot);
-  std::size_t expired_count = 0;
+  std::vector<Path> expired_keys;
   old_store.visit_files("records", [&](const Path& key, const SparseBytes&) {
     if (!disk_.get_status(root_ / key)) return;
     spdlog::info("FAULT {} expires", key.string());
     disk_.restore_snapshot(nullptr, root_ / key);
-    ++expired_count;
+    expired_keys.push_back(key);
   });
-  if (expired_count > 0)
-    context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = backups_[&fault].time;
+  record_log_loss(context_, expired_keys, backups_[&fault].time);
 }
 
 void StoreFaults::unmount_store(Duration duration) {
@@ -131,7 +151,7 @@ void StoreFaults::damage_record(Duration duration) {
   const std::optional<Sha256Digest> intact_sha256 = hash_path(disk_, path);
   disk_.flip_bit(path, context_.random.draw_integer(0, disk_.get_status(path)->size_bytes - 1));
   const Duration start = context_.record_fault(FaultType::kStoreError, kObjectStore, duration).start;
-  context_.record_fault(FaultType::kRecordLoss, kObjectStore, 0s).snapshot_time = start;
+  record_log_loss(context_, {path}, start);
   const auto repair = [=, this, damaged_sha256 = hash_path(disk_, path)] {
     if (hash_path(disk_, path) == damaged_sha256) disk_.restore_snapshot(intact_record, path);
   };
