@@ -31,7 +31,7 @@ Of 229 minimized failures, 145 need a store that has lost records. Only those wi
 
 ## Causes after a loss of records
 
-Of those 145 histories, 52 passed with later code, which may only have changed their timing. These fixes leave 65.
+Of those 145 histories, 52 passed with later code, which may only have changed their timing. These fixes leave 64.
 
 | Fixed cause | History |
 |---|---|
@@ -43,6 +43,7 @@ Of those 145 histories, 52 passed with later code, which may only have changed t
 | A replayed publication record cancelled the restatement of the file's loss. | `restated_loss_and_replayed_record` |
 | A cached status with `is_missing` hid a second loss from the database. | `file_lost_by_two_restores` |
 | A push that arrived after its logged abandonment was never released if the outcome was only in the database. | `abandonment_only_in_database` |
+| Beside an undecided chain, a restored ordinal waited for a survey. A push was `recovered`, and its successor then waited for it. | `expired_ordinal_with_undecided_chain` |
 
 The open causes come from reading the named seeds. The counts are of histories with the same violation.
 
@@ -56,10 +57,17 @@ The open causes come from reading the named seeds. The counts are of histories w
 | 3 | 2006128 | `streams_await_report` stays while the survey awaits a destroyed gateway. |
 | 2 | 2043713, 2152016 | A chain whose link has expired is adopted after its successor, and two pushes wait for each other. |
 | 2 | 2235554, 2634967 | Abandoning predecessors ends a visible push whose record has expired. |
-| 1 | 2213731 | A restored ordinal waits for a survey while the log reopens. A push is `recovered`, and its successor then waits for it. `ChainPublisher` should log every restored ordinal without a survey. |
 | 18 | | Not explained. |
 
 `ChainVerifier` still discards a local payload in units of 64 KiB, because it does not store `segment_bytes`.
 
-`find_order_loss` is wider than the limit `forgotten_fact`. It accepts any gateway rollback and any record loss between the
-submission and the file's appearance, also if the snapshot still has the order or the lost records are another node's.
+`find_order_loss` needs an expired or damaged record of the transfer's own node, or a restore, and on every gateway a wipe or a
+snapshot without the transfer's manifest. It is still wider than the limit `forgotten_fact`: the trace does not show which record
+has the order, so any restore between the submission and the file's appearance counts.
+
+## False reports of custody without a durable copy
+
+In seeds 2236229 and 2000404 the checker was wrong. A station had copied a pull's payload from another pull, so the trace had
+`kStored` without `kSent`. A power loss then undid its eviction, or a rollback its release. The audit of the synced bytes passed,
+but `CopyTracker` let a restart recover only sent ranges. It now counts a pull's stored ranges too
+(`rollback_restores_deduplicated_pull`).

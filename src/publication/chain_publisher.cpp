@@ -24,7 +24,10 @@ std::optional<ChainUpdate> ChainPublisher::propose_update() {
   const bool has_undecided_chains = !planner_.list_undecided_headers().empty();
   ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
   // These decisions restore lost ordinals. Without them, a cursor in such a chain passes its successors.
-  if (!has_undecided_chains && !update.decisions.empty()) return update;
+  const bool restores_ordinal = std::ranges::any_of(update.decisions, [this](const ChainDecision& decision) {
+    return decision.ordinal > 0 && decision.ordinal < chains_.get_head().ordinal;
+  });
+  if (restores_ordinal) return update;
   if (!has_undecided_chains && !chains_.is_loss_suspected()) {
     if (std::exchange(survey_, nullptr)) client_.cancel_survey(orbital_node_);
     return std::nullopt;
