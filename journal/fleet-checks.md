@@ -316,6 +316,8 @@ wrote the fixes below.
 | 11201 | 4ff5622 | 200 s, above the busy node's link capacity | 180 MB | A backup under load, restored 30 s later; a paused gateway |
 | 11301 | 94f6a5e before its rebase | 230 s | 150 MB | The machines of an S3 gateway and the busiest orbital node were replaced, and a station was wiped. That delayed a partition, a gateway's wipe and the last power losses beyond the load. |
 | 11401 | abac98d | 190 s | 150 MB | As 11201 |
+| 11501 | 448ef6a | 310 s | 150 MB | Paused gateways; partitions, also 15 s from S3; a wiped station, gateway and orbital node; a replaced S3 gateway's machine. All under load. |
+| 11601 | e42c5f3 | 170 s | 150 MB | A paused gateway; a partition; a wiped station and gateway; a replaced station's machine. All under load. |
 
 | Seed | Store | Recorded restarts (orbital, station, gateway) | Submissions | Visible deltas (push, pull) | Push p50, p99 | Findings |
 |---|---|---|---|---|---|---|
@@ -327,6 +329,10 @@ wrote the fixes below.
 | 11301 | S3 | 20 (7, 4, 9) | 1,753 | 72, 123 | 0.6 s, 56 s | None |
 | 11401 | Directory | 17 (8, 3, 6) | 2,122 | 43, 307 | 0.7 s, 28 s | None |
 | 11401 | S3 | 29 (8, 3, 18) | 2,024 | 43, 317 | 0.9 s, 28 s | 17 |
+| 11501 | Directory | 29 (13, 10, 6) | 3,044 | 112, 476 | 1.5 s, 16 s | None |
+| 11501 | S3 | 34 (13, 10, 11) | 2,871 | 108, 474 | 1.0 s, 14 s | None |
+| 11601 | Directory | 16 (8, 5, 3) | 1,794 | 33, 369 | 1.2 s, 36 s | None |
+| 11601 | S3 | 20 (8, 5, 7) | 1,717 | 24, 379 | 1.1 s, 36 s | None |
 
 `check_records.py` knows nothing of a restored store. With seeds 11201 and 11401 it reported the files and deletions that the backup lacked,
 under durability, deletions, outcomes, states and deadlines. Its checks of contents, paths, uniqueness, order, events and resends passed. A one-off script
