@@ -74,7 +74,7 @@ has bf16 deltas, the most expensive codec, and tmpfs, which allocates and copies
 on these machines, where 0.2.0 also takes 1.7 times the CPU time from which the target was derived.
 
 The one complete 40 GB run wrote 12 GB again after its restart. The likely cause is that `SendQueue` read the index first, but sent what it had read in the order of
-offsets, so an index of more than a few fragments still crossed last. The other run timed out without output, and we do not know why.
+offsets, so the index often still crossed last. A simulator test confirmed that order, and it is fixed; the run was not repeated. The other run timed out without output, and we do not know why.
 
 A frozen model's bytes cross the disk three times: the base is read, and the file is written and read back. Only reflinks of unchanged tensors would avoid that.
 

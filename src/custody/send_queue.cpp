@@ -28,10 +28,14 @@ std::uint64_t compute_read_ahead_bytes(BitRate rate, Duration read_latency) {
                     minimum_bytes, kMaximumReadAheadBytes);
 }
 
+Range locate_index(const CustodyEntry& entry) {
+  const Content* content = entry.find_content();
+  return content != nullptr ? locate_part_index(*content) : Range();
+}
+
 // The part index goes first, because the destination needs it to decode parts in any order.
 Range select_first_range(const CustodyEntry& entry, const IntervalSet& ranges) {
-  const Content* content = entry.find_content();
-  const Range index = content != nullptr ? ranges.find_first_overlap(locate_part_index(*content)) : Range();
+  const Range index = ranges.find_first_overlap(locate_index(entry));
   return index.empty() ? ranges.front() : index;
 }
 
@@ -161,7 +165,10 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
       std::min(range.end, range.begin + round_up_to_multiple(chunk_bytes, entry->descriptor->segment_bytes));
   entry->peers[peer_].in_flight.add_range(range);
   if (find_unsent_manifest(*entry) != nullptr) manifest_candidates_.insert(entry->id);
-  chunks_[{candidate.first, entry->id, range.begin, ++last_serial_number_}] = {range};
+  // Chunks are sent in the order of their keys, so the part index would otherwise wait for all other chunks.
+  const std::uint64_t order_offset =
+      IntervalSet(locate_index(*entry)).contains_range(range) ? 0 : range.begin;
+  chunks_[{candidate.first, entry->id, order_offset, ++last_serial_number_}] = {range};
   chunk_bytes_ += range.size();
 
   const auto finish = std::bind_front(&SendQueue::finish_read, this, last_serial_number_, entry->id, range);

@@ -1,4 +1,5 @@
 // Checkpoints as deltas, and the loss of each copy of their base.
+#include "content/payload/part_index.h"
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -204,6 +205,24 @@ TEST_P(SimulatedDeltaTest, ArchiveOutageRefusesNothing) {
   add_checkpoint(0s);
   for (Duration time = 20s; time < 44s; time += 1s) add_checkpoint(time);
   EXPECT_GT(expect_all_visible().downlink.get_compression_ratio(), 3.5);
+}
+
+TEST_P(SimulatedDeltaTest, PartIndexReachesTheGatewayFirst) {
+  add_checkpoint(0s);
+  scenario.transfers.back().size_bytes = 12'000'000;
+  bool has_index = false;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() != 3s) return;
+    nodes.at(kArchive).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+      for (const CustodianStatus& custodian : status.custodians)
+        has_index |=
+            custodian.node == kArchive && custodian.ranges.contains_range(locate_part_index(*status.content));
+    });
+  };
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    expect_all_visible();
+    EXPECT_TRUE(std::exchange(has_index, false)) << "seed=" << scenario.seed;
+  }
 }
 
 TEST_P(SimulatedDeltaTest, GatewayDecodesFilesOfSeveralPartsDespiteARestart) {
