@@ -318,6 +318,7 @@ wrote the fixes below.
 | 11401 | abac98d | 190 s | 150 MB | As 11201 |
 | 11501 | 448ef6a | 310 s | 150 MB | Paused gateways; partitions, also 15 s from S3; a wiped station, gateway and orbital node; a replaced S3 gateway's machine. All under load. |
 | 11601 | e42c5f3 | 170 s | 150 MB | A paused gateway; a partition; a wiped station and gateway; a replaced station's machine. All under load. |
+| 11701 | 0309106 | 100 s | 150 MB | A paused gateway; a partition; a wiped gateway. Later commits were not checked this way. |
 
 | Seed | Store | Recorded restarts (orbital, station, gateway) | Submissions | Visible deltas (push, pull) | Push p50, p99 | Findings |
 |---|---|---|---|---|---|---|
@@ -333,6 +334,8 @@ wrote the fixes below.
 | 11501 | S3 | 34 (13, 10, 11) | 2,871 | 108, 474 | 1.0 s, 14 s | None |
 | 11601 | Directory | 16 (8, 5, 3) | 1,794 | 33, 369 | 1.2 s, 36 s | None |
 | 11601 | S3 | 20 (8, 5, 7) | 1,717 | 24, 379 | 1.1 s, 36 s | None |
+| 11701 | Directory | 17 (8, 6, 3) | 975 | 14, 105 | 1.1 s, 15 s | None |
+| 11701 | S3 | 21 (8, 6, 7) | 1,053 | 15, 103 | 0.6 s, 14 s | None |
 
 `check_records.py` knows nothing of a restored store. With seeds 11201 and 11401 it reported the files and deletions that the backup lacked,
 under durability, deletions, outcomes, states and deadlines. Its checks of contents, paths, uniqueness, order, events and resends passed. A one-off script
