@@ -47,3 +47,19 @@ have ended before the pass, so this is no fair comparison.
 One pair of runs on 32 cores gave 0.48 down and 0.57 up, against 0.68 and 0.65 for 23e9e9e. The new one ran first, was profiled, and lost
 15% of the CPU to the host. The station's engine, the gateway's engine and a third thread, probably the lab's, were each 100% busy.
 A sharded engine, and a measurement with the orbital nodes on other machines, remain to be done.
+
+That pair's downlink loss did not reproduce. 23e9e9e and 8697450, each built by `make`, ran alternately without warm-up on an otherwise idle
+32-core guest: `obt lab run DIR/station_400_contacts --json --seed 1 --output /dev/shm/OUT`, each with its own lab. In the order of the runs:
+
+| | 23e9e9e | 8697450 |
+|---|---|---|
+| Downlink | 0.648, 0.857, 0.783 | 0.852, 0.804, 0.833 |
+| Uplink | 0.714, 0.801, 0.720 | 0.763, 0.657, 0.713 |
+| Violations; emulator overruns | 0; 0 | 0; 0 |
+| Time that the guest's CPUs waited for the host, s | 93, 1, 43 | 4, 62, 38 |
+| GB visible at the end of the pass | 4.3, 4.8, 3.9 | 3.0, 2.8, 2.7 |
+| Transfers visible 2 s later, of 2,400 | 934, 1,077, 991 | 888, 837, 814 |
+| Station's peak GB | 1.69, 1.60, 1.75 | 2.05, 2.15, 2.07 |
+
+Both efficiencies fall as the wait for the host grows, and their ranges overlap. Other medians are worse, with no overlap: 35% fewer bytes
+are visible at the end of the pass, 16% fewer transfers 2 s later, and the station uses 23% more memory. The cause was not investigated.
