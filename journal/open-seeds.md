@@ -71,3 +71,50 @@ In seeds 2236229 and 2000404 the checker was wrong. A station had copied a pull'
 `kStored` without `kSent`. A power loss then undid its eviction, or a rollback its release. The audit of the synced bytes passed,
 but `CopyTracker` let a restart recover only sent ranges. It now counts a pull's stored ranges too
 (`rollback_restores_deduplicated_pull`).
+
+## The sweep of b2af296
+
+After the fixes above, 173 of 971,875 fresh seeds failed, from 7,000,000 and from 1,007,000,000. The sweep was stopped before its last 28,125 seeds.
+The pairs of fault kinds were not repeated. These failures have not been traced; `#` stands for a number or a name.
+
+| Count | Seeds | First violation |
+|---|---|---|
+| 40 | 7133511, 7211934 | custody at # s, row #: archive-# treats # as acknowledged by gs-#, which never stored it |
+| 23 | 7139717, 7173979 | stream_order at # s, row #: # became visible before row # was visible or abandoned |
+| 19 | 7015516, 7037947 | liveness at # s: gs-# still lists push row-#.bin as active (forwarding to archive-#) |
+| 13 | 7224460, 7252709 | liveness at # s: the spilled chunk # was never deleted |
+| 11 | 7042761, 7117397 | liveness at # s: sat-# still lists push row-#.bin as queued (# exists with other content: move or de |
+| 6 | 7130124, 7440317 | custody at # s, row #: archive-# reports it failed (sat-# has lost the file and its manifest, and no |
+| 5 | 7233913, 7242853 | liveness at # s: sat-# still lists push row-#.bin as active (in custody on the ground; waiting for t |
+| 5 | 7103576, 7255372 | no_silent_drop at # s: archive-# lists the false problem gateway_slow (archive-# has handed its orbi |
+| 4 | 7205764, 7643015 | custody at # s, row #: the ground has not rebuilt a second copy of # |
+| 4 | 7172379, 7535473 | no_silent_drop at # s, row #: sat-# reports it recovered although its node has not lost it |
+| 3 | 7025742, 7782663 | stream_order at # s, row #: # has no higher sequence than the earlier # |
+| 3 | 7380499, 7741527 | no_silent_drop at # s, row #: sat-# reports it visible with sequence=#, but archive-# reports it aba |
+| 2 | 7075440, 7605507 | custody at # s, row #: gs-# treats # as acknowledged by sat-#, which never stored it |
+| 2 | 7232848, 7620022 | custody at # s, row #: archive-# treats # as acknowledged by sat-#, which never stored it |
+| 2 | 7395511, 1007156118 | no_silent_drop at # s: archive-# lists the false problem store_request_failed (cannot recompress the |
+| 2 | 7333825, 1007029919 | bounded_resend at # s, row #: gs-# resent #, which sat-# had acknowledged |
+| 2 | 7357515, 7705921 | no_silent_drop at # s: archive-# lists the false problem publication_blocked (publication for # is r |
+| 2 | 7413260, 7437230 | no_silent_drop at # s: archive-# lists the false problem store_request_failed (cannot read "row-#.bi |
+| 2 | 7178995, 7756118 | custody at # s, row #: archive-# confirmed #, which a power loss at that moment destroys |
+| 2 | 7052374, 7191659 | custody at # s, row #: sat-# treats # as acknowledged by gs-#, which never stored it |
+| 2 | 1007054664, 1007161959 | no_silent_drop at # s, row #: archive-# acknowledged its new priority at # s, which had no effect |
+| 2 | 7148885, 7150733 | no_silent_drop at # s: archive-# lists the false problem streams_await_report (the streams of sat-#  |
+| 1 | 7271781 | liveness at # s: archive-# still lists pull row-#.bin as queued (waiting for uplink capacity) |
+| 1 | 7601997 | liveness at # s: archive-# lists the absent # as visible |
+| 1 | 1007118672 | stream_order at # s, row #: # has sequence=#, but only # files of its stream are visible or abandone |
+| 1 | 7445080 | integrity at # s, row #: # is a second publication of # |
+| 1 | 7180598 | no_silent_drop at # s: archive-# lists the false problem data_corrupted (# bytes were corrupt and we |
+| 1 | 7760193 | no_silent_drop at # s, row #: archive-# gives the false reason store_unavailable (cannot access # Ho |
+| 1 | 7301682 | the process ended with the signal "Aborted" |
+| 1 | 7306026 | liveness at # s: archive-# still lists push row-#.bin as queued (waiting for a contact with sat-#) |
+| 1 | 7037736 | custody at # s, row #: sat-# reports it failed (it was published, but the archive has lost it) altho |
+| 1 | 7045205 | bounded_resend at # s, row #: sat-# resent # as a repair, although gs-# had neither lost it nor been |
+| 1 | 7391406 | liveness at # s: sat-# still lists push row-#.bin as queued (waiting for its predecessor #) |
+| 1 | 7155946 | liveness at # s: archive-# still lists push row-#.bin as queued (waiting for a report from sat-#) |
+| 1 | 7157073 | liveness at # s, row #: stays failed (the archive has lost the data of "row-#.bin" (the store has no |
+| 1 | 7523129 | liveness at # s: sat-# still lists push row-#.bin as queued (waiting for a contact) |
+| 1 | 7329798 | liveness at # s: archive-# still lists pull row-#.bin as queued (waiting for sat-# to confirm the or |
+| 1 | 7337214 | liveness at # s: sat-# still lists push row-#.bin as queued (waiting for gs-#, which may hold earlie |
+| 1 | 7133306 | liveness at # s, row #: stays failed (sat-# has lost # bytes of the file, and no ground node has a c |
