@@ -76,6 +76,7 @@ but `CopyTracker` let a restart recover only sent ranges. It now counts a pull's
 
 After the fixes above, 173 of 971,875 fresh seeds failed, from 7,000,000 and from 1,007,000,000. The sweep was stopped before its last 28,125 seeds.
 The pairs of fault kinds were not repeated. These failures have not been traced; `#` stands for a number or a name.
+Seed 7301682 aborts on the invariant at `manifest/fragment.cpp:11`. In 7178995 and 7756118 a gateway confirms ranges that are not durable.
 
 | Count | Seeds | First violation |
 |---|---|---|
