@@ -1,0 +1,22 @@
+"""The rights that the packaged services have."""
+
+from pathlib import Path
+
+PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
+
+
+def read_unit_settings(name):
+    lines = (PACKAGING_DIRECTORY / name).read_text().splitlines()
+    return dict(line.split("=", 1) for line in lines if "=" in line and not line.startswith("#"))
+
+
+def test_watch_service_has_no_rights_of_the_node():
+    settings = read_unit_settings("obt-watch@.service")
+    assert settings.keys().isdisjoint({"User", "Group", "SupplementaryGroups"})
+    assert settings["DynamicUser"] == "yes"
+
+
+def test_each_watch_service_has_its_own_state_directory():
+    settings = read_unit_settings("obt-watch@.service")
+    assert "%i" in settings["StateDirectory"]
+    assert f"--state /var/lib/{settings['StateDirectory']}/" in settings["ExecStart"]
