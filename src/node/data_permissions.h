@@ -2,11 +2,14 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "platform/posix_file_system.h"
 
 namespace obt {
 
-// Lets the node's group, which training jobs join, delete pulled files as far as the umask allows, and change
-// nothing else. PosixFileSystem passes these permissions on to new directories.
-void restrict_data_directory(const NodeConfig& node);
+// Lets the node's group, which training jobs join, read and delete pulled files as far as the umask allows,
+// and access nothing else.
+void restrict_data_directory(const ClusterConfig& cluster, const NodeConfig& node);
+// They pass these permissions on to new files and directories, and distrust whatever a job may have changed.
+PosixFileSystemOptions create_file_system_options(const NodeConfig& node, Duration sync_delay);
 
 }  // namespace obt

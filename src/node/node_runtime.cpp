@@ -17,11 +17,12 @@ namespace {
 
 constexpr Duration kArchiveIdPollInterval = 2s;
 
-FileDescriptor lock_data_directory(FileSystem& file_system, const NodeConfig& node) {
+FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig& cluster,
+                                   const NodeConfig& node) {
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
   claim_data_directory(file_system, node.data_directory, node.id, node.name);
-  restrict_data_directory(node);
+  restrict_data_directory(cluster, node);
   return lock;
 }
 
@@ -61,7 +62,8 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
     : options_(std::move(options)),
       self_(cluster.get_node(self)),
       signals_({SIGTERM, SIGINT, SIGHUP}),
-      directory_lock_(lock_data_directory(file_system_, self_)),
+      file_system_(create_file_system_options(self_, from_seconds(options_.sync_delay_seconds))),
+      directory_lock_(lock_data_directory(file_system_, cluster, self_)),
       cluster_(std::move(cluster)),
       credentials_(load_api_credentials(cluster_, self_)),
       keys_(load_keys_and_removed_nodes(file_system_, cluster_, self_)),

@@ -89,7 +89,7 @@ class NodeRuntime {
   NodeOptions options_;
   NodeConfig self_;
   SignalDescriptor signals_;
-  PosixFileSystem file_system_{from_seconds(options_.sync_delay_seconds)};
+  PosixFileSystem file_system_;
   FileDescriptor directory_lock_;
   mutable std::mutex configuration_mutex_;  // Guards the next two members, which only the loop changes.
   ClusterConfig cluster_;

@@ -10,29 +10,44 @@
 #include <cstdio>
 #include <thread>
 
-#include "core/error.h"
+#include "platform/directory_entries.h"
+#include "platform/resolved_path.h"
 
 namespace obt {
 namespace {
 
-ErrorCode classify_errno(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-      return ErrorCode::kNotFound;
-    case EEXIST:
-    case ENOTEMPTY:
-      return ErrorCode::kAlreadyExists;
-    case ENOSPC:
-    case EDQUOT:
-      return ErrorCode::kStorageExhausted;
-    default:
-      return ErrorCode::kIo;
-  }
+// Throws unless every ancestor of `path` could be opened.
+ResolvedPath resolve_path(const PosixFileSystemOptions& options, const char* operation, const Path& path) {
+  ResolvedPath resolved(path, options.untrusted_directories);
+  if (resolved.get_error_number() != 0) throw_errno(operation, path, resolved.get_error_number());
+  return resolved;
 }
 
-[[noreturn]] void throw_errno(const char* operation, const Path& path, int error_number = errno) {
-  throw Error(classify_errno(error_number), "cannot {} {}: {}", operation, path.string(),
-              std::generic_category().message(error_number));
+Error make_file_type_error(const Path& path) {
+  return {ErrorCode::kNotFound, "{} is a symbolic link or a special file, which the node does not read there",
+          path.string()};
+}
+
+bool is_private_path(const PosixFileSystemOptions& options, const Path& path) {
+  return !options.private_directory.empty() && path != options.shared_directory &&
+         options.private_directory / path.filename() == path;
+}
+
+FileDescriptor open_path(const PosixFileSystemOptions& options, const Path& path, int flags,
+                         mode_t permissions) {
+  const ResolvedPath resolved = resolve_path(options, "open", path);
+  if (resolved.is_untrusted()) flags |= O_NOFOLLOW | O_NONBLOCK;  // A FIFO would block the call.
+  const int result = TEMP_FAILURE_RETRY(
+      openat(resolved.get_directory(), resolved.get_name(), flags | O_CLOEXEC, permissions));
+  if (result < 0 && resolved.is_untrusted() && (errno == ELOOP || errno == ENOTDIR || errno == ENXIO))
+    throw make_file_type_error(path);
+  if (result < 0) throw_errno("open", path);
+  FileDescriptor descriptor(result, "open a file");
+  if (!resolved.is_untrusted()) return descriptor;
+  struct stat status {};
+  if (fstat(result, &status) != 0) throw_errno("stat", path);
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) throw make_file_type_error(path);
+  return descriptor;
 }
 
 int get_open_flags(OpenMode mode) {
@@ -52,15 +67,10 @@ int get_open_flags(OpenMode mode) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(Path path, Duration sync_delay, int flags, mode_t permissions = 0)
+  PosixFile(const PosixFileSystemOptions& options, Path path, int flags, mode_t permissions = 0)
       : path_(std::move(path)),
-        sync_delay_(sync_delay),
-        descriptor_(TEMP_FAILURE_RETRY(open(path_.c_str(), flags | O_CLOEXEC, permissions))) {
-    if (descriptor_ < 0) throw_errno("open", path_);
-  }
-  PosixFile(const PosixFile&) = delete;
-  PosixFile& operator=(const PosixFile&) = delete;
-  ~PosixFile() override { close(descriptor_); }
+        sync_delay_(options.sync_delay),
+        owned_descriptor_(open_path(options, path_, flags, permissions)) {}
 
   // A file system without direct I/O (tmpfs before Linux 6.6) returns EINVAL and stays buffered.
   void enable_direct_io() {
@@ -147,24 +157,30 @@ class PosixFile final : public File {
  private:
   Path path_;
   Duration sync_delay_;
-  int descriptor_;
+  FileDescriptor owned_descriptor_;
+  int descriptor_ = owned_descriptor_.get();
 };
 
 }  // namespace
 
 std::unique_ptr<File> PosixFileSystem::open_file(const Path& path, OpenMode mode, CacheMode cache_mode) {
-  auto file = std::make_unique<PosixFile>(path, sync_delay_, get_open_flags(mode),
-                                          mode == OpenMode::kCreateExecutable ? 0755 : 0644);
+  const mode_t permissions = mode == OpenMode::kCreateExecutable ? 0755 : 0644;
+  const bool is_private = mode != OpenMode::kRead && is_private_path(options_, path);
+  auto file = std::make_unique<PosixFile>(options_, path, get_open_flags(mode),
+                                          is_private ? permissions & S_IRWXU : permissions);
   if (cache_mode == CacheMode::kDirect) file->enable_direct_io();
   return file;
 }
 
 std::optional<FileStatus> PosixFileSystem::get_status(const Path& path) {
+  const ResolvedPath resolved(path, options_.untrusted_directories);
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) {
-    if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
-    throw_errno("stat", path);
-  }
+  int error_number = resolved.get_error_number();
+  if (error_number == 0 && fstatat(resolved.get_directory(), resolved.get_name(), &status,
+                                   resolved.is_untrusted() ? AT_SYMLINK_NOFOLLOW : 0) != 0)
+    error_number = errno;
+  if (error_number == ENOENT || error_number == ENOTDIR) return std::nullopt;
+  if (error_number != 0) throw_errno("stat", path, error_number);
   return FileStatus{.is_directory = S_ISDIR(status.st_mode),
                     .size_bytes = static_cast<std::uint64_t>(status.st_size),
                     .link_count = status.st_nlink,
@@ -175,57 +191,72 @@ std::optional<FileStatus> PosixFileSystem::get_status(const Path& path) {
 }
 
 std::vector<std::string> PosixFileSystem::list_directory(const Path& path) {
+  const ResolvedPath resolved = resolve_path(options_, "list", path);
   std::vector<std::string> names;
-  try {
-    for (const auto& entry : std::filesystem::directory_iterator(path)) {
-      names.push_back(entry.path().filename());
-    }
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw_errno("list", path, error.code().value());
-  }
+  const int error_number = read_entry_names(resolved.get_directory(), resolved.get_name(),
+                                            resolved.is_untrusted() ? O_NOFOLLOW : 0, names);
+  if (error_number == ENOTDIR && resolved.is_untrusted()) throw_errno("list", path, ENOENT);
+  if (error_number != 0) throw_errno("list", path, error_number);
   std::ranges::sort(names);
   return names;
 }
 
 // Other users may write to the new directory only if they may write to its parent.
 bool PosixFileSystem::create_directory(const Path& path) {
+  const ResolvedPath resolved = resolve_path(options_, "create directory", path);
+  const Path parent_name = resolved.is_untrusted() ? "." : std::filesystem::absolute(path).parent_path();
   struct stat parent {};
-  stat(std::filesystem::absolute(path).parent_path().c_str(), &parent);  // mkdir() reports any error.
-  if (mkdir(path.c_str(), 0755 | (parent.st_mode & (S_IWGRP | S_IWOTH))) == 0) return true;
+  fstatat(resolved.get_directory(), parent_name.c_str(), &parent, 0);  // mkdirat() reports any error.
+  const mode_t permissions =
+      is_private_path(options_, path) ? S_IRWXU : 0755 | (parent.st_mode & (S_IWGRP | S_IWOTH));
+  if (mkdirat(resolved.get_directory(), resolved.get_name(), permissions) == 0) return true;
   if (errno == EEXIST) return false;
   throw_errno("create directory", path);
 }
 
 void PosixFileSystem::sync_directory(const Path& path) {
-  PosixFile(path, sync_delay_, O_RDONLY | O_DIRECTORY).sync_metadata();
+  PosixFile(options_, path, O_RDONLY | O_DIRECTORY).sync_metadata();
 }
 
 // One syncfs() also waits for unrelated writes, but saves a disk flush for each file.
 void PosixFileSystem::sync_paths(std::span<const Path> files, std::span<const Path> directories) {
   constexpr std::size_t kMaximumSingleSyncCount = 64;
   if (files.size() <= kMaximumSingleSyncCount) return FileSystem::sync_paths(files, directories);
-  PosixFile(files.front(), sync_delay_, O_RDONLY).sync_file_system();
-  for (const Path& path : files) PosixFile(path, sync_delay_, O_RDONLY).check_writeback();
+  PosixFile(options_, files.front(), O_RDONLY).sync_file_system();
+  for (const Path& path : files) PosixFile(options_, path, O_RDONLY).check_writeback();
 }
 
 void PosixFileSystem::rename_path(const Path& from, const Path& to, RenameMode mode) {
-  const unsigned flags = mode == RenameMode::kNoReplace ? RENAME_NOREPLACE : 0;
-  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), flags) == 0) return;
-  const int error_number = errno;
-  throw_errno(fmt::format("rename {} to", from.string()).c_str(), to, error_number);
+  const std::string operation = fmt::format("rename {} to", from.string());
+  const ResolvedPath source = resolve_path(options_, "rename", from);
+  const ResolvedPath destination = resolve_path(options_, operation.c_str(), to);
+  if (renameat2(source.get_directory(), source.get_name(), destination.get_directory(),
+                destination.get_name(), mode == RenameMode::kNoReplace ? RENAME_NOREPLACE : 0) != 0)
+    throw_errno(operation.c_str(), to);
 }
 
 bool PosixFileSystem::create_hard_link(const Path& existing_path, const Path& new_path) {
-  if (link(existing_path.c_str(), new_path.c_str()) == 0) return true;
-  const int error_number = errno;
-  if (error_number == EXDEV) return false;
-  throw_errno(fmt::format("link {} as", existing_path.string()).c_str(), new_path, error_number);
+  const std::string operation = fmt::format("link {} as", existing_path.string());
+  const ResolvedPath source = resolve_path(options_, "link", existing_path);
+  const ResolvedPath destination = resolve_path(options_, operation.c_str(), new_path);
+  // linkat() duplicates a symbolic link, which would be followed at a trusted path.
+  if (source.is_untrusted() && !destination.is_untrusted())
+    throw Error(ErrorCode::kInvalidArgument, "cannot {} the trusted path {}", operation, new_path.string());
+  if (linkat(source.get_directory(), source.get_name(), destination.get_directory(), destination.get_name(),
+             /*flags=*/0) != 0) {
+    if (errno == EXDEV) return false;
+    throw_errno(operation.c_str(), new_path);
+  }
+  if (!source.is_untrusted() || !get_status(new_path).value_or(FileStatus()).is_special) return true;
+  remove_path(new_path);
+  throw make_file_type_error(existing_path);
 }
 
 void PosixFileSystem::remove_path(const Path& path) {
-  std::error_code error;
-  std::filesystem::remove_all(path, error);
-  if (error) throw_errno("remove", path, error.value());
+  const ResolvedPath resolved(path, options_.untrusted_directories);
+  int error_number = resolved.get_error_number();
+  if (error_number == 0) error_number = remove_entry_tree(resolved.get_directory(), resolved.get_name());
+  if (error_number != 0 && error_number != ENOENT) throw_errno("remove", path, error_number);
 }
 
 std::uint64_t PosixFileSystem::get_available_bytes(const Path& path) {

@@ -6,11 +6,20 @@
 
 namespace obt {
 
+struct PosixFileSystemOptions {
+  Duration sync_delay{};  // The lab adds it to each sync, to emulate a slow disk.
+  // Other users may change what is below these. There a symbolic link is a special file, a path through one
+  // does not exist, and no special file is opened or hard-linked.
+  std::vector<Path> untrusted_directories;
+  // Only the owner may access a new child of private_directory, except for shared_directory.
+  Path private_directory;
+  Path shared_directory;
+};
+
 class PosixFileSystem final : public FileSystem {
  public:
   PosixFileSystem() = default;
-  // The lab adds sync_delay to each sync, to emulate a slow disk.
-  explicit PosixFileSystem(Duration sync_delay) : sync_delay_(sync_delay) {}
+  explicit PosixFileSystem(PosixFileSystemOptions options) : options_(std::move(options)) {}
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode, CacheMode cache_mode) override;
   std::optional<FileStatus> get_status(const Path& path) override;
@@ -24,7 +33,7 @@ class PosixFileSystem final : public FileSystem {
   std::uint64_t get_available_bytes(const Path& path) override;
 
  private:
-  Duration sync_delay_{};
+  PosixFileSystemOptions options_;
 };
 
 }  // namespace obt

@@ -5,6 +5,7 @@
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <endian.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include <ranges>
 
@@ -275,6 +276,9 @@ class CatalogDatabase::Connection {
 };
 
 CatalogDatabase::CatalogDatabase(Path path) : path_(std::move(path)) {
+  // Another user who could open it could lock it. SQLite gives -wal and -shm this mode, and reports any
+  // error.
+  if (!path_.native().starts_with("file:")) mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
   translate_errors(path_, [&] {
     writer_ = std::make_unique<Connection>(path_);
     writer_->create_schema();

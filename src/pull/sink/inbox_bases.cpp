@@ -285,7 +285,7 @@ KeptBase InboxBases::link_base(const BaseKey& key, const BaseSources& sources) c
   const Path copy_path = data_directory_ / format_copy_key(key);
   const auto visible_path = std::ranges::find_if(sources.visible_paths, [&](const Path& path) {
     const std::optional<FileStatus> status = file_system.get_status(path);
-    return status && status->is_directory == sources.file.is_directory;
+    return status && !status->is_special && status->is_directory == sources.file.is_directory;
   });
   const bool is_visible = visible_path != sources.visible_paths.end();
   if (!file_system.get_status(link_path) && !file_system.get_status(copy_path)) {

@@ -14,6 +14,16 @@ std::uint64_t compute_pull_limit(std::uint64_t capacity_bytes) { return capacity
 
 std::int64_t get_day_number(MonotonicTime time) { return time.time_since_epoch() / 24h; }
 
+// A link that a job has left at `path` takes no storage. An error concerns only this file.
+bool may_take_storage(FileSystem& file_system, const Path& path) {
+  try {
+    const std::optional<FileStatus> status = file_system.get_status(path);
+    return status && !status->is_special;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger, StorageBudget& storage,
@@ -184,7 +194,7 @@ void InboxSpace::check_files_after(const InboxFile& last_checked_file) {
       WorkLane::kRequest,
       [batch, &file_system = file_system_] {
         std::erase_if(*batch,
-                      [&](const InboxFile& file) { return file_system.get_status(file.path).has_value(); });
+                      [&](const InboxFile& file) { return may_take_storage(file_system, file.path); });
       },
       [this, deleted_files = batch, last_file = batch->back()](const std::optional<Error>& error) {
         if (error) deleted_files->clear();
