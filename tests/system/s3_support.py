@@ -86,15 +86,15 @@ class FaultyHandler(BaseHTTPRequestHandler):
         fault = next(self.server.faults)
         if self.server.is_denied(self):
             return self.send_error_document(403, "AccessDenied")
+        if response := self.server.intercept_request(self, body):
+            return self.send_document(*response)
         if fault == "throttle":
             return self.send_error_document(503, "SlowDown")
         if fault == "error_in_200" and self.command == "POST":
             return self.send_error_document(200, "InternalError")
         if fault == "corrupt_part" and "partNumber" in self.path and body:
             body = bytes([body[0] ^ 1]) + body[1:]
-        status, headers, content = send_request(
-            self.server.upstream_port, self.command, self.path, body, dict(self.headers)
-        )
+        status, headers, content = self.forward_request(body)
         if fault == "drop_response":
             self.close_connection = True
             return None
@@ -105,10 +105,13 @@ class FaultyHandler(BaseHTTPRequestHandler):
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay_request
 
     def send_error_document(self, status, code):
-        content = f"<Error><Code>{code}</Code></Error>".encode()
-        self.send_document(
-            status, [("Content-Length", len(content))], b"" if self.command == "HEAD" else content
-        )
+        self.send_document(*self.create_response(status, f"<Error><Code>{code}</Code></Error>"))
+
+    def create_response(self, status, text):
+        return status, [("Content-Length", len(text))], b"" if self.command == "HEAD" else text.encode()
+
+    def forward_request(self, body):
+        return send_request(self.server.upstream_port, self.command, self.path, body, dict(self.headers))
 
     def send_document(self, status, headers, content):
         self.send_response_only(status)
@@ -119,7 +122,10 @@ class FaultyHandler(BaseHTTPRequestHandler):
 
 
 class FaultyProxy(ThreadingHTTPServer):
-    """Applies `faults` to successive requests, cyclically. None relays a request unchanged."""
+    """Applies `faults` to successive requests, cyclically. None relays a request unchanged.
+
+    A test may set intercept_request(request, body), which returns None or the response to send instead.
+    """
 
     request_queue_size = 128
 
@@ -130,6 +136,7 @@ class FaultyProxy(ThreadingHTTPServer):
             context.load_cert_chain(certificate_path, certificate_path.with_suffix(".key"))
             self.socket = context.wrap_socket(self.socket, server_side=True)
         self.is_denied = is_denied
+        self.intercept_request = lambda request, body: None
         self.upstream_port = upstream_port
         self.faults = itertools.cycle(faults)
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -55,7 +55,7 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   const bool has_success_status = response.status / 100 == 2;
   if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) return;
   pugi::xml_document document;
-  document.load_string(response.body.c_str());
+  if (!document.load_string(response.body.c_str())) document.reset();  // A part of a document says nothing.
   const pugi::xml_node error = document.child("Error");
   if (has_success_status && document.document_element() && !error) return;
   response.error_code =
@@ -67,6 +67,7 @@ bool is_transient(const S3Response& response) {
   return response.status == 0 || response.status == 429 ||
          (response.status >= 500 && response.status != 501) || response.error_code == "InternalError" ||
          response.error_code == "SlowDown" || response.error_code == "RequestTimeout" ||
+         response.error_code == "ConditionalRequestConflict" || response.error_code == "OperationAborted" ||
          response.error_code == "BadDigest" || response.error_code == "XAmzContentChecksumMismatch";
 }
 
@@ -117,6 +118,14 @@ S3Client::S3Client(const ArchiveConfig& config)
   credentials_.emplace();
   region_ = find_aws_region();
   if (endpoint_.starts_with("https://")) certificates_.emplace(get_environment_variable("AWS_CA_BUNDLE"));
+}
+
+// The response to HEAD has no error code, so its 404 may also be that of a missing bucket or of a proxy.
+S3Response S3Client::read_metadata(const std::string& key) {
+  const S3Request request{"HEAD", key};
+  if (S3Response response = send_request(request); response.status != kNotFoundStatus) return response;
+  S3Response response = send_request({.method = "GET", .key = key, .headers = {{"range", "bytes=0-0"}}});
+  return response.status == kNotFoundStatus ? response : send_request(request);
 }
 
 S3Response S3Client::send_request(const S3Request& request) {

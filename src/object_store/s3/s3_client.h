@@ -14,6 +14,7 @@ namespace obt {
 inline constexpr std::chrono::seconds kDefaultS3StallTimeout = 60s;
 inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32c";
 inline constexpr const char* kCopySourceHeader = "x-amz-copy-source";
+inline constexpr long kNotFoundStatus = 404;
 inline constexpr long kConflict = 409;
 inline constexpr long kPreconditionFailed = 412;
 
@@ -34,7 +35,10 @@ struct S3Response {
   std::string error_code;  // Empty on success.
   std::string error_message;
 
-  bool is_missing() const { return status == 404 && error_code != "NoSuchBucket"; }
+  // A proxy's 404 has none of these codes.
+  bool is_missing() const {
+    return error_code == "NoSuchKey" || error_code == "NoSuchUpload" || error_code == "NoSuchVersion";
+  }
   // Whether a policy forbids the request. The response to HEAD has no body, and thus no error code.
   bool is_denied() const {
     return error_code.find("AccessDenied") != std::string::npos ||
@@ -49,9 +53,10 @@ class S3Client {
   // Loads the credentials, the region and any extra CA bundle. Throws kInvalidArgument.
   explicit S3Client(const ArchiveConfig& config);
 
-  // Blocks. Repeats the request for a few seconds after a network error, throttling or a server error, and
-  // with refreshed credentials after a rejection.
+  // Blocks. Repeats the request for a few seconds after a network error, throttling, a conflict or a server
+  // error, and with refreshed credentials after a rejection.
   S3Response send_request(const S3Request& request);
+  S3Response read_metadata(const std::string& key);          // Blocks. Use it instead of HEAD.
   const std::string& get_prefix() const { return prefix_; }  // Empty, or ends with '/'.
   std::string format_location(const std::string& key) const;
   std::string format_object_path(const std::string& key) const;  // /BUCKET/PREFIX/KEY, percent-encoded.

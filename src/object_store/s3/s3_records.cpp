@@ -7,7 +7,6 @@ namespace obt {
 namespace {
 
 constexpr const char* kReplacementsKey = "replacements";
-constexpr std::size_t kMaximumCachedEtagCount = 1024;
 constexpr int kMaximumConflictCount = 200;  // Each conflict means that another writer has succeeded.
 
 // Holds a record's new value while the record itself is deleted and created again.
@@ -32,22 +31,27 @@ bool S3Records::create_record(const std::string& key, ByteView bytes) {
   return true;
 }
 
+// A record that has these bytes is not written again, so the retry of a successful request changes nothing.
 void S3Records::replace_record(const std::string& key, ByteView bytes) {
-  std::string etag = take_cached_etag(key);
-  S3Response response = put_object(key, bytes, etag);
+  std::string etag;
   for (int conflict_count = 0; conflict_count < kMaximumConflictCount; ++conflict_count) {
-    if (response.status != kPreconditionFailed && response.status != kConflict && !response.is_missing())
-      break;
-    etag = read_etag(key);
-    response = put_object(key, bytes, etag);
+    const S3Response response = put_object(key, bytes, etag);
+    if (!etag.empty() && response.is_denied()) {
+      if (recreate_record(key, bytes)) return;
+    } else if (response.status != kPreconditionFailed && !response.is_missing()) {
+      response.check_success();
+      if (!etag.empty()) remove_noncurrent_versions(key, response);
+      return;
+    }
+    S3Response current = client_.send_request({"GET", key});
+    if (!current.is_missing()) {
+      current.check_success();
+      if (current.body == as_text(bytes)) return;
+    }
+    etag = current.is_missing() ? "" : current.headers["etag"];
   }
-  if (!etag.empty() && response.is_denied()) return recreate_record(key, bytes);
-  response.check_success();
-  if (etag.empty()) return;
-  remove_noncurrent_versions(key, response);
-  const std::scoped_lock lock(mutex_);
-  if (cached_etags_.size() >= kMaximumCachedEtagCount) cached_etags_.clear();
-  cached_etags_[key] = response.headers["etag"];
+  throw Error(ErrorCode::kUnavailable, "other writers replaced {} during each of {} attempts",
+              client_.format_location(key), kMaximumConflictCount);
 }
 
 std::optional<Bytes> S3Records::read_record(const std::string& key) {
@@ -59,7 +63,6 @@ std::optional<Bytes> S3Records::read_record(const std::string& key) {
 
 void S3Records::remove_record(const std::string& key) {
   if (may_be_recreated(key)) finish_recreations(/*obsolete_key=*/key);
-  take_cached_etag(key);
   delete_object(key);
 }
 
@@ -117,19 +120,6 @@ std::vector<std::string> S3Records::list_objects(const std::string& key, const s
   return names;
 }
 
-std::string S3Records::read_etag(const std::string& key) {
-  S3Response response = client_.send_request({"HEAD", key});
-  if (response.is_missing()) return "";
-  response.check_success();
-  return response.headers["etag"];
-}
-
-std::string S3Records::take_cached_etag(const std::string& key) {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = cached_etags_.extract(key);
-  return entry ? entry.mapped() : "";
-}
-
 // While versioning is suspended, every write has the version id "null", so a deletion by id could remove the
 // object of a concurrent write.
 void S3Records::remove_noncurrent_versions(const std::string& key, const S3Response& write_response) {
@@ -137,43 +127,50 @@ void S3Records::remove_noncurrent_versions(const std::string& key, const S3Respo
   if (version_id == write_response.headers.end() || version_id->second == "null" ||
       has_root(key, {"objects", kRecoveredKey}))
     return;
-  const auto remove_version = [&](const pugi::xml_node& version) {
-    const S3Response response =
-        client_.send_request({"DELETE", key, {{"versionId", version.child_value("VersionId")}}});
-    if (!response.is_missing()) response.check_success();
-  };
   const std::string full_key = client_.get_prefix() + key;
+  S3Request request{.method = "GET", .query = {{"prefix", full_key}, {"versions", ""}}};
+  std::vector<std::string> version_ids;
+  std::string current_marker_id;
   for (bool has_more = true; has_more;) {
-    const pugi::xml_document document = parse_result(
-        client_.send_request({.method = "GET", .query = {{"prefix", full_key}, {"versions", ""}}}),
-        "ListVersionsResult");
-    pugi::xml_node current_marker;
-    has_more = false;
-    for (const pugi::xml_node& version : document.document_element()) {
+    const pugi::xml_document document = parse_result(client_.send_request(request), "ListVersionsResult");
+    const pugi::xml_node page = document.document_element();
+    for (const pugi::xml_node& version : page) {
       if (version.child_value("Key") != full_key) continue;
       if (!version.child("IsLatest").text().as_bool()) {
-        remove_version(version);
-        has_more = document.document_element().child("IsTruncated").text().as_bool();
+        version_ids.emplace_back(version.child_value("VersionId"));
       } else if (std::string_view(version.name()) == "DeleteMarker") {
-        current_marker = version;
+        current_marker_id = version.child_value("VersionId");
       }
     }
-    // The marker is removed last, because its removal would make an older version current.
-    if (current_marker && !has_more) remove_version(current_marker);
+    request.query["key-marker"] = page.child_value("NextKeyMarker");
+    request.query["version-id-marker"] = page.child_value("NextVersionIdMarker");
+    has_more = page.child("IsTruncated").text().as_bool();
+    if (has_more && request.query["key-marker"].empty())
+      throw Error(ErrorCode::kIo, "the truncated listing of the versions of {} has no NextKeyMarker",
+                  client_.format_location(key));
+  }
+  // From the oldest to the newest, because the removal of a marker makes the next older version current. That
+  // holds for a noncurrent marker too, if another gateway removes the current one.
+  std::ranges::reverse(version_ids);
+  if (!current_marker_id.empty()) version_ids.push_back(current_marker_id);
+  for (const std::string& id : version_ids) {
+    const S3Response response = client_.send_request({"DELETE", key, {{"versionId", id}}});
+    if (!response.is_missing()) response.check_success();
   }
 }
 
 // A reader that misses `key` between its deletion and its creation finds the Replacement, also after a crash.
-void S3Records::recreate_record(const std::string& key, ByteView bytes) {
+bool S3Records::recreate_record(const std::string& key, ByteView bytes) {
   finish_recreations(/*obsolete_key=*/key);
   const std::string replacement_key = fmt::format("{}/{}", kReplacementsKey, create_unique_name_());
   create_record(replacement_key, encode_record(Replacement{key, {bytes.begin(), bytes.end()}}));
   is_overwrite_denied_ = true;
   delete_object(key);
-  // If the key exists again, a reader has restored these bytes, or a concurrent replacement has won.
-  if (const S3Response response = put_object(key, bytes, ""); response.status != kPreconditionFailed)
-    response.check_success();
+  const S3Response response = put_object(key, bytes, "");
+  const bool is_created = response.status != kPreconditionFailed;
+  if (is_created) response.check_success();
   delete_object(replacement_key);
+  return is_created;
 }
 
 bool S3Records::may_be_recreated(const std::string& key) const {

@@ -27,20 +27,17 @@ class S3Records {
   std::optional<Bytes> get_object(const std::string& key);
   void delete_object(const std::string& key);
   std::vector<std::string> list_objects(const std::string& key, const std::string& name_prefix = "");
-  std::string read_etag(const std::string& key);
-  std::string take_cached_etag(const std::string& key);
   void remove_noncurrent_versions(const std::string& key, const S3Response& write_response);
 
-  // For a bucket that denies If-Match, and thus every overwrite.
-  void recreate_record(const std::string& key, ByteView bytes);
+  // For a bucket that denies If-Match, and thus every overwrite. Returns false if another request has created
+  // the key again.
+  bool recreate_record(const std::string& key, ByteView bytes);
   bool may_be_recreated(const std::string& key) const;
   void finish_recreations(const std::string& obsolete_key = "");
 
   S3Client& client_;
   const std::function<std::string()> create_unique_name_;
   std::atomic<bool> is_overwrite_denied_ = false;
-  std::mutex mutex_;
-  std::map<std::string, std::string> cached_etags_;  // Of overwritten keys. Each saves two round trips.
 };
 
 }  // namespace obt

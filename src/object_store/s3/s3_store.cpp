@@ -32,6 +32,10 @@ constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
 constexpr long kNotImplemented = 501;
 constexpr long kRangeNotSatisfiable = 416;
+constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
+constexpr auto kCompletionRejectionCodes =
+    std::to_array<std::string_view>({"PreconditionFailed", "NoSuchUpload", "InvalidPart", "InvalidPartOrder",
+                                     "EntityTooSmall", kConflictCode});
 
 enum class Comparison { kAbsent, kEqual, kDifferent };
 
@@ -77,11 +81,10 @@ std::chrono::seconds compute_completion_timeout(const Receipt& receipt) {
          std::chrono::seconds(receipt.parts.size() / kMinimumCompletedPartsPerSecond);
 }
 
-// Whether repeating this CompleteMultipartUpload cannot succeed.
+// Whether the upload has to be started again.
 bool is_completion_rejected(const S3Response& response) {
-  return response.status == kPreconditionFailed || response.error_code == "PreconditionFailed" ||
-         response.error_code == "NoSuchUpload" || response.error_code == "InvalidPart" ||
-         response.error_code == "ConditionalRequestConflict";
+  return response.status == kPreconditionFailed ||
+         std::ranges::count(kCompletionRejectionCodes, response.error_code) > 0;
 }
 
 // The keys of one group differ only in their last two components.
@@ -221,15 +224,9 @@ class S3Store final : public ObjectStore {
   // change.
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const auto receipt = decode_value<Receipt>(object.receipt);
-    const S3Response response =
-        client_.send_request({.method = "POST",
-                              .key = receipt.upload.key,
-                              .query = {{"uploadId", receipt.upload.upload_id}},
-                              .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
-                              .body = as_bytes(format_completion_body(receipt)),
-                              .stall_timeout = compute_completion_timeout(receipt)});
+    const S3Response response = complete_upload(receipt);
     if (!is_completion_rejected(response)) {
-      response.check_success();
+      parse_result(response, "CompleteMultipartUploadResult");
       const std::scoped_lock lock(mutex_);
       if (origin == StagingOrigin::kThisProcess) completed_staging_names_.insert(object.staging_name);
       return true;
@@ -291,7 +288,7 @@ class S3Store final : public ObjectStore {
     std::set<std::string> absent_keys;
     for (const std::string& key : groups | std::views::join) {
       jobs.emplace_back([&] {
-        const S3Response response = client_.send_request({"HEAD", key});
+        const S3Response response = client_.read_metadata(key);
         if (!response.is_missing()) return response.check_success();
         const std::scoped_lock lock(mutex_);
         absent_keys.insert(key);
@@ -318,6 +315,24 @@ class S3Store final : public ObjectStore {
     Upload upload{descriptor.key, document.document_element().child_value("UploadId")};
     replace_record(format_staging_key(staging_name), encode_record(upload));  // Precedes every part.
     return upload;
+  }
+
+  // A conflict may be with another gateway's completion of this upload, which an abort would undo. So it is
+  // final only after the time that a completion may take.
+  S3Response complete_upload(const Receipt& receipt) {
+    const std::string body = format_completion_body(receipt);
+    const S3Request request{.method = "POST",
+                            .key = receipt.upload.key,
+                            .query = {{"uploadId", receipt.upload.upload_id}},
+                            .headers = {{"content-type", "application/xml"}, {"if-none-match", "*"}},
+                            .body = as_bytes(body),
+                            .stall_timeout = compute_completion_timeout(receipt)};
+    const auto deadline = std::chrono::steady_clock::now() + request.stall_timeout;
+    while (true) {
+      S3Response response = client_.send_request(request);  // It waits between its attempts.
+      if (response.error_code != kConflictCode || std::chrono::steady_clock::now() > deadline)
+        return response;
+    }
   }
 
   // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
@@ -351,7 +366,7 @@ class S3Store final : public ObjectStore {
   }
 
   Comparison compare_object(const ObjectDescriptor& descriptor) {
-    S3Response response = client_.send_request({"HEAD", descriptor.key});
+    S3Response response = client_.read_metadata(descriptor.key);
     if (!response.is_missing()) response.check_success();
     const std::scoped_lock lock(mutex_);
     occupied_keys_.erase(descriptor.key);

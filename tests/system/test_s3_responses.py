@@ -1,0 +1,131 @@
+"""The S3 back end with single responses that are incomplete, ambiguous or late."""
+
+import re
+import threading
+
+import pytest
+from command_support import push_path, write_random_file
+from lab_support import wait_until
+from s3_support import FaultyProxy, format_archive_settings
+from test_s3_policies import enable_versioning, list_hidden_versions
+
+CONFLICT = "<Error><Code>ConditionalRequestConflict</Code></Error>"
+
+
+@pytest.fixture
+def proxy(minio):
+    with FaultyProxy(minio.port, [None]) as server:
+        yield server
+
+
+@pytest.fixture
+def cluster(proxy, start_cluster):
+    return start_cluster(settings=format_archive_settings(proxy.server_port))
+
+
+def is_file_completion(request):
+    return request.command == "POST" and "/objects/" in request.path and "uploadId" in request.path
+
+
+def answer_requests(proxy, is_selected, status, text, count=1):
+    """Answers the next `count` selected requests in place of the server. Returns the list of their paths."""
+    paths = []
+
+    def intercept_request(request, body):
+        if len(paths) == count or not is_selected(request):
+            return None
+        paths.append(request.path)
+        return request.create_response(status, text)
+
+    proxy.intercept_request = intercept_request
+    return paths
+
+
+def publish_file(cluster, tmp_path):
+    push_path(cluster, write_random_file(tmp_path / "model", 1000), "--timeout", 60)
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+
+
+@pytest.mark.parametrize("text", ['<?xml version="1.0"?>\n <Err', "<html>OK</html>"], ids=["cut", "html"])
+def test_completion_without_its_result_is_no_success(proxy, cluster, tmp_path, text):
+    paths = answer_requests(proxy, is_file_completion, 200, text)
+    publish_file(cluster, tmp_path)
+    assert paths
+
+
+def test_conflict_does_not_abort_an_upload(proxy, cluster, tmp_path):
+    paths = []
+
+    def intercept_request(request, body):
+        if is_file_completion(request):
+            paths.append(request.path)
+            return request.create_response(409, CONFLICT) if len(paths) <= 7 else None
+        return None
+
+    proxy.intercept_request = intercept_request
+    publish_file(cluster, tmp_path)
+    assert len(paths) == 8
+    assert len(set(paths)) == 1
+
+
+def test_upload_that_cannot_be_completed_is_repeated(proxy, cluster, tmp_path):
+    paths = []
+
+    def intercept_request(request, body):
+        if not is_file_completion(request):
+            return None
+        paths.append(request.path)
+        text = "<Error><Code>EntityTooSmall</Code></Error>"
+        return request.create_response(400, text) if request.path == paths[0] else None
+
+    proxy.intercept_request = intercept_request
+    publish_file(cluster, tmp_path)
+    assert len(set(paths)) == 2
+
+
+def test_creation_of_a_record_is_repeated_after_a_conflict(proxy, cluster, tmp_path):
+    publish_file(cluster, tmp_path)
+    paths = answer_requests(
+        proxy, lambda request: request.command == "PUT" and "/deletions/" in request.path, 409, CONFLICT
+    )
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    assert paths
+
+
+def test_404_of_a_proxy_does_not_mean_that_a_file_has_vanished(proxy, cluster, tmp_path):
+    publish_file(cluster, tmp_path)
+    paths = answer_requests(proxy, lambda request: "/objects/" in request.path, 404, "Not Found", count=1000)
+    cluster.run_command("archive-1", "prune", "--vanished", expected_status=1)
+    assert paths
+    proxy.intercept_request = lambda request, body: None
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+
+
+def test_short_page_of_versions_does_not_undo_a_deletion(minio, proxy, start_cluster):
+    enable_versioning(minio)
+    deleted_ids = []
+    marker_ids = set()
+    lock = threading.Lock()
+
+    def intercept_request(request, body):
+        if request.command == "DELETE" and "%2Bupload" in request.path and "versionId=" in request.path:
+            with lock:
+                deleted_ids.append(request.path.rpartition("=")[2])
+        if "versions=" not in request.path or "key-marker" in request.path:
+            return None
+        text = request.forward_request(body)[2].decode()
+        marker = re.search("<DeleteMarker>.*?</DeleteMarker>", text)
+        if not marker:
+            return None
+        key, version_id = (re.search(f"<{name}>(.*?)<", marker[0])[1] for name in ("Key", "VersionId"))
+        marker_ids.add(version_id)
+        return request.create_response(
+            200,
+            f"<ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>{key}</NextKeyMarker>"
+            f"<NextVersionIdMarker>{version_id}</NextVersionIdMarker>{marker[0]}</ListVersionsResult>",
+        )
+
+    proxy.intercept_request = intercept_request
+    start_cluster(settings=format_archive_settings(proxy.server_port))  # It deletes its probes.
+    wait_until(lambda: len(deleted_ids) >= 2 and not list_hidden_versions(minio))
+    assert [version_id in marker_ids for version_id in deleted_ids[:2]] == [False, True]
