@@ -1,4 +1,4 @@
-// The retained bases of one stream: copies of visible files, or hard links to them, against which deltas are
+// The retained bases of one stream: copies of visible files, against which deltas are
 // decoded. No other code knows how they are stored. Methods block and throw Error.
 #pragma once
 

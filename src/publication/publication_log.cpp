@@ -15,20 +15,6 @@ constexpr std::array kStatesByDecisionKind{TransferState::kVisible, TransferStat
                                            TransferState::kRecovered};
 constexpr std::string_view kIntentSuffix = ".intent";
 
-// Returns how many of one stream's proposals took effect. Each object is visible before the next is exposed.
-std::size_t expose_stream(ObjectStore& store, std::span<const Proposal* const> proposals,
-                          StagingOrigin origin) {
-  const auto lost = std::ranges::find_if(proposals, [&](const Proposal* proposal) {
-    return proposal->object && !store.expose_object(*proposal->object, origin);
-  });
-  // Otherwise a paused gateway could expose a later one after its sequence number has gone to another
-  // transfer.
-  for (const Proposal* proposal : std::span(lost, proposals.end()) | std::views::drop(1)) {
-    if (proposal->object) store.discard_staging(proposal->object->staging_name);
-  }
-  return static_cast<std::size_t>(lost - proposals.begin());
-}
-
 // The first index in [begin, end) that fails `predicate`, or `end`. Every later index must fail it too.
 std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
                              const std::function<bool(std::uint64_t)>& predicate) {
@@ -136,11 +122,21 @@ BatchSegment PublicationLog::append_batch(const LogPosition& position, const Int
 BatchSegment PublicationLog::finish_batch(const LogPosition& position, const IntentRecord& intent,
                                           StagingOrigin origin) const {
   CommitRecord commit = expose_objects(intent, origin);
-  // A file system can be rolled back under a running gateway. No receipt covers this batch's objects yet.
+  // A store can be restored under a running gateway. No receipt covers this batch's objects yet.
   const std::string intent_key = commits_.format_key(position.next_index, kIntentSuffix);
-  if (!store_.is_remote() && !store_.read_record(intent_key))
+  const auto stored_intent = load_record<IntentRecord>(store_, intent_key);
+  if (!stored_intent || encode_record(*stored_intent) != encode_record(intent)) {
+    forget_exposures();
     throw Error(ErrorCode::kUnavailable, "record {} has vanished", store_.format_location(intent_key));
-  return {commits_.append_record(position, std::move(commit))};
+  }
+  BatchSegment segment{commits_.append_record(position, std::move(commit))};
+  forget_exposures();
+  return segment;
+}
+
+void PublicationLog::forget_exposures() const {
+  const std::scoped_lock lock(exposure_mutex_);
+  exposed_names_.clear();
 }
 
 std::optional<SnapshotRecord> PublicationLog::read_snapshot(std::uint64_t index, std::uint64_t epoch) const {
@@ -198,6 +194,24 @@ void PublicationLog::remove_batches(std::uint64_t end_index) const {
   }
 }
 
+// Returns how many of one stream's proposals took effect. Each object is visible before the next is exposed.
+std::size_t PublicationLog::expose_stream(std::span<const Proposal* const> proposals,
+                                          StagingOrigin origin) const {
+  const auto lost = std::ranges::find_if(proposals, [&](const Proposal* proposal) {
+    if (!proposal->object) return false;
+    const bool is_visible = store_.expose_object(*proposal->object, origin);
+    const std::scoped_lock lock(exposure_mutex_);
+    if (is_visible) exposed_names_.insert(proposal->object->staging_name);
+    return !exposed_names_.contains(proposal->object->staging_name);
+  });
+  // Otherwise a paused gateway could expose a later one after its sequence number has gone to another
+  // transfer.
+  for (const Proposal* proposal : std::span(lost, proposals.end()) | std::views::drop(1)) {
+    if (proposal->object) store_.discard_staging(proposal->object->staging_name);
+  }
+  return static_cast<std::size_t>(lost - proposals.begin());
+}
+
 CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingOrigin origin) const {
   struct Stream {
     std::vector<const Proposal*> proposals;
@@ -208,7 +222,7 @@ CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingO
     streams[proposal.decision.manifest.stream].proposals.push_back(&proposal);
   std::vector<BlockingJob> jobs;
   for (Stream& stream : std::views::values(streams))
-    jobs.emplace_back([&] { stream.decided_count = expose_stream(store_, stream.proposals, origin); });
+    jobs.emplace_back([&] { stream.decided_count = expose_stream(stream.proposals, origin); });
   store_.run_jobs(jobs);
 
   CommitRecord commit{.chain_update = intent.chain_update, .reopened_epoch = intent.reopened_epoch};

@@ -131,6 +131,8 @@ class PublicationLog {
 
  private:
   std::optional<SnapshotRecord> read_snapshot(std::uint64_t index, std::uint64_t epoch) const;
+  std::size_t expose_stream(std::span<const Proposal* const> proposals, StagingOrigin origin) const;
+  void forget_exposures() const;
   CommitRecord expose_objects(const IntentRecord& intent, StagingOrigin origin) const;
   BatchSegment finish_batch(const LogPosition& position, const IntentRecord& intent,
                             StagingOrigin origin) const;
@@ -139,6 +141,10 @@ class PublicationLog {
   std::string node_name_;
   RecordLog commits_;
   NodeId self_;
+  mutable std::mutex exposure_mutex_;
+  // The staging names that have appeared and have no commit yet. A consumer may have taken their files when a
+  // failed batch is repeated.
+  mutable std::set<std::string> exposed_names_;
 };
 
 }  // namespace obt

@@ -13,7 +13,7 @@ std::shared_ptr<ObjectStore> open_inbox_store(const PublisherEnvironment& enviro
   const NodeConfig& node = environment.cluster.get_node(environment.self);
   const DirectoryStoreOptions options{.root = node.data_directory,
                                       .owner_name = node.name,
-                                      .retains_noncanonical_tars = false,
+                                      .collects_tar_layouts = true,
                                       .mirrors_records = true};
   return create_directory_store(options, environment.file_system, environment.random);
 }

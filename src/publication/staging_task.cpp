@@ -168,11 +168,13 @@ StagingTask::JobKind StagingTask::select_finishing_kind() const {
 }
 
 SpaceReservation StagingTask::compute_space_reservation() const {
-  return {is_linked_ && !content_.is_directory ? 0 : subtract_saturating(content_.size_bytes, written_bytes_),
+  const std::uint64_t total_bytes = content_.size_bytes * (written_descriptor_ == descriptor_ ? 1 : 2);
+  return {is_linked_ && !content_.is_directory ? 0 : subtract_saturating(total_bytes, written_bytes_),
           get_readable_ranges().contains_range({0, content_.payload_bytes})};
 }
 
-// A file that awaits its next contact does not keep a complete one out of the store.
+// A checkpoint needs space for its retained base too. A file that awaits its next contact does not keep a
+// complete one out of the store.
 void StagingTask::reserve_space() {
   written_bytes_ = resumed_parts_.count_bytes();
   const SpaceReservation reservation = compute_space_reservation();

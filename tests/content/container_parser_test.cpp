@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "content/containers/pickle_scanner.h"
 #include "content/fixture_files.h"
+#include "content/tar_packer.h"
+#include "core/file_operations.h"
+#include "simulation/simulated_file_system.h"
 
 namespace obt {
 namespace {
@@ -43,6 +47,32 @@ TEST(ContainerParserTest, FindsTheTensorsOfEachFileInADirectory) {
   for (const FoundTensor& tensor : list_tensors(read_fixture("step-1/model.safetensors")))
     expected.insert(expected.end(), 4, tensor);
   EXPECT_TRUE(list_tensors(pack_fixture("step-1")) == expected);
+}
+
+// Otherwise the time for a tar archive is quadratic in the number of such members.
+TEST(ContainerParserTest, ReadsNoHeaderBeyondTheEndOfItsTarMember) {
+  using namespace std::string_literals;
+  const std::string long_text = "B\0\0\x40\0"s;  // The pickle opcode BINBYTES, with a size of 4 MiB.
+  const std::string zip_header = "PK\3\4"s + std::string(22, '\0') + "\x0a\0\0\0"s + "a/data.pkl";
+  for (const std::string& content :
+       {"\0\0\x40\0\0\0\0\0{"s, std::string(kLegacyTorchMagic) + long_text, zip_header + long_text}) {
+    SimulatedFileSystem disk;
+    disk.create_directory("/source");
+    replace_file_durably(disk, "/source/a", as_bytes(content));
+    replace_file_durably(disk, "/source/b", Bytes(8 * kMebibyte));
+    const TarPacker packer(disk, "/source");
+    std::size_t read_bytes = 0;
+    InputStream input([&, source = packer.create_source()](MutableByteView bytes) {
+      const std::size_t size = source(bytes);
+      read_bytes += size;
+      return size;
+    });
+    ContainerParser parser(input);
+    Bytes header(parser.parse_region().size_bytes);
+    input.read_bytes(header);
+    parser.parse_region();
+    EXPECT_LT(read_bytes, 4 * kMebibyte);
+  }
 }
 
 }  // namespace

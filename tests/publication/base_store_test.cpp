@@ -21,9 +21,6 @@ class BaseStoreTest : public testing::Test {
                          StagingOrigin::kThisProcess);
   }
 
-  // As on S3, and after a resend.
-  void store_base_separately() { replace_file_durably(disk, retained_path, content); }
-
   // Returns no bytes if no copy is usable.
   Bytes read_base() {
     const RangeReader reader = bases.open_base(base, damage);
@@ -44,7 +41,6 @@ class BaseStoreTest : public testing::Test {
 };
 
 TEST_F(BaseStoreTest, VisibleFileServesInsteadOfAnUnreadableBaseWhichIsKept) {
-  store_base_separately();
   disk.set_unreadable_ranges(retained_path, Range{4096, 8192});
   EXPECT_THROW(read_base(), Error);
   bases.find_damage(base, damage);
@@ -56,20 +52,25 @@ TEST_F(BaseStoreTest, VisibleFileServesInsteadOfAnUnreadableBaseWhichIsKept) {
 }
 
 TEST_F(BaseStoreTest, CorruptBaseIsReplacedByTheVisibleFile) {
-  store_base_separately();
   disk.flip_bit(retained_path, 5);
   bases.find_damage(base, damage);
   EXPECT_EQ(read_base(), content);
   EXPECT_EQ(read_whole_file(disk, retained_path), content);
 }
 
-TEST_F(BaseStoreTest, BaseSharesTheBlocksOfTheVisibleFileAndOutlivesIt) {
-  EXPECT_EQ(disk.get_status(visible_path)->link_count, 2);
+TEST_F(BaseStoreTest, BaseOutlivesTheVisibleFile) {
   disk.remove_path(visible_path);
   EXPECT_EQ(read_base(), content);
 }
 
-TEST_F(BaseStoreTest, DamageToSharedBlocksFreesTheKeyForAResend) {
+TEST_F(BaseStoreTest, DamageToTheVisibleFileLeavesTheBaseIntact) {
+  disk.flip_bit(visible_path, 5);
+  bases.find_damage(base, damage);
+  EXPECT_EQ(read_base(), content);
+}
+
+TEST_F(BaseStoreTest, DamageToBothCopiesFreesTheKeyForAResend) {
+  disk.flip_bit(retained_path, 5);
   disk.flip_bit(visible_path, 5);
   bases.find_damage(base, damage);
   EXPECT_THAT(read_base(), testing::IsEmpty());

@@ -114,7 +114,7 @@ TEST_P(PublisherTest, ReadsBackDirectoriesWhetherOrNotTheirTarIsCanonical) {
   }
   if (GetParam() == Backend::kDirectory) {
     EXPECT_THAT(list_children(*gateway, "objects/sat/s/00000001/f1/shards"), ElementsAre("0"));
-    EXPECT_THAT(list_children(*gateway, "tars"), testing::SizeIs(1));
+    EXPECT_THAT(list_children(*gateway, "layouts"), testing::SizeIs(1));
   }
 }
 

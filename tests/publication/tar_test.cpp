@@ -253,8 +253,7 @@ TEST_F(TarTest, WritesNothingOutsideTheDestination) {
   for (const auto& [expected_message, entries] : archives) {
     const Bytes archive = make_pax_archive(entries);
     EXPECT_THAT([&] { unpack_bytes(archive); }, throws_error(ErrorCode::kInvalidArgument, expected_message));
-    EXPECT_THAT(file_system.list_directory(directory.get_path()),
-                testing::ElementsAre("destination", "input.tar"));
+    EXPECT_THAT(file_system.list_directory(directory.get_path()), testing::ElementsAre("input.tar"));
   }
 }
 

@@ -218,9 +218,7 @@ def test_delta_without_any_base_fails_until_its_file_is_pushed_again(fleet, tmp_
 def test_visible_file_replaces_a_truncated_pin(fleet, tmp_path):
     transfer, path = submit_pending_delta(fleet, tmp_path)
     (pin,) = fleet.store.glob("bases/**/file")
-    content = pin.read_bytes()
-    pin.unlink()  # It is a hard link to the visible file.
-    pin.write_bytes(content[:1000])
+    pin.write_bytes(pin.read_bytes()[:1000])
     move_to_ground_and_wipe_node(fleet, transfer)
     assert_archive_has(fleet, transfer, path)
 

@@ -63,7 +63,7 @@ void ContainerParser::parse_file_start() {
 }
 
 void ContainerParser::queue_legacy_torch_header() {
-  PickleScan scan = scan_legacy_torch_pickles(input_);
+  PickleScan scan = scan_legacy_torch_pickles(input_, file_end_ - input_.get_offset());
   if (!scan.is_complete) return;
   storages_ = std::move(scan.storages);
   state_ = State::kLegacyTorchFile;
@@ -96,7 +96,7 @@ std::optional<Region> ContainerParser::parse_tar_header(std::size_t padding_byte
 
 void ContainerParser::queue_safetensors_regions() {
   std::uint64_t end = 0;
-  for (auto& [begin, tensor] : peek_safetensors_header(input_)) {
+  for (auto& [begin, tensor] : peek_safetensors_header(input_, file_end_ - input_.get_offset())) {
     if (begin < end) continue;
     if (begin > end) queued_regions_.push_back({begin - end});
     end = begin + tensor.size_bytes;
@@ -117,7 +117,7 @@ std::optional<Region> ContainerParser::parse_zip_entry() {
   const std::string_view name =
       as_text(input_.peek_bytes(kZipHeaderBytes + name_bytes).subspan(kZipHeaderBytes));
   if (name.ends_with("/data.pkl")) {
-    PickleScan scan = scan_pickle(input_, header_bytes);
+    PickleScan scan = scan_pickle(input_, header_bytes, file_end_ - input_.get_offset());
     storages_ = std::move(scan.storages);
     state_ = State::kTorchArchive;
     return Region{scan.end_distance};

@@ -69,7 +69,8 @@ const std::map<std::string_view, StorageClass> kStorageClasses = {{"BFloat16Stor
 
 class PickleScanner {
  public:
-  PickleScanner(InputStream& input, std::size_t distance) : input_(input), scan_{{}, distance} {}
+  PickleScanner(InputStream& input, std::size_t distance, std::uint64_t file_bytes)
+      : input_(input), file_bytes_(file_bytes), scan_{{}, distance} {}
 
   PickleScan scan_opcodes() {
     try {
@@ -169,6 +170,7 @@ class PickleScanner {
   ByteView read_bytes(std::uint64_t size) {
     if (size > kMaximumContainerHeaderBytes - scan_.end_distance) throw EndOfInput();
     const std::size_t end = scan_.end_distance + size;
+    if (end > file_bytes_) throw EndOfInput();
     if (end > window_.size()) window_ = input_.peek_bytes(end + kReadAheadBytes);
     scan_.is_truncated = end > window_.size();
     if (scan_.is_truncated) throw EndOfInput();
@@ -250,6 +252,7 @@ class PickleScanner {
   }
 
   InputStream& input_;
+  const std::uint64_t file_bytes_;
   PickleScan scan_;
   ByteView window_;
   std::deque<Literal> literals_ = std::deque<Literal>(kFieldCount);  // The most recent ones.
@@ -262,15 +265,15 @@ class PickleScanner {
 
 }  // namespace
 
-PickleScan scan_pickle(InputStream& input, std::size_t distance) {
-  return PickleScanner(input, distance).scan_opcodes();
+PickleScan scan_pickle(InputStream& input, std::size_t distance, std::uint64_t file_bytes) {
+  return PickleScanner(input, distance, file_bytes).scan_opcodes();
 }
 
-PickleScan scan_legacy_torch_pickles(InputStream& input) {
+PickleScan scan_legacy_torch_pickles(InputStream& input, std::uint64_t file_bytes) {
   constexpr int kPickleCount = 5;
   PickleScan result{.is_complete = true};
   for (int index = 0; index < kPickleCount && result.is_complete; ++index) {
-    PickleScan previous = std::exchange(result, scan_pickle(input, result.end_distance));
+    PickleScan previous = std::exchange(result, scan_pickle(input, result.end_distance, file_bytes));
     result.storages.merge(previous.storages);
     result.world_sizes.merge(previous.world_sizes);
   }

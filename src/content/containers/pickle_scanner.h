@@ -24,8 +24,9 @@ struct PickleScan {
 inline constexpr std::string_view kLegacyTorchMagic = "\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
 
 // The pickle starts `distance` bytes after the stream's position, which does not change.
-PickleScan scan_pickle(InputStream& input, std::size_t distance);
+// It reads at most file_bytes from the stream's position.
+PickleScan scan_pickle(InputStream& input, std::size_t distance, std::uint64_t file_bytes = UINT64_MAX);
 // Merges the five pickles that start a torch.save file without ZIP, or those up to the first incomplete one.
-PickleScan scan_legacy_torch_pickles(InputStream& input);
+PickleScan scan_legacy_torch_pickles(InputStream& input, std::uint64_t file_bytes = UINT64_MAX);
 
 }  // namespace obt

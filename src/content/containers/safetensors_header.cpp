@@ -26,11 +26,11 @@ bool has_plausible_structure(std::string_view text) {
 
 }  // namespace
 
-std::map<std::uint64_t, Tensor> peek_safetensors_header(InputStream& input) {
+std::map<std::uint64_t, Tensor> peek_safetensors_header(InputStream& input, std::uint64_t file_bytes) {
   const ByteView start = input.peek_bytes(kSizeFieldBytes + 1);
   if (start.size() <= kSizeFieldBytes || start.back() != '{') return {};
   const auto header_bytes = load_element<std::uint64_t>(start, 0);
-  if (header_bytes > kMaximumContainerHeaderBytes) return {};
+  if (header_bytes > kMaximumContainerHeaderBytes || kSizeFieldBytes + header_bytes > file_bytes) return {};
   const std::uint64_t data_offset = kSizeFieldBytes + header_bytes;
   const std::string_view text = as_text(input.peek_bytes(data_offset).subspan(kSizeFieldBytes));
   if (!has_plausible_structure(text)) return {};

@@ -8,7 +8,8 @@
 
 namespace obt {
 
-// The tensors by their distance from the stream's position. Empty if no safetensors file starts there.
-std::map<std::uint64_t, Tensor> peek_safetensors_header(InputStream& input);
+// The tensors by their distance from the stream's position. Empty if no safetensors file starts there,
+// or if its header would exceed file_bytes.
+std::map<std::uint64_t, Tensor> peek_safetensors_header(InputStream& input, std::uint64_t file_bytes);
 
 }  // namespace obt

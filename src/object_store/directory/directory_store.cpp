@@ -5,14 +5,35 @@
 #include <mutex>
 #include <set>
 
-#include "content/tar_packer.h"
+#include "content/payload/part_index.h"
 #include "core/block_io.h"
 #include "core/file_operations.h"
 #include "manifest/hash_chain.h"
 #include "object_store/directory/staged_file.h"
+#include "object_store/directory/tar_layout.h"
 
 namespace obt {
 namespace {
+
+constexpr int kRenameAttemptCount = 2;
+constexpr const char* kProbeName = ".obt-probe";
+
+// Whether the error means that files vanished or changed while they were read.
+bool is_concurrent_change(const Error& error) {
+  return error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kInvalidArgument;
+}
+
+// A digest of the names, sizes, executable bits and modification stamps.
+Bytes compute_tree_fingerprint(std::span<const TarEntry> entries) {
+  Encoder encoder;
+  for (const TarEntry& entry : entries) {
+    encoder.write(entry.path);
+    encoder.write(entry.size_bytes);
+    encoder.write(entry.is_executable);
+    encoder.write(entry.modification_stamp);
+  }
+  return encode_value(compute_sha256(encoder.take_bytes()));
+}
 
 // Keys and staging names also come from records, which must not reach paths outside the store.
 void validate_key(const std::string& key) {
@@ -48,7 +69,12 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void sync_records(const std::string& key) override { file_system_.sync_directory(get_path(key)); }
-  void remove_record(const std::string& key) override { file_system_.remove_path(get_path(key)); }
+
+  // Without a journal, an entry that returns after a power loss can claim an inode that was used again.
+  void remove_record(const std::string& key) override {
+    file_system_.remove_path(get_path(key));
+    sync_if_present(get_path(key).parent_path());
+  }
 
   std::vector<std::string> list_children(const std::string& key) override {
     if (!file_system_.get_status(get_path(key)).value_or(FileStatus()).is_directory) return {};
@@ -58,35 +84,43 @@ class DirectoryStore final : public ObjectStore {
   std::unique_ptr<ObjectWriter> begin_object(const std::string& staging_name,
                                              const ObjectDescriptor& descriptor) override;
 
-  // The copy is hard links, so it has the fingerprint of its source unless that was written to meanwhile.
+  // Hard links would share their blocks, so that one bad sector or one edit would destroy both objects.
   StagedObject stage_copy(const std::string& staging_name, const ObjectDescriptor& descriptor,
-                          const StagedObject& source, std::uint64_t /*size_bytes*/) override {
-    check_key_is_usable(descriptor);
-    StagedObject object{descriptor, staging_name};
-    const Path path = create_staging_directory(object);
-    link_tree(get_path(source.descriptor.key), path, descriptor.is_directory);
-    object.receipt = compute_fingerprint(path);
-    if (object.receipt != source.receipt && !has_content(path, descriptor))
+                          const StagedObject& source, std::uint64_t size_bytes) override {
+    const std::unique_ptr<ObjectWriter> writer = begin_object(staging_name, descriptor);
+    writer->set_final_size(size_bytes);
+    Sha256Hasher hasher;
+    ChunkAssembler assembler(compute_part_bytes(size_bytes), [&](std::uint64_t offset, ByteView part) {
+      hasher.append_bytes(part);
+      writer->write_part(/*part_index=*/0, offset, part);
+    });
+    read_object(source.descriptor, [&](ByteView bytes) { assembler.append_bytes(bytes); });
+    assembler.flush_chunk();
+    if (hasher.get_digest() != descriptor.sha256)
       throw Error(ErrorCode::kUnavailable, "{} was modified", format_location(source.descriptor.key));
-    return object;
+    run_jobs(writer->begin_unpacking());
+    return writer->finish_object();
   }
 
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
     const Path directory = get_object_directory(object.descriptor.key);
-    if (is_staging_intact(object, origin) && try_ensure_directory(directory.parent_path())) {
-      // rename() replaces a directory only while it is empty.
-      const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
-      try {
-        file_system_.rename_path(get_staging_path(object.staging_name), directory, mode);
-        file_system_.sync_directory(directory.parent_path());
-        return true;
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kAlreadyExists) throw;
-      }
+    if (is_staging_intact(object, origin) && try_rename_staging(object.staging_name, directory)) {
+      // A consumer may have moved the parent since. The rename has also changed staging/.
+      if (!sync_if_present(directory.parent_path())) file_system_.sync_directory(get_path(kStagingKey));
+      return true;
     }
-    remove_staging_directory(object.staging_name);
-    if (!has_fingerprint(path, object) && !has_content(path, object.descriptor)) return false;
+    const bool was_staged = remove_staging_directory(object.staging_name);
+    try {
+      if (!has_fingerprint(path, object)) {
+        if (!has_content(path, object.descriptor)) return false;
+        sync_object(object.descriptor.key);  // Another program may have written it.
+      }
+    } catch (const Error& error) {
+      // No caller has exposed `object`, and the next staging reports the error for this stream alone.
+      if (was_staged && error.get_code() == ErrorCode::kIo) return false;
+      throw;
+    }
     file_system_.sync_directory(directory.parent_path());
     return true;
   }
@@ -103,10 +137,8 @@ class DirectoryStore final : public ObjectStore {
 
   void read_object_range(const ObjectDescriptor& descriptor, Range range, const ByteSink& sink) override {
     const Path path = get_path(descriptor.key);
-    if (!descriptor.is_directory) return read_file_range(file_system_, path, range, sink);
-    if (!file_system_.get_status(path)) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
-    const Path tar_path = get_retained_tar_path(descriptor);
-    if (file_system_.get_status(tar_path)) return read_file_range(file_system_, tar_path, range, sink);
+    if (!is_unpacked(path, descriptor)) return read_file_range(file_system_, path, range, sink);
+    if (const auto reader = layouts_.open_reader(descriptor, path)) return reader->write_range(range, sink);
     TarPacker(file_system_, path).write_range(range, sink);
   }
 
@@ -118,28 +150,33 @@ class DirectoryStore final : public ObjectStore {
   RangeReader open_range_reader(const ObjectDescriptor& descriptor) override {
     struct Source {
       std::mutex mutex;
-      Path file_path;
-      std::optional<TarRangeReader> tar_reader;
+      std::function<std::size_t(std::uint64_t, MutableByteView)> read_at;
     };
     return
         [this, descriptor, source = std::make_shared<Source>()](std::uint64_t offset, MutableByteView bytes) {
-          if (const std::scoped_lock lock(source->mutex); source->file_path.empty()) {
+          if (const std::scoped_lock lock(source->mutex); !source->read_at) {
             const Path path = get_path(descriptor.key);
-            const bool is_directory = file_system_.get_status(path).value_or(FileStatus()).is_directory;
-            const Path file_path = is_directory ? get_retained_tar_path(descriptor) : path;
-            if (!file_system_.get_status(file_path)) source->tar_reader.emplace(file_system_, path);
-            source->file_path = file_path;
+            if (!require_status(path).is_directory) {
+              source->read_at = std::bind_front(read_uncached, std::ref(file_system_), path);
+            } else if (const std::shared_ptr reader = layouts_.open_reader(descriptor, path)) {
+              source->read_at = std::bind_front(&ForeignTarReader::read_at, reader);
+            } else {
+              source->read_at = std::bind_front(&TarRangeReader::read_at, TarRangeReader(file_system_, path));
+            }
           }
-          const std::size_t count = source->tar_reader
-                                        ? source->tar_reader->read_at(offset, bytes)
-                                        : read_uncached(file_system_, source->file_path, offset, bytes);
-          if (count != bytes.size()) throw make_truncation_error(descriptor.key, offset + bytes.size());
+          if (source->read_at(offset, bytes) != bytes.size())
+            throw make_truncation_error(descriptor.key, offset + bytes.size());
         };
   }
 
   void remove_object(const std::string& key) override {
     Path path = get_path(key);
-    if (!file_system_.get_status(path)) return;
+    if (!file_system_.get_status(path)) {
+      // An earlier call may have failed after its rename.
+      while (path != options_.root && path.has_relative_path() && !sync_if_present(path.parent_path()))
+        path = path.parent_path();
+      return layouts_.remove_layouts(key);
+    }
     while (path != get_object_directory(key) && file_system_.list_directory(path.parent_path()).size() == 1)
       path = path.parent_path();
     try {
@@ -150,6 +187,7 @@ class DirectoryStore final : public ObjectStore {
       file_system_.remove_path(path);  // A full file system has no block for the rename's directory entry.
     }
     file_system_.sync_directory(path.parent_path());
+    layouts_.remove_layouts(key);
   }
 
   std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
@@ -180,8 +218,21 @@ class DirectoryStore final : public ObjectStore {
   Path get_object_directory(const std::string& key) const {
     return get_path(key.substr(0, key.size() - get_object_name(key).size() - 1));
   }
-  Path get_retained_tar_path(const ObjectDescriptor& descriptor) const {
-    return get_path("tars") / format_hex(descriptor.sha256);
+
+  FileStatus require_status(const Path& path) {
+    if (const std::optional<FileStatus> status = file_system_.get_status(path)) return *status;
+    throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
+  }
+
+  // Returns false if the directory does not exist.
+  bool sync_if_present(const Path& directory) {
+    try {
+      file_system_.sync_directory(directory);
+      return true;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+      return false;
+    }
   }
 
   Error make_truncation_error(const std::string& key, std::uint64_t offset) const {
@@ -197,22 +248,60 @@ class DirectoryStore final : public ObjectStore {
     return get_staged_path(object);
   }
 
-  void link_tree(const Path& source, const Path& destination, bool is_directory) {
-    std::vector<Path> files;
-    std::vector directories{destination.parent_path()};
-    const auto link_entry = [&](const Path& source_path, const Path& path, bool is_directory_entry) {
-      (is_directory_entry ? directories : files).push_back(path);
-      if (!(is_directory_entry ? file_system_.create_directory(path)
-                               : file_system_.create_hard_link(source_path, path)))
-        throw Error(ErrorCode::kIo, "cannot link {} as {}", source_path.string(), path.string());
-    };
-    link_entry(source, destination, is_directory);
-    if (is_directory) {
-      const TarPacker packer(file_system_, source);
-      for (const TarEntry& entry : packer.get_entries())
-        link_entry(source / entry.path, destination / entry.path, entry.is_directory);
+  // Syncs everything below the object's directory.
+  void sync_object(const std::string& key) {
+    const Path path = get_path(key);
+    if (require_status(path).is_directory) {
+      sync_tree(file_system_, path, TarPacker(file_system_, path).get_entries());
+    } else {
+      file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->sync_data();
     }
-    file_system_.sync_paths(files, directories);  // The files, for their link counts.
+    for (Path child = path; child != get_object_directory(key); child = child.parent_path())
+      file_system_.sync_directory(child.parent_path());
+    ensure_directory(get_object_directory(key).parent_path());
+  }
+
+  // A parent that keeps refusing the rename, as a mount point does, must not stop the other streams of a
+  // batch.
+  bool try_rename_staging(const std::string& staging_name, const Path& directory) {
+    for (int attempt = 0; attempt < kRenameAttemptCount; ++attempt) {
+      try {
+        if (!try_ensure_directory(directory.parent_path())) return false;
+        // rename() replaces a directory only while it is empty.
+        const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
+        file_system_.rename_path(get_staging_path(staging_name), directory, mode);
+        return true;
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kAlreadyExists)
+          return false;
+        if (error.get_code() != ErrorCode::kIo) throw;
+      }
+    }
+    // If the whole store has failed, this throws, and the staged object is kept.
+    file_system_.sync_directory(get_path(kStagingKey));
+    const std::scoped_lock lock(mutex_);
+    unwritable_directories_.insert(directory.parent_path());
+    return false;
+  }
+
+  // Throws while a directory that has refused a rename still does, so that no object is staged in vain.
+  void check_directory_is_writable(const Path& directory) {
+    if (const std::scoped_lock lock(mutex_); !unwritable_directories_.contains(directory)) return;
+    const Path probe_path = get_staging_path(create_staging_name());
+    try {
+      ensure_directory(probe_path.parent_path());
+      if (!try_ensure_directory(directory)) return;
+      file_system_.create_directory(probe_path);
+      file_system_.rename_path(probe_path, directory / kProbeName, RenameMode::kReplace);
+      file_system_.remove_path(directory / kProbeName);
+      file_system_.sync_directory(directory);
+    } catch (const Error& error) {
+      file_system_.remove_path(probe_path);
+      throw Error(error.get_code(), "directory {} must be writable, and on the file system of {}: {}",
+                  directory.string(), probe_path.parent_path().string(), error.what());
+    }
+    const std::scoped_lock lock(mutex_);
+    unwritable_directories_.erase(directory);
   }
 
   // Syncs each directory once, unless a user deletes it.
@@ -248,6 +337,7 @@ class DirectoryStore final : public ObjectStore {
     ensure_directory(path.parent_path());
     // The record may name staged objects. This one sync makes the entries of them all durable.
     file_system_.sync_directory(temporary_path.parent_path());
+    bool is_written = true;
     try {
       const auto file =
           file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
@@ -257,55 +347,53 @@ class DirectoryStore final : public ObjectStore {
     } catch (const Error& error) {
       file_system_.remove_path(temporary_path);
       if (error.get_code() != ErrorCode::kAlreadyExists) throw;
-      return false;
+      is_written = false;
     }
-    file_system_.sync_directory(path.parent_path());
-    return true;
+    file_system_.sync_directory(
+        path.parent_path());  // The writer of an existing record may have failed here.
+    return is_written;
   }
 
   // Renames first, so that a concurrent expose_object() cannot expose a directory that is partly removed.
-  void remove_staging_directory(const std::string& staging_name) {
-    if (!file_system_.get_status(get_staging_path(staging_name))) return;  // A rename would lock staging/.
-    remove_atomically(get_staging_path(staging_name));
+  // Returns whether this call removed it.
+  bool remove_staging_directory(const std::string& staging_name) {
+    // A rename would lock staging/.
+    return file_system_.get_status(get_staging_path(staging_name)) &&
+           remove_atomically(get_staging_path(staging_name));
   }
 
-  void remove_atomically(const Path& path) {
+  bool remove_atomically(const Path& path) {
     const Path discarded_path = get_staging_path(create_staging_name());
     try {
       file_system_.rename_path(path, discarded_path, RenameMode::kNoReplace);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
+      return false;
     }
     file_system_.remove_path(discarded_path);
+    return true;
+  }
+
+  // A directory's object may be its tar archive, as in a copy from S3. The descriptor of a retained base does
+  // not say whether it is a directory.
+  bool is_unpacked(const Path& path, const ObjectDescriptor& descriptor) {
+    return require_status(path).is_directory &&
+           (descriptor.is_directory || descriptor.key.starts_with("bases/"));
   }
 
   void read_path(const Path& path, const ObjectDescriptor& descriptor, const ByteSink& sink) {
-    const std::optional<FileStatus> status = file_system_.get_status(path);
-    if (!status) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
-    // The retained base of a directory is unpacked, unless it was resent or is from an older version.
-    const bool is_directory =
-        descriptor.is_directory || (status->is_directory && descriptor.key.starts_with("bases/"));
-    const Path file_path = is_directory ? get_retained_tar_path(descriptor) : path;
-    if (is_directory && !file_system_.get_status(file_path)) {
-      return TarPacker(file_system_, path, CacheMode::kDirect).write_archive(sink);
-    }
-    BulkReader(file_system_, file_path, CacheMode::kDirect).read_to_end(sink);
+    if (!is_unpacked(path, descriptor))
+      return BulkReader(file_system_, path, CacheMode::kDirect).read_to_end(sink);
+    if (const auto reader = layouts_.open_reader(descriptor, path))
+      return reader->write_range({0, UINT64_MAX}, sink);
+    TarPacker(file_system_, path, CacheMode::kDirect).write_archive(sink);
   }
 
-  // A digest of the names, sizes and modification stamps of the files at or below `path`.
+  // It changes when a file at or below `path` is written, added or removed.
   Bytes compute_fingerprint(const Path& path) {
-    const std::optional<FileStatus> status = file_system_.get_status(path);
-    if (!status) throw Error(ErrorCode::kNotFound, "{} does not exist", path.string());
-    if (!status->is_directory)
-      return encode_value(std::vector{status->size_bytes, status->modification_stamp});
-    Encoder encoder;
-    const TarPacker packer(file_system_, path);
-    for (const TarEntry& entry : packer.get_entries()) {
-      encoder.write(entry.path);
-      encoder.write(entry.size_bytes);
-      encoder.write(entry.modification_stamp);
-    }
-    return encode_value(compute_sha256(encoder.take_bytes()));
+    const FileStatus status = require_status(path);
+    if (!status.is_directory) return encode_value(std::vector{status.size_bytes, status.modification_stamp});
+    return compute_tree_fingerprint(TarPacker(file_system_, path).get_entries());
   }
 
   // Returns false if files that `predicate` reads vanish or change, as when another gateway renames them.
@@ -313,7 +401,7 @@ class DirectoryStore final : public ObjectStore {
     try {
       return predicate();
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kInvalidArgument) throw;
+      if (!is_concurrent_change(error)) throw;
       return false;
     }
   }
@@ -353,6 +441,7 @@ class DirectoryStore final : public ObjectStore {
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {
     const Path path = get_path(descriptor.key);
     const Path directory = get_object_directory(descriptor.key);
+    check_directory_is_writable(directory.parent_path());
     if (const Path parent = directory.parent_path();
         was_obstructed(parent) && !try_ensure_directory(parent)) {
       throw Error(ErrorCode::kAlreadyExists,
@@ -366,7 +455,9 @@ class DirectoryStore final : public ObjectStore {
 
   DirectoryStoreOptions options_;
   FileSystem& file_system_;
+  TarLayoutStore layouts_{file_system_, options_.root};
   std::mutex mutex_;
+  std::set<Path> unwritable_directories_;
   std::set<Path> durable_directories_;
   std::set<Path> obstructed_directories_;
 };
@@ -384,6 +475,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
   bool link_file(FileSystem& file_system, const Path& path) override {
     if (&file_system != &file_system_ || !file_system_.create_hard_link(path, file_path_)) return false;
     file_fingerprint_ = store_.compute_fingerprint(file_path_);
+    is_linked_ = true;
     return true;
   }
 
@@ -420,35 +512,51 @@ class DirectoryStore::Writer final : public ObjectWriter {
     return has_files;
   }
 
-  // Several parts may have been written over hours, so they are read back after the fingerprint is taken.
+  // A modification stamp cannot show a change between or right after the writes, so they are read back after
+  // the fingerprint is taken. A linked file has no writes: its owner reads it after link_file().
   std::vector<BlockingJob> begin_unpacking() override {
-    const bool has_several_writes = file_.count_writes() > 1;
-    if (!object_.descriptor.is_directory && !has_several_writes) return {};
+    if (!object_.descriptor.is_directory && file_.count_writes() <= 1) return {};
     sync_file();
-    if (!object_.descriptor.is_directory) return file_.create_read_back_jobs();
+    if (!object_.descriptor.is_directory) return create_read_back_jobs();
     std::vector<BlockingJob> jobs;
     try {
       jobs = file_.begin_unpacking(staged_path_);
     } catch (const Error&) {
       // Corruption is retried, whereas an invalid archive fails the transfer.
-      has_several_writes ? store_.run_jobs(file_.create_read_back_jobs()) : check_file_fingerprint();
+      is_linked_ ? check_file_fingerprint() : store_.run_jobs(create_read_back_jobs());
       throw;
     }
-    if (!has_several_writes) return jobs;
+    if (is_linked_) return jobs;
     file_fingerprint_ = store_.compute_fingerprint(file_path_);  // Unpacking may have filled its holes.
-    std::ranges::move(file_.create_read_back_jobs(), std::back_inserter(jobs));
+    std::ranges::move(create_read_back_jobs(), std::back_inserter(jobs));
     return jobs;
   }
 
   StagedObject finish_object() override {
-    if (!object_.descriptor.is_directory) sync_file();
-    check_file_fingerprint();
-    object_.receipt = object_.descriptor.is_directory ? finish_directory() : file_fingerprint_;
+    try {
+      if (!object_.descriptor.is_directory) sync_file();
+      if (!is_linked_ && !has_read_back_jobs_) store_.run_jobs(create_read_back_jobs());
+      object_.receipt = object_.descriptor.is_directory ? finish_directory() : file_fingerprint_;
+      check_file_fingerprint();
+    } catch (const Error& error) {
+      if (!is_concurrent_change(error)) throw;
+      throw Error(ErrorCode::kUnavailable, "{} was modified during its verification: {}",
+                  staged_path_.string(), error.what());
+    }
+    if (object_.descriptor.is_directory) {
+      file_system_.remove_path(file_path_);
+      file_system_.remove_path(get_member_directory(file_path_));
+    }
     file_system_.sync_directory(staged_path_.parent_path());
     return object_;
   }
 
  private:
+  std::vector<BlockingJob> create_read_back_jobs() {
+    has_read_back_jobs_ = true;
+    return file_.create_read_back_jobs();
+  }
+
   void sync_file() {
     if (file_fingerprint_.empty()) {
       BulkWriter(file_system_, file_path_).sync_data();
@@ -466,25 +574,18 @@ class DirectoryStore::Writer final : public ObjectWriter {
     }
   }
 
-  // Removes or retains the tar archive. Returns the directory's fingerprint.
+  // Returns the fingerprint from before the read-back.
   Bytes finish_directory() {
-    Bytes fingerprint = store_.compute_fingerprint(staged_path_);
-    file_.check_members();
-    if (store_.options_.retains_noncanonical_tars && !is_tar_canonical()) {
-      file_.fill_holes();
-      const Path retained_path = store_.get_retained_tar_path(object_.descriptor);
-      store_.ensure_directory(retained_path.parent_path());
-      file_system_.rename_path(file_path_, retained_path, RenameMode::kReplace);
-      file_system_.sync_directory(retained_path.parent_path());
-    }
-    file_system_.remove_path(file_path_);
-    file_system_.remove_path(get_member_directory(file_path_));
-    return fingerprint;
-  }
-
-  bool is_tar_canonical() {
+    const TarPacker packer(file_system_, staged_path_);
+    file_.check_tree(staged_path_, packer.get_entries());
     const auto tar_file = file_system_.open_file(file_path_, OpenMode::kRead, CacheMode::kBuffered);
-    return TarPacker(file_system_, staged_path_).has_equal_framing(*tar_file);
+    if (!packer.has_equal_framing(*tar_file)) {
+      const Path temporary_directory = get_member_directory(file_path_);
+      file_system_.create_directory(temporary_directory);
+      store_.layouts_.save_layout(object_, file_.get_members(), *tar_file, temporary_directory / "layout");
+      if (store_.options_.collects_tar_layouts) store_.layouts_.collect_layouts();
+    }
+    return compute_tree_fingerprint(packer.get_entries());
   }
 
   DirectoryStore& store_;
@@ -494,6 +595,8 @@ class DirectoryStore::Writer final : public ObjectWriter {
   Path file_path_;  // Receives the object's bytes.
   StagedFile file_{file_system_, file_path_, object_.descriptor.is_directory};
   Bytes file_fingerprint_;
+  bool is_linked_ = false;
+  bool has_read_back_jobs_ = false;
 };
 
 std::unique_ptr<ObjectWriter> DirectoryStore::begin_object(const std::string& staging_name,

@@ -8,8 +8,8 @@ namespace obt {
 struct DirectoryStoreOptions {
   Path root;
   std::string owner_name;
-  // Keep a tar archive that packing its unpacked directory would not reproduce, for read_object().
-  bool retains_noncanonical_tars = true;
+  // Users delete objects without remove_object(), so the store looks for the tar layouts that they leave.
+  bool collects_tar_layouts = false;
   bool mirrors_records = false;  // Each record survives the loss of one disk block.
 };
 

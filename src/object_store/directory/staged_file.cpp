@@ -122,14 +122,14 @@ std::vector<BlockingJob> StagedFile::begin_unpacking(const Path& destination) {
                                                        range - member.checksums.find_written_ranges(range)});
   }
   try {
-    return obt::begin_unpacking(file_system_, path_, destination, &extracted_members_);
+    return obt::begin_unpacking(file_system_, path_, destination, &extracted_members_, &tree_);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kInvalidArgument || state_.members.empty()) throw;
   }
   // A range was mistaken for a member, so its hole may hide headers.
   fill_holes();
   file_system_.remove_path(destination);
-  return obt::begin_unpacking(file_system_, path_, destination);
+  return obt::begin_unpacking(file_system_, path_, destination, /*extracted_members=*/nullptr, &tree_);
 }
 
 void StagedFile::fill_holes() {
@@ -156,8 +156,9 @@ std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
   std::vector<BlockingJob> jobs = state_.checksums.create_read_back_jobs(file_system_, path_);
   for (const auto& [offset, member] : state_.members) {
     const Path path = get_path(offset);
-    if (extracted_members_.at(offset).missing_ranges.empty())
-      modification_stamps_[path] = check_file_size(file_system_, path, member.size_bytes).modification_stamp;
+    // Another job still writes to an incomplete member, and syncs it. check_tree() reads it back.
+    if (!extracted_members_.at(offset).missing_ranges.empty()) continue;
+    modification_stamps_[path] = check_file_size(file_system_, path, member.size_bytes).modification_stamp;
     jobs.emplace_back(
         [this, path] { file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->sync_data(); });
     std::ranges::move(member.checksums.create_read_back_jobs(file_system_, path), std::back_inserter(jobs));
@@ -165,12 +166,21 @@ std::vector<BlockingJob> StagedFile::create_read_back_jobs() {
   return jobs;
 }
 
-void StagedFile::check_members() const {
+void StagedFile::check_tree(const Path& destination, std::span<const TarEntry> entries) const {
+  if (!has_equal_members(tree_.members, entries))
+    throw Error(ErrorCode::kUnavailable, "{} was modified: its members differ", destination.string());
+  const auto read_back = [this](const Path& path, const WriteChecksums& checksums) {
+    for (const BlockingJob& job : checksums.create_read_back_jobs(file_system_, path)) job();
+  };
+  for (const auto& [name, checksums] : tree_.checksums) read_back(destination / name, checksums);
   for (const auto& [offset, member] : state_.members) {
     const Path path = get_path(offset);
-    const FileStatus status = check_file_size(file_system_, path, member.size_bytes);
-    if (modification_stamps_.contains(path) && modification_stamps_.at(path) != status.modification_stamp)
+    const auto stamp = modification_stamps_.find(path);
+    if (stamp == modification_stamps_.end()) {
+      read_back(path, member.checksums);
+    } else if (stamp->second != check_file_size(file_system_, path, member.size_bytes).modification_stamp) {
       throw Error(ErrorCode::kUnavailable, "{} was modified during its verification", path.string());
+    }
   }
 }
 

@@ -34,10 +34,12 @@ class StagedFile {
   std::size_t count_writes() const;
   // Like obt::begin_unpacking(). The members move into the tree.
   std::vector<BlockingJob> begin_unpacking(const Path& destination);
-  // The jobs, and check_members() after them, throw kUnavailable if a file differs from what was written.
+  // The jobs throw kUnavailable if a file differs from what was written.
   std::vector<BlockingJob> create_read_back_jobs();
-  void check_members() const;
-  void fill_holes();  // Copies the members into the archive's file.
+  // Call it after all jobs, with a new listing of the tree. Throws kUnavailable unless the tree equals the
+  // archive, or has changed since that listing.
+  void check_tree(const Path& destination, std::span<const TarEntry> entries) const;
+  const TarMembers& get_members() const { return tree_.members; }
 
  private:
   struct Member {
@@ -61,6 +63,7 @@ class StagedFile {
 
   Path get_path(std::uint64_t member_offset) const;
   void add_member(Range range);
+  void fill_holes();  // Copies the members into the archive's file.
   void read_headers(Range range, ByteView bytes);
   Extent create_extent(Range range, Range file_range);
   std::vector<Extent> assign_extents(Range range, ByteView bytes);
@@ -75,6 +78,7 @@ class StagedFile {
   IntervalSet preallocated_ranges_;
   std::set<Path> unsynced_paths_;
   std::map<std::uint64_t, ExtractedMember> extracted_members_;
+  UnpackedTree tree_;
   std::map<Path, std::uint64_t> modification_stamps_;  // Of complete members, before their read-back.
 };
 
