@@ -11,6 +11,7 @@ RUNS ?= 1
 # Programs that Debian 12 lacks come from conda-forge.
 TOOLS := .cache/tools
 export PATH := $(PATH):$(CURDIR)/$(TOOLS)/minio-server/bin:$(CURDIR)/$(TOOLS)/ruff/bin
+OLD_RELEASE := .cache/old-release
 
 CODE_DIRECTORIES := $(wildcard src tests benchmarks experiments scripts)
 PYTHON_SOURCES = $(shell find $(filter-out tests,$(CODE_DIRECTORIES)) -name '*.py')
@@ -25,7 +26,7 @@ UNEMULATED_TESTS := ^lab\.|^node\.|EfficiencyTest|ModemTest|ContactTest|PartialB
 
 .NOTPARALLEL:
 .PHONY: all configure demo benchmark compare test test-asan test-tsan fuzz lint format install deb clean
-.PHONY: configure-arm64 arm64 deb-arm64 test-arm64
+.PHONY: old-release configure-arm64 arm64 deb-arm64 test-arm64
 
 all: configure
 	cmake --build build --parallel $(JOBS) --target obt
@@ -52,6 +53,18 @@ test: configure $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bin)
 	$(CTEST) --test-dir build
 	$(PYTEST) tests/system
 	@command -v minio >/dev/null || echo "SKIPPED the S3 tests: they need minio, or micromamba to install it, on PATH."
+
+# The tests of rolling upgrades skip without it.
+old-release: $(OLD_RELEASE)/obt
+
+$(OLD_RELEASE)/obt:
+	@scripts/install-packages build
+	mkdir -p $(OLD_RELEASE)/source
+	git archive 4569abc | tar --extract --directory $(OLD_RELEASE)/source
+	cmake -S $(OLD_RELEASE)/source -B $(OLD_RELEASE)/build -G Ninja --log-level=WARNING
+	cmake --build $(OLD_RELEASE)/build --parallel $(JOBS) --target obt
+	mv $(OLD_RELEASE)/build/obt $@
+	rm -rf $(OLD_RELEASE)/source $(OLD_RELEASE)/build
 
 test-asan:
 	@scripts/install-packages build test sanitizers

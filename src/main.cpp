@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/commands.h"
 
 namespace obt {
@@ -35,5 +38,8 @@ void register_commands(Command root) {
 }  // namespace obt
 
 int main(int argument_count, char** arguments) {
+  // Standard output has only results.
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   return static_cast<int>(obt::run_command_line(argument_count, arguments, obt::register_commands));
 }

@@ -29,6 +29,8 @@ std::string format_epoch_key(std::uint64_t number) { return fmt::format("{}/{}",
 
 }  // namespace
 
+std::string format_id_copy_key(std::uint64_t id) { return fmt::format("{}/{:016x}", kIdCopiesKey, id); }
+
 ArchiveIds read_archive_ids(ObjectStore& store) {
   try {
     if (auto record = load_record<IdentityRecord>(store, kIdentityKey)) return std::move(record->ids);
@@ -60,7 +62,7 @@ std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_syste
     ids = read_archive_ids(*store);
   }
   const std::uint64_t id = config.id.value_or(ids.at(0));
-  store->create_record(fmt::format("{}/{:016x}", kIdCopiesKey, id), encode_record(id));
+  store->create_record(format_id_copy_key(id), encode_record(id));
   return id;
 }
 

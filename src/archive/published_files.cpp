@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/catalog_indexer.h"
+#include "archive/deletion_record.h"
 #include "archive/restore_claims.h"
 #include "manifest/base_file.h"
 #include "status/status_text.h"
@@ -17,15 +18,6 @@ constexpr std::size_t kMaximumPageSize = 16'384;
 constexpr const char* kAppliedSource = "applied_deletions";
 constexpr const char* kFinishedSource = "finished_deletions";
 constexpr const char* kEpochSource = "deletion_epoch";
-
-// It is created before any of its files is removed.
-struct DeletionRecord {
-  std::vector<TransferId> ids;
-  std::vector<std::string> keys;
-  bool is_finished = false;
-
-  OBT_FIELDS(ids, keys, is_finished)
-};
 
 bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
   return file.direction == Direction::kPush && !file.is_missing &&
@@ -60,16 +52,6 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
 }
 
 }  // namespace
-
-std::set<std::string> list_deleted_keys(ObjectStore& store) {
-  std::set<std::string> keys;
-  for (const std::string& name : store.list_children(kDeletionLogKey)) {
-    const auto record =
-        load_intact_record<DeletionRecord>(store, fmt::format("{}/{}", kDeletionLogKey, name));
-    if (record) keys.insert(record->keys.begin(), record->keys.end());
-  }
-  return keys;
-}
 
 void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
   std::vector<std::string> keys;

@@ -17,8 +17,6 @@ struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
 
-std::set<std::string> list_deleted_keys(ObjectStore& store);  // Reads the whole deletion log.
-
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:

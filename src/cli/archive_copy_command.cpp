@@ -30,7 +30,10 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   };
   const auto source = open_store(options.source);
   const auto destination = open_store(options.destination);
-  if ((Path(options.destination.store) / "").native().starts_with((Path(options.source.store) / "").native()))
+  const bool is_same_service =
+      !source->is_remote() || options.source.endpoint == options.destination.endpoint;
+  if (is_same_service &&
+      (Path(options.destination.store) / "").native().starts_with((Path(options.source.store) / "").native()))
     throw UsageError(fmt::format("the destination {} is within the source", options.destination.store));
   const ArchiveCopyResult result = copy_archive(*source, *destination);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
@@ -62,7 +65,8 @@ void register_archive_copy_command(Command archive) {
   command.add_option("--from-endpoint", &options->source.endpoint, "The source's S3 endpoint")
       .set_value_name("URL");
   command.set_footer(
-      "It needs no running node, verifies each file, and copies only what is new.\nExample: obt archive copy "
+      "It needs no running node, copies what is new, and verifies each file of the destination.\nExample: "
+      "obt archive copy "
       "/backup/archive");
   command.set_action([options](const GlobalOptions& global) { return run_copy(*options, global); });
 }

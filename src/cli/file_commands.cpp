@@ -81,14 +81,57 @@ ExitStatus run_get(ClientSession& session, const FileOptions& options) {
                     options.should_replace);
 }
 
-// Returns null for a file that was deleted after it was listed.
+Json describe_absent_file(const Json& file, const std::string& reason) {
+  return {{"id", file["id"]},
+          {"path", file["path"]},
+          {"sha256", file["sha256"]},
+          {"ok", false},
+          {"reason", reason}};
+}
+
+// Users delete inbox files and recovered files themselves.
+bool must_exist(const Json& file) { return file["direction"] == "push" && file.contains("sequence"); }
+
+// Returns null for a file that was deleted deliberately after it was listed.
 Json verify_file(ApiClient& client, const Json& file) {
   try {
     return client.verify_content(file["id"]);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotFound) throw;
-    return {};
+    if (!must_exist(file)) return {};
+    // The listing applies the deletions of other gateways.
+    client.get_json(
+        "/v1/files",
+        {{"node", file["node"]}, {"stream", file["stream"]}, {"sequence", file["sequence"].dump()}});
+    const bool is_deleted = client.get_transfer(file["id"], 0s).value("is_deleted", false);
+    return is_deleted ? Json() : describe_absent_file(file, error.what());
   }
+}
+
+// Visits each page of a listing.
+void visit_pages(ApiClient& client, const std::string& path, QueryParameters query,
+                 const std::function<void(const Json&)>& visitor) {
+  query["limit"] = std::to_string(kVerifiedPageSize);
+  for (Json page; page.is_null() || page["truncated"] == true; visitor(page)) {
+    if (!page.is_null()) query["before"] = page["next_before"];
+    page = client.get_json(path, query);
+  }
+}
+
+// The published files that the archive is known to have lost. They are not listed as visible.
+Json list_missing_files(ApiClient& client, QueryParameters query) {
+  Json files = Json::array();
+  const std::string sequence = std::exchange(query["sequence"], "");
+  if (sequence == "latest") return files;
+  query["state"] = "failed";
+  visit_pages(client, "/v1/status", query, [&](const Json& page) {
+    for (const Json& transfer : page["transfers"]) {
+      if (transfer["reason_code"] == "object_missing" && must_exist(transfer) &&
+          (sequence.empty() || transfer["sequence"] == std::stoull(sequence)))
+        files.push_back(transfer);
+    }
+  });
+  return files;
 }
 
 // Verifies several files at a time, and calls handle_result(file, result) in the order of `files`.
@@ -127,13 +170,27 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
     fmt::print("{}", format_table({{is_intact ? "OK" : "FAILED", format_selector(file), result["reason"]}}));
   };
   std::size_t absent_count = 0;
-  for (FileOptions page_options = options;;) {
-    const Json page = select_files(session, page_options, kVerifiedPageSize);
+  std::string warning;
+  const auto verify_page = [&](const Json& page) {
     verify_files(session, page["files"], options.job_count, handle_result);
-    absent_count += page.value("absent_count", std::size_t{0});
-    if (page["truncated"] != true) break;
-    page_options.filters["before"] = page["next_before"];
+    warning = page.value("warning", warning);
+  };
+  if (is_transfer_id(options.selector)) {
+    verify_page(select_files(session, options, 1));
+  } else {
+    QueryParameters query = parse_selector(session, options.selector, options.filters);
+    visit_pages(session.client, "/v1/files", query, [&](const Json& page) {
+      verify_page(page);
+      absent_count += page.value("absent_count", std::size_t{0});
+    });
+    if (session.node.role == Role::kArchive) {
+      for (const Json& file : list_missing_files(session.client, query))
+        handle_result(file, describe_absent_file(file, file["reason"]));
+      query["state"] = "recovered";
+      if (query["sequence"].empty()) visit_pages(session.client, "/v1/files", query, verify_page);
+    }
   }
+  if (!warning.empty()) fmt::print(stderr, "obt: files may be missing, because {}\n", warning);
   // Users delete inbox files themselves, to free their space.
   const bool has_vanished_files = absent_count > 0 && session.node.role == Role::kArchive;
   if (has_vanished_files) {
@@ -152,7 +209,8 @@ ExitStatus run_verify(ClientSession& session, const FileOptions& options) {
                         {"files", results}},
                        fmt::format("{} verified, {} failed{}\n", verified_count, failed_count,
                                    has_vanished_files ? fmt::format(", {} vanished", absent_count) : ""));
-  return failed_count == 0 && !has_vanished_files ? ExitStatus::kSuccess : ExitStatus::kError;
+  return failed_count == 0 && !has_vanished_files && warning.empty() ? ExitStatus::kSuccess
+                                                                     : ExitStatus::kError;
 }
 
 void register_ls(Command command) {
@@ -197,7 +255,8 @@ void register_verify(Command command) {
 void register_file_commands(Command root) {
   register_ls(root.add_subcommand("ls", "List visible files"));
   register_get(root.add_subcommand("get", "Fetch a visible file and verify it"));
-  register_verify(root.add_subcommand("verify", "Hash the stored bytes of visible files again"));
+  register_verify(
+      root.add_subcommand("verify", "Hash the stored bytes of visible and recovered files again"));
 }
 
 }  // namespace obt

@@ -49,7 +49,7 @@ bool is_log_key(const std::string& key) {
   const std::string name = key.substr(separator + 1);
   return std::ranges::count(kLogParentKeys, key.substr(0, separator)) > 0 && !name.empty() &&
          name.size() <= NAME_MAX && !name.starts_with('.') &&
-         std::ranges::all_of(name, [](unsigned char byte) { return std::isgraph(byte) && byte != '/'; });
+         std::ranges::none_of(name, [](unsigned char byte) { return std::iscntrl(byte) || byte == '/'; });
 }
 
 std::vector<std::string> list_log_keys(ObjectStore& store) {

@@ -13,7 +13,6 @@ constexpr int kAdjacentSnapshotAttempts = 8;
 constexpr std::size_t kStreamsPerSnapshotInterval = 1024;
 constexpr std::array kStatesByDecisionKind{TransferState::kVisible, TransferState::kAbandoned,
                                            TransferState::kRecovered};
-constexpr std::string_view kIntentSuffix = ".intent";
 
 // The first index in [begin, end) that fails `predicate`, or `end`. Every later index must fail it too.
 std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
@@ -22,6 +21,8 @@ std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
   const auto index = std::ranges::partition_point(indices, predicate);
   return index == indices.end() ? end : *index;
 }
+
+}  // namespace
 
 // A stream's objects are exposed in order, so its last object proves that all of its proposals took effect.
 // Without that object, nothing tells a file that was deleted from one that never appeared.
@@ -41,8 +42,6 @@ std::optional<Bytes> rebuild_commit(ObjectStore& store, const std::string& inten
                            [](const Decision& decision) { return decision.manifest.stream; });
   return encode_record(commit);
 }
-
-}  // namespace
 
 std::string format_decided_key(const std::string& node_name, const Manifest& manifest,
                                std::uint64_t sequence) {

@@ -15,6 +15,7 @@
 namespace obt {
 
 inline constexpr std::uint64_t kSnapshotInterval = 256;
+inline constexpr std::string_view kIntentSuffix = ".intent";
 
 enum class DecisionKind {
   kPublish,
@@ -101,6 +102,8 @@ Decision to_decision(const PublicationOutcome& outcome);
 bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count);
 
 bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor);  // With that content. It blocks.
+// The commit that the intent and its objects prove, if they do. It blocks.
+std::optional<Bytes> rebuild_commit(ObjectStore& store, const std::string& intent_key);
 // Any log of the store. A publication log rebuilds a damaged commit if its intent and its objects prove it.
 RecordLog open_log(ObjectStore& store, const std::string& key);
 

@@ -202,5 +202,9 @@ TEST(LogKeyTest, RejectsKeysOutsideTheLogs) {
     EXPECT_FALSE(is_log_key(key)) << key;
 }
 
+TEST(LogKeyTest, AcceptsEveryValidNodeName) {
+  for (const char* key : {"records/Cerulean 2", "pulls/Björk-3@7"}) EXPECT_TRUE(is_log_key(key)) << key;
+}
+
 }  // namespace
 }  // namespace obt

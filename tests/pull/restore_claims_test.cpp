@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "archive/deletion_record.h"
 #include "archive/published_files.h"
 #include "object_store/directory/directory_store.h"
 #include "object_store/record_log.h"
@@ -95,7 +96,11 @@ TEST_F(RestoreClaimsTest, FullStoreDeletesAndRecordsOnlyAnUnclaimedFile) {
   disk.set_capacity(disk.get_used_bytes());
   deleting.files.delete_files({&file, 1});
   EXPECT_FALSE(has_file());
-  EXPECT_THAT(list_deleted_keys(*store), testing::ElementsAre(format_file_key(file)));
+  std::vector<std::string> deleted_keys;
+  for (const DeletionRecord& record :
+       RecordLog(*store, kDeletionLogKey).read_records<DeletionRecord>({}).records)
+    std::ranges::copy(record.keys, std::back_inserter(deleted_keys));
+  EXPECT_THAT(deleted_keys, testing::ElementsAre(format_file_key(file)));
 }
 
 TEST_F(RestoreClaimsTest, FenceRevealsAnEarlierDeletion) {

@@ -53,7 +53,7 @@ class ArchiveCluster:
                 plan += f"{name},gs-01,{start.isoformat()},{end.isoformat()},400,100\n"
         self.cluster_file.write_text(text)
         (self.directory / "plan.csv").write_text(plan)
-        run_obt("keygen", "--cluster", self.cluster_file)
+        self.run_tool("keygen")
         self.format_store()
 
     def remove_archive_id(self):
@@ -62,7 +62,7 @@ class ArchiveCluster:
     def format_store(self):
         """Makes the store the fleet's archive, whatever the cluster file names."""
         self.remove_archive_id()
-        run_obt("archive", "format", "--cluster", self.cluster_file)
+        self.run_tool("archive", "format")
 
     def accept_rollback(self):
         wait_until(lambda: "store_rolled_back" in self.list_problem_kinds())
@@ -92,6 +92,10 @@ class ArchiveCluster:
 
     def start_command(self, node, *arguments, **options):
         return start_obt(*arguments, "--cluster", self.cluster_file, "--node", node, **options)
+
+    def run_tool(self, *arguments, **options):
+        """Runs a command that needs no node."""
+        return run_obt(*arguments, "--cluster", self.cluster_file, **options)
 
     def run_command(self, node, *arguments, **options):
         return run_obt(*arguments, "--cluster", self.cluster_file, "--node", node, **options)

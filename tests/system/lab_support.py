@@ -13,6 +13,8 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 OBT = Path(os.environ.get("OBT_BINARY", REPOSITORY / "build" / "obt")).resolve()
+# Release 0.3.0, which `make old-release` builds.
+OLD_OBT = Path(os.environ.get("OBT_OLD_BINARY", REPOSITORY / ".cache" / "old-release" / "obt")).resolve()
 
 PLAN_HEADER = "node,station,start,end,downlink_mbps,uplink_mbps"
 CONTACT_HEADER = PLAN_HEADER + ",loss_percent,delay_ms,burst_packets"
@@ -62,15 +64,15 @@ def write_scenario(
     return directory
 
 
-def start_obt(*arguments, **options):
+def start_obt(*arguments, binary=OBT, **options):
     options = {"stdout": subprocess.PIPE, "text": True, **options}
-    return subprocess.Popen([OBT, *map(str, arguments)], **options)
+    return subprocess.Popen([binary, *map(str, arguments)], **options)
 
 
-def run_obt(*arguments, expected_status=0, **options):
+def run_obt(*arguments, expected_status=0, binary=OBT, **options):
     """Returns the CompletedProcess. expected_status=None accepts any exit status."""
     options = {"capture_output": True, "text": True, "timeout": 180, **options}
-    result = subprocess.run([OBT, *map(str, arguments)], **options)
+    result = subprocess.run([binary, *map(str, arguments)], **options)
     assert expected_status in (None, result.returncode), (
         f"obt {arguments} exited with {result.returncode}:\n{result.stdout}\n{result.stderr}"
     )

@@ -1,23 +1,17 @@
 """obt archive copy: a backup, its restore, and a move to the other back end."""
 
-import json
 import re
 import shutil
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
+from backup_support import copy_archive
 from command_support import push_path, read_tree, write_random_file
-from lab_support import run_obt
 from s3_support import BUCKET
 
 # ruff: noqa: F811
 
 on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-
-
-def copy_archive(cluster, *arguments, **options):
-    result = run_obt("archive", "copy", *arguments, "--json", "--cluster", cluster.cluster_file, **options)
-    return json.loads(result.stdout or "{}")
 
 
 @on_directory_store

@@ -1,0 +1,17 @@
+// A record of the deletion log.
+#pragma once
+
+#include "manifest/transfer_id.h"
+
+namespace obt {
+
+// It is created before any of its files is removed.
+struct DeletionRecord {
+  std::vector<TransferId> ids;
+  std::vector<std::string> keys;  // A file that was missing has none.
+  bool is_finished = false;
+
+  OBT_FIELDS(ids, keys, is_finished)
+};
+
+}  // namespace obt

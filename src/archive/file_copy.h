@@ -1,0 +1,45 @@
+// The part of an archive's copy that copies and removes visible and recovered files.
+#pragma once
+
+#include "archive/log_copy.h"
+
+namespace obt {
+
+// Methods block and throw Error.
+class FileCopy {
+ public:
+  explicit FileCopy(StoreCopier& copier) : copier_(copier) {}
+
+  // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
+  // error for each file that should exist, and of which the destination has no intact copy.
+  const CopyErrors& copy_new_files(const LogContents& logs);
+  // The index of the first deletion that would remove a file of the destination without an intact successor.
+  std::uint64_t find_unsafe_deletion(const LogContents& logs) const;
+  void remove_deleted_files(std::uint64_t end_deletion_index);
+  // Whether the destination has that content as an intact file, or remove_deleted_files() has applied its
+  // deletion.
+  bool is_content_settled(const Sha256Digest& sha256) const { return settled_contents_.contains(sha256); }
+
+ private:
+  struct Deletion {
+    std::uint64_t index = 0;
+    Sha256Digest sha256{};  // Zero if it is unknown.
+  };
+
+  void index_deletions(const LogContents& logs);
+  KeyList list_unlogged_files(const LogContents& logs);
+  void copy_file(const std::string& key, const LogContents& logs);
+  void copy_unlogged_file(const std::string& key);
+  std::set<std::string> list_removable_keys() const;
+
+  StoreCopier& copier_;
+  std::mutex mutex_;
+  bool has_listed_files_ = false;
+  std::map<std::string, Deletion> deletions_;  // By key.
+  std::set<TransferId> deleted_ids_;
+  std::set<std::string> intact_keys_;
+  std::set<Sha256Digest> settled_contents_;
+  CopyErrors errors_;
+};
+
+}  // namespace obt

@@ -1,0 +1,100 @@
+#include "archive/transfer_state_copy.h"
+
+#include <charconv>
+#include <ranges>
+
+#include "manifest/base_key.h"
+#include "publication/base_store.h"
+#include "publication/spilled_payload.h"
+
+namespace obt {
+namespace {
+
+constexpr const char* kPlansKey = "plans";
+
+struct StoredBase {
+  std::string stream_key;
+  BaseKey base;
+};
+
+std::map<std::string, StoredBase> list_stored_bases(ObjectStore& store) {
+  std::map<std::string, StoredBase> bases;
+  for (const std::string& owner : list_base_owners(store)) {
+    for (const std::string& stream : list_base_streams(store, owner)) {
+      const BaseStore base_store(store, owner, stream);
+      for (const BaseKey& base : base_store.list_bases())
+        bases[format_base_key(owner, stream, format_base_label(base.sequence, base.sha256))] = {
+            base_store.format_stream_key(), base};
+    }
+  }
+  return bases;
+}
+
+// A gateway makes a base again from its visible file, so damage matters only if that is gone.
+void copy_bases(StoreCopier& copier, const FileCopy& files) {
+  const std::map<std::string, StoredBase> bases = list_stored_bases(copier.get_source());
+  const auto keys = std::views::keys(bases);
+  visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
+    const Sha256Digest& sha256 = bases.at(key).base.sha256;
+    const std::optional<Error> error = copier.try_job([&] { copier.copy_object({key, sha256}); });
+    if (error && !files.is_content_settled(sha256) && copier.get_source().find_absent_objects({key}).empty())
+      copier.report_error(key, *error);
+  });
+}
+
+void remove_obsolete_bases(StoreCopier& copier, const FileCopy& files) {
+  const std::map<std::string, StoredBase> copies = list_stored_bases(copier.get_destination());
+  const std::map<std::string, StoredBase> originals = list_stored_bases(copier.get_source());
+  std::map<std::string, std::uint64_t> newest_sequences;  // By stream key.
+  for (const auto& [key, original] : originals) {
+    std::uint64_t& sequence = newest_sequences[original.stream_key];
+    if (copies.contains(key)) sequence = std::max(sequence, original.base.sequence);
+  }
+  for (const auto& [key, copy] : copies) {
+    if (!originals.contains(key) && (files.is_content_settled(copy.base.sha256) ||
+                                     copy.base.sequence < newest_sequences[copy.stream_key]))
+      copier.get_destination().remove_object(key);
+  }
+}
+
+bool is_decided_chunk(const LogContents& logs, const std::string& key) {
+  const std::optional<SpillChunk> chunk = parse_chunk_name(Path(key).filename());
+  return chunk && logs.decided_ids.contains(chunk->descriptor.id);
+}
+
+void remove_superseded_plans(StoreCopier& copier) {
+  ObjectStore& destination = copier.get_destination();
+  std::map<std::uint64_t, std::string> keys;  // By version.
+  for (const std::string& name : destination.list_children(kPlansKey)) {
+    std::uint64_t version = 0;
+    std::from_chars(name.data(), name.data() + name.size(), version);
+    if (std::to_string(version) == name) keys[version] = fmt::format("{}/{}", kPlansKey, name);
+  }
+  if (keys.empty() || !copier.read_intact_record(destination, keys.rbegin()->second)) return;
+  keys.erase(keys.rbegin()->first);
+  for (const std::string& key : std::views::values(keys)) destination.remove_record(key);
+}
+
+}  // namespace
+
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files) {
+  copy_bases(copier, files);
+  KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
+  std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
+  for (const char* key : {"restores", "decommissioned", kPlansKey})
+    std::ranges::move(list_keys(copier.get_source(), key, 1), std::back_inserter(keys));
+  visit_in_parallel(keys, kRecordThreadCount,
+                    [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
+}
+
+// Gateways remove the restore claims of finished pulls, also in a restored store.
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files) {
+  remove_obsolete_bases(copier, files);
+  remove_superseded_plans(copier);
+  visit_in_parallel(list_keys(copier.get_destination(), kSpillKey, 2), kRecordThreadCount,
+                    [&](const std::string& key) {
+                      if (is_decided_chunk(logs, key)) copier.get_destination().remove_record(key);
+                    });
+}
+
+}  // namespace obt

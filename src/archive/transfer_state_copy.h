@@ -1,0 +1,17 @@
+// The part of an archive's copy that pending transfers need: bases, spilled chunks, restore claims and the
+// plan.
+#pragma once
+
+#include "archive/file_copy.h"
+
+namespace obt {
+
+// The keys below which copy_transfer_state() writes and remove_obsolete_state() removes.
+inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
+
+// Both block and throw Error.
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files);
+// Removes from the destination what the source lacks, if something that was copied supersedes it.
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files);
+
+}  // namespace obt
