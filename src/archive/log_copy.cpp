@@ -114,7 +114,7 @@ void LogCopy::read_log(const std::string& log_key) {
           records[offset] = read_record(source_log, new_keys[begin + offset], end_index);
         },
         kRecordThreadCount);
-    for (Record& record : records) add_record(log_key, std::move(record));
+    for (const Record& record : records) add_record(log_key, record);
   }
   const IntervalSet required_indices =
       Range{std::min(log.snapshot_index, end_index), end_index} - epoch_.logs[log_key].lost_indices;
@@ -149,7 +149,7 @@ LogCopy::Record LogCopy::read_record(const RecordLog& source_log, const std::str
 }
 
 // The records of a log arrive in the order of their keys, so a commit precedes its intent.
-void LogCopy::add_record(const std::string& log_key, Record record) {
+void LogCopy::add_record(const std::string& log_key, const Record& record) {
   const std::optional<Bytes>& bytes = record.original ? record.original : record.copy;
   if (!bytes) return;
   Log& log = logs_[log_key];

@@ -48,7 +48,7 @@ class LogCopy {
   void read_epochs();
   void read_log(const std::string& log_key);
   Record read_record(const RecordLog& source_log, const std::string& key, std::uint64_t end_index) const;
-  void add_record(const std::string& log_key, Record record);
+  void add_record(const std::string& log_key, const Record& record);
   void write_log(const Log& log, std::uint64_t end_index);
   [[noreturn]] void refuse_destination(const std::string& key) const;
 

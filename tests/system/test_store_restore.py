@@ -61,7 +61,8 @@ def test_restored_store_reports_the_missing_file_and_reuses_no_sequence_number(c
     cluster.start_nodes("archive-1")
     assert cluster.publish_file("d")["sequence"] == 4
     assert cluster.list_files() == {1: "a", 3: "c", 4: "d"}
-    assert cluster.run_json("archive-1", "verify")["verified_count"] == 3
+    verification = cluster.run_json("archive-1", "verify", expected_status=1)
+    assert (verification["verified_count"], verification["failed_count"]) == (3, 1)
     assert [file["name"] for file in list_transfers(cluster, "archive-1", "--state", "failed")] == ["b"]
 
 
