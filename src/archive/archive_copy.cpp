@@ -45,7 +45,7 @@ void discard_interrupted_staging(ObjectStore& destination) {
 
 // A file that cannot be read may have been deleted meanwhile in favor of a newer one, and a listing may miss
 // a record that is being created. So the logs are read again after each pass with a new error.
-void copy_files(StoreCopier& copier, LogCopy& logs, FileCopy& files) {
+void copy_files(StoreCopier& copier, LogCopy& logs, ArchiveFileCopy& files) {
   std::set<std::string> failed_keys;
   for (int pass_count = 1;; ++pass_count) {
     CopyErrors errors = files.copy_new_files(logs.get_contents());
@@ -88,7 +88,7 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
         [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
   discard_interrupted_staging(destination);
 
-  FileCopy files(copier);
+  ArchiveFileCopy files(copier);
   copy_files(copier, logs, files);
   copy_transfer_state(copier, logs.get_contents(), files);
   copy_shards(copier);

@@ -19,7 +19,7 @@ bool has_successor(const auto& keys, const std::string& key) {
 
 }  // namespace
 
-const CopyErrors& FileCopy::copy_new_files(const LogContents& logs) {
+const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
   index_deletions(logs);
   // Files that appear after the first listing have commits.
   KeyList keys = std::exchange(has_listed_files_, true) ? KeyList() : list_unlogged_files(logs);
@@ -38,7 +38,7 @@ const CopyErrors& FileCopy::copy_new_files(const LogContents& logs) {
 }
 
 // A restored store may have given a deleted file's key to another transfer.
-void FileCopy::index_deletions(const LogContents& logs) {
+void ArchiveFileCopy::index_deletions(const LogContents& logs) {
   deletions_.clear();
   for (const auto& [index, record] : logs.deletions) {
     const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
@@ -55,7 +55,7 @@ void FileCopy::index_deletions(const LogContents& logs) {
 }
 
 // Their commits have expired or are lost.
-KeyList FileCopy::list_unlogged_files(const LogContents& logs) {
+KeyList ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
   std::set<std::string> logged_directories;
   for (const auto& [key, file] : logs.files) {
     if (file.is_committed) logged_directories.insert(Path(key).parent_path());
@@ -77,7 +77,7 @@ KeyList FileCopy::list_unlogged_files(const LogContents& logs) {
   return keys;
 }
 
-void FileCopy::copy_file(const std::string& key, const LogContents& logs) {
+void ArchiveFileCopy::copy_file(const std::string& key, const LogContents& logs) {
   const auto entry = logs.files.find(key);
   const LoggedFile* file = entry == logs.files.end() ? nullptr : &entry->second;
   const std::optional<Error> error =
@@ -94,7 +94,7 @@ void FileCopy::copy_file(const std::string& key, const LogContents& logs) {
   if (file) settled_contents_.insert(file->descriptor.sha256);
 }
 
-void FileCopy::copy_unlogged_file(const std::string& key) {
+void ArchiveFileCopy::copy_unlogged_file(const std::string& key) {
   ObjectStore& source = copier_.get_source();
   Bytes first_byte(1);
   const std::optional<Error> error = copier_.try_job([&] { source.read_range(key, 0, first_byte); });
@@ -103,14 +103,14 @@ void FileCopy::copy_unlogged_file(const std::string& key) {
   copier_.copy_object({.key = key, .is_directory = is_directory});
 }
 
-std::set<std::string> FileCopy::list_removable_keys() const {
+std::set<std::string> ArchiveFileCopy::list_removable_keys() const {
   const auto deleted_keys = std::views::keys(deletions_);
   std::set<std::string> keys(deleted_keys.begin(), deleted_keys.end());
   for (const std::string& key : copier_.get_destination().find_absent_objects(keys)) keys.erase(key);
   return keys;
 }
 
-std::uint64_t FileCopy::find_unsafe_deletion(const LogContents& logs) const {
+std::uint64_t ArchiveFileCopy::find_unsafe_deletion(const LogContents& logs) const {
   std::uint64_t index = UINT64_MAX;
   if (errors_.empty() && logs.errors.empty()) return index;
   const auto error_keys = std::views::keys(errors_);
@@ -124,7 +124,7 @@ std::uint64_t FileCopy::find_unsafe_deletion(const LogContents& logs) const {
   return index;
 }
 
-void FileCopy::remove_deleted_files(std::uint64_t end_deletion_index) {
+void ArchiveFileCopy::remove_deleted_files(std::uint64_t end_deletion_index) {
   std::erase_if(deletions_, [&](const auto& entry) { return entry.second.index >= end_deletion_index; });
   for (const std::string& key : list_removable_keys())
     copier_.run_job(key, [&] { copier_.remove_file(key); });

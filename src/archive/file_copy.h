@@ -6,9 +6,9 @@
 namespace obt {
 
 // Methods block and throw Error.
-class FileCopy {
+class ArchiveFileCopy {
  public:
-  explicit FileCopy(StoreCopier& copier) : copier_(copier) {}
+  explicit ArchiveFileCopy(StoreCopier& copier) : copier_(copier) {}
 
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.

@@ -31,7 +31,7 @@ std::map<std::string, StoredBase> list_stored_bases(ObjectStore& store) {
 }
 
 // A gateway makes a base again from its visible file, so damage matters only if that is gone.
-void copy_bases(StoreCopier& copier, const FileCopy& files) {
+void copy_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
   const std::map<std::string, StoredBase> bases = list_stored_bases(copier.get_source());
   const auto keys = std::views::keys(bases);
   visit_in_parallel({keys.begin(), keys.end()}, kObjectThreadCount, [&](const std::string& key) {
@@ -42,7 +42,7 @@ void copy_bases(StoreCopier& copier, const FileCopy& files) {
   });
 }
 
-void remove_obsolete_bases(StoreCopier& copier, const FileCopy& files) {
+void remove_obsolete_bases(StoreCopier& copier, const ArchiveFileCopy& files) {
   const std::map<std::string, StoredBase> copies = list_stored_bases(copier.get_destination());
   const std::map<std::string, StoredBase> originals = list_stored_bases(copier.get_source());
   std::map<std::string, std::uint64_t> newest_sequences;  // By stream key.
@@ -77,7 +77,7 @@ void remove_superseded_plans(StoreCopier& copier) {
 
 }  // namespace
 
-void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files) {
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
   copy_bases(copier, files);
   KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
   std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
@@ -88,7 +88,7 @@ void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const Fil
 }
 
 // Gateways remove the restore claims of finished pulls, also in a restored store.
-void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files) {
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files) {
   remove_obsolete_bases(copier, files);
   remove_superseded_plans(copier);
   visit_in_parallel(list_keys(copier.get_destination(), kSpillKey, 2), kRecordThreadCount,

@@ -10,8 +10,8 @@ namespace obt {
 inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
 
 // Both block and throw Error.
-void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files);
+void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
 // Removes from the destination what the source lacks, if something that was copied supersedes it.
-void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const FileCopy& files);
+void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
 
 }  // namespace obt
