@@ -68,7 +68,8 @@ HttpResponse load_plan(const ApiCall& call) {
 
 HttpResponse show_plan(const ApiCall& call) {
   const SharedPlan plan = call.get_snapshot().plan;
-  const auto rows = to_plan_rows(plan->get_contacts(), call.node.read_cluster(std::identity()));
+  const ClusterConfig cluster = call.node.read_cluster(std::identity());
+  const auto rows = to_plan_rows(select_configured_contacts(plan->get_contacts(), cluster), cluster);
   return make_json_response({{"version", plan->get_version()}, {"csv", format_plan_rows(rows)}});
 }
 

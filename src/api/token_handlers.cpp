@@ -40,7 +40,7 @@ HttpResponse create_token(const ApiCall& call) {
   if (call.query.contains("stream_prefixes"))
     token.stream_prefixes = parse_parameter(call.query, "stream_prefixes", parse_stream_prefixes);
   Json document = describe_token(token);
-  document["token"] = call.node.get_token_store().create_token(token);
+  document["token"] = call.node.get_token_store().create_token(token, call.token.name);
   return make_json_response(document);
 }
 

@@ -70,6 +70,11 @@ void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) 
   PeerStatus status{.credit_units = compute_credit_units(peer), .plan_version = context_.plan->get_version()};
   status.processed_work_count = processed_work_count;
   status.cannot_publish = !peers_.can_publish(context_.self);
+  const auto& signature_ids = context_.plan_signature_ids;
+  if (status.plan_version > 0 && context_.is_station(context_.self) && context_.is_gateway(peer))
+    status.plan_signature_id = signature_ids.contains(peer) ? signature_ids.at(peer) : 0;
+  status.has_unsigned_plan =
+      status.plan_version > 0 && context_.is_orbital(context_.self) && signature_ids.empty();
   context_.policy->complete_status(peer, status);
   router_.send_message(peer, status, std::min(kPiggybackDelay, peers_.get_state_age(peer)));
 }

@@ -1,6 +1,8 @@
 // A data directory's identity, and the processes that have used it.
 #pragma once
 
+#include <functional>
+
 #include "core/units.h"
 #include "wire/serialization.h"
 
@@ -36,13 +38,17 @@ struct DiskHistory {
   BootId disk_id{};
   std::vector<Boot> boots;  // The latest, oldest first.
   std::vector<Loss> losses;
-  bool is_unchecked = false;  // The disk started empty, and no witness has answered since.
+  bool is_unchecked = false;               // The disk started empty, and no witness has answered since.
+  std::optional<BootId> old_disk_boot_id;  // The last boot that learned that a later disk had been in use.
 
   void add_boot(const Boot& boot);
   bool contains_state(const DiskState& state) const;
   bool add_loss(const Loss& loss);  // Returns false if the loss of that boot is already known.
 
-  OBT_FIELDS(disk_id, boots, losses, is_unchecked)
+  OBT_FIELDS(disk_id, boots, losses, is_unchecked, old_disk_boot_id)
 };
+
+// Receives DiskHistory::old_disk_boot_id at the start, if there is one, and whenever it is set.
+using OldDiskHandler = std::function<void(const BootId&)>;
 
 }  // namespace obt

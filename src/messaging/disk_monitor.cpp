@@ -27,10 +27,12 @@ struct PeerRecord {
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router)
+DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
+                         OldDiskHandler handle_old_disk)
     : context_(context),
       peers_(peers),
       router_(router),
+      handle_old_disk_(std::move(handle_old_disk)),
       history_(read_node_record<DiskHistory>(context.store, kHistoryRecord)) {
   context_.store.visit_records(RecordTable::kNode, [&](ByteView key, ByteView value) {
     if (!as_text(key).starts_with(kPeerRecordPrefix)) return;
@@ -41,6 +43,7 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
   spdlog::info("event=disk_opened disk_id={} position={} is_empty={}", format_hex(history_.disk_id),
                get_state().position, get_state().position == 0);
   save_history();
+  if (history_.old_disk_boot_id && handle_old_disk_) handle_old_disk_(*history_.old_disk_boot_id);
 
   router_.add_handler<DiskReport>(std::bind_front(&DiskMonitor::handle_report, this));
   router_.add_handler<DiskReportReply>(std::bind_front(&DiskMonitor::handle_reply, this));
@@ -103,6 +106,12 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
   const auto witness = witnesses_.find(origin.node);
   if (witness == witnesses_.end()) return;
   const DiskState& remembered = reply.remembered_state;
+  // Another disk preceded this one if this one started empty, and witnesses keep naming it for a while.
+  const bool is_earlier_disk =
+      remembered.disk_id != history_.disk_id &&
+      (history_.is_unchecked || std::ranges::any_of(history_.losses, [&](const auto& loss) {
+         return loss.state.disk_id == remembered.disk_id;
+       }));
   const bool is_new_loss =
       !history_.contains_state(remembered) && history_.add_loss({origin.node, remembered});
   if (is_new_loss) {
@@ -110,6 +119,10 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
                  (remembered.disk_id == history_.disk_id ? kDiskRolledBack : kDiskReplaced).name,
                  context_.get_name(origin.node), format_hex(remembered.disk_id), remembered.position);
     expiry_timer_.cancel();
+  }
+  if (is_new_loss && !is_earlier_disk) {
+    history_.old_disk_boot_id = context_.boot_id;
+    if (handle_old_disk_) handle_old_disk_(context_.boot_id);
   }
   if (std::exchange(history_.is_unchecked, false) || is_new_loss) save_history();
 
@@ -153,7 +166,8 @@ void DiskMonitor::update_problems() {
     context_.problems.report_problem(
         is_same_disk ? kDiskRolledBack : kDiskReplaced,
         {.message = fmt::format(
-             "the data directory {} is {} the disk that {} remembers; what only that disk held is missing",
+             "the data directory {} is {} the disk that {} remembers; what only that disk held is missing, "
+             "and named API tokens must be created again",
              directory, is_same_disk ? "an older copy of" : "an empty or another disk, not",
              context_.get_name(loss.witness)),
          .remedy = kRemedy});

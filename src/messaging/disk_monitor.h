@@ -28,7 +28,8 @@ struct DiskReportReply {
 
 class DiskMonitor {
  public:
-  DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router);
+  DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
+              OldDiskHandler handle_old_disk = nullptr);
 
  private:
   struct Witness {
@@ -50,6 +51,7 @@ class DiskMonitor {
   NodeContext& context_;
   const PeerTable& peers_;
   MessageRouter& router_;
+  OldDiskHandler handle_old_disk_;
   DiskHistory history_;
   // A node that starts before the first planned contact is expected to have an empty disk.
   const bool has_missed_plan_start_ = context_.plan->get_contacts().empty() ||

@@ -40,9 +40,10 @@ void MessageRouter::dispatch_messages(const MessageOrigin& origin, ByteView mess
 void MessageRouter::dispatch_message(const MessageOrigin& origin, std::uint64_t type, ByteView body) {
   if (type > convert_to_varint(MessageType::kMaximum)) return;
   const auto handler = handlers_.find(static_cast<MessageType>(type));
-  // A beacon can be replayed, so it may only ask for data.
+  // A beacon can be replayed, so it may only ask for data or carry a signed plan.
   if (handler == handlers_.end() ||
-      (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand))
+      (origin.path == MessagePath::kBeacon && handler->first != MessageType::kDemand &&
+       handler->first != MessageType::kPlanChunk))
     return reject_message(origin.node, fmt::format("type={} is unexpected", type));
   try {
     handler->second(origin, body);

@@ -46,7 +46,8 @@ enum class MessageType {
   kGroundProbe,
   kGroundProbeReply,
   kGatewayComparison,
-  kMaximum = kGatewayComparison,
+  kPlanChunk,
+  kMaximum = kPlanChunk,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -95,8 +96,13 @@ struct PeerStatus {
   // Of the station in a ground contact: what it claims, or from the gateway what the command log has.
   std::optional<ServiceRecord> service;
 
+  // From a station with a loaded plan to a gateway: the id of that gateway's signatures that it has, or 0.
+  std::optional<std::uint64_t> plan_signature_id;
+  // From an orbital node: it has a loaded plan whose contacts it has not verified.
+  bool has_unsigned_plan = false;
+
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate, processed_work_count, service)
+             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan)
 };
 
 struct StatusRequest {

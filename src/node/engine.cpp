@@ -13,6 +13,7 @@
 #include "status/pass_auditor.h"
 #include "status/pass_problems.h"
 #include "status/reachability_monitor.h"
+#include "transfer/plan_broadcast.h"
 #include "transfer/plan_issuer.h"
 
 namespace obt {
@@ -61,11 +62,13 @@ class NodeEngine final : public Engine {
                 *store_,
                 environment.trace,
                 environment.initial_plan}),
+        plans_(agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver, agent_.flows,
+               environment.plan_file_error),
+        disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.handle_old_disk),
         role_(create_role(environment)) {
     agent_.context.policy = role_.get();
     report_stranded_transfers(agent_.context, agent_.ledger);
-    if (environment.archive != nullptr)
-      plan_issuer_.emplace(agent_.context, agent_.peers, plans_, environment.archive->get_object_store());
+    start_plan_exchange(environment);
     const auto set_link_plan = [this] { agent_.link->set_plan(plans_.get_local_plan()); };
     set_link_plan();
     plans_.change_observers.add_observer(set_link_plan);
@@ -147,6 +150,8 @@ class NodeEngine final : public Engine {
     agent_.link->set_plan(plans_.get_local_plan());
     request_gateway_contacts();
     agent_.peers.update_gateway_rankings();
+    plans_.handle_cluster_change();
+    if (plan_broadcaster_) plan_broadcaster_->update_broadcasts();
   }
 
   Catalog& get_catalog() override { return catalog_; }
@@ -217,6 +222,26 @@ class NodeEngine final : public Engine {
     return std::make_unique<GatewayRole>(services, *environment.archive);
   }
 
+  void start_plan_exchange(const EngineEnvironment& environment) {
+    NodeContext& context = agent_.context;
+    if (context.is_orbital(context.self)) plan_assembler_.emplace(context, agent_.router, plans_);
+    if (context.is_station(context.self))
+      plan_broadcaster_.emplace(context, *agent_.link, agent_.peers, plans_);
+    if (!context.is_gateway(context.self)) return;
+    plan_issuer_.emplace(context, agent_.peers, plans_, environment.archive->get_object_store());
+    // The store may be the only place that has the plan.
+    const auto read_stored_plan = [this] {
+      if (!archive_monitor_->get_obstacle()) plan_issuer_->synchronize_with_store();
+    };
+    archive_monitor_->obstacle_observers.add_observer(read_stored_plan);
+    read_stored_plan();
+    get_role<GatewayRole>("plan load", "an archive node")
+        .get_sources()
+        .summary_observers.add_observer([this](const NodeSummary& summary) {
+          plan_issuer_->handle_reported_version(summary.node, summary.plan_version);
+        });
+  }
+
   // These contacts are how ground nodes know which gateways are reachable, and gateways which stations.
   void request_gateway_contacts() {
     const NodeContext& context = agent_.context;
@@ -280,11 +305,12 @@ class NodeEngine final : public Engine {
   std::unique_ptr<CustodyStore> store_;
   Catalog catalog_;
   CustodyAgent agent_;
-  PlanDistributor plans_{agent_.context, agent_.peers,    agent_.router,
-                         agent_.signals, agent_.receiver, agent_.flows};
+  PlanDistributor plans_;
+  std::optional<PlanBroadcaster> plan_broadcaster_;
+  std::optional<PlanAssembler> plan_assembler_;
   std::optional<PlanIssuer> plan_issuer_;
   TransmitInhibit inhibit_{agent_.context, *agent_.link};
-  DiskMonitor disk_monitor_{agent_.context, agent_.peers, agent_.router};
+  DiskMonitor disk_monitor_;
   HeapPrefaulter prefaulter_{agent_, plans_};
   StorageMonitor storage_monitor_{agent_.context, agent_.storage};
   PassHistory passes_{agent_.context};

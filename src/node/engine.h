@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/link_layer.h"
+#include "messaging/disk_history.h"
 #include "messaging/trace.h"
 #include "publication/archive.h"
 #include "push/source/push_writer.h"
@@ -25,6 +26,8 @@ struct EngineEnvironment {
   TraceSink* trace = nullptr;
   bool use_ingest_threads = true;
   CatalogOptions catalog;
+  std::string plan_file_error;     // Why initial_plan lacks rows of the plan file, or empty.
+  OldDiskHandler handle_old_disk;  // Optional.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

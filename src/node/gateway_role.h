@@ -32,6 +32,7 @@ class GatewayRole final : public TransferEndpoint {
                         ErrorCallback error_callback) override;
   void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override;
+  SourceTracker& get_sources() { return sources_; }
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }

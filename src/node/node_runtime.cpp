@@ -28,6 +28,7 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig&
 
 // Adds the removed nodes to `cluster`.
 KeySet load_keys_and_removed_nodes(FileSystem& file_system, ClusterConfig& cluster, const NodeConfig& self) {
+  sync_key_files(file_system, cluster, self);
   const KnownNodes known_nodes(file_system, cluster, self);
   cluster = known_nodes.add_removed_nodes(std::move(cluster));
   return known_nodes.retire_removed_keys(load_key_set(cluster, self));
@@ -40,6 +41,16 @@ void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& upd
       throw Error(ErrorCode::kInvalidArgument, "removing node {} or changing its id or role needs a restart",
                   node.name);
     }
+  }
+}
+
+// `obt keygen` lists every node, also an excluded one.
+void check_public_keys_retained(const ClusterConfig& cluster, const NodeConfig& self, const KeyRing& current,
+                                const KeySet& updated) {
+  for (const NodeConfig& node : cluster.nodes) {
+    if (!updated.list_public_keys(node.id).empty() || current.get_pair_keys(node.id).empty()) continue;
+    throw Error(ErrorCode::kInvalidArgument, "{} lacks the key of node {}: it is truncated or outdated",
+                get_key_paths(cluster, self).public_keys.string(), node.name);
   }
 }
 
@@ -75,10 +86,11 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   start_time_ = loop_.get_wall_time();
   if (self_.role == Role::kArchive)
     archive_ = open_archive(cluster_.archive, self_.name, file_system_, random_);
+  const InitialPlan initial_plan = read_initial_plan(cluster_, self);
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,
-       .initial_plan = std::make_shared<ContactPlan>(read_plan_file(cluster_.plan, cluster_, self)),
+       .initial_plan = initial_plan.plan,
        .keys = keys_,
        .loop = loop_,
        .random = random_,
@@ -87,7 +99,11 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .archive = archive_.get(),
        .trace = trace_.get(),
        .catalog = {.database_path =
-                       self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"}});
+                       self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
+       .plan_file_error = initial_plan.error,
+       .handle_old_disk = [this](const BootId& boot_id) {
+         tokens_.revoke_restored_tokens(format_hex(boot_id));
+       }});
   if (trace_) loop_.set_iteration_handler([this] { trace_->flush_events(); });
   loop_.watch_descriptor(signals_.get_descriptor(), [this] { handle_signal(); });
   link_threads_.start_threads();
@@ -176,6 +192,7 @@ void NodeRuntime::reload_configuration() {
           check_nodes_retained(current, *cluster);
           check_transports_retained(current, *cluster, self_.id);
         });
+        check_public_keys_retained(*cluster, self_, keys_, keys);
         *credentials = load_api_credentials(*cluster, self_);
         keys_.replace_keys(std::move(keys));
       },

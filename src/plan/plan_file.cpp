@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "config/csv_table.h"
+#include "config/removed_node.h"
 #include "config/text_values.h"
 
 namespace obt {
@@ -28,6 +29,40 @@ PlanRow parse_plan_row(const CsvRow& fields) {
   return row;
 }
 
+// If first_unknown_name is not null, a row with a name that `cluster` lacks is skipped.
+ContactPlan read_contacts(const TextSource& source, const ClusterConfig& cluster, NodeId local_node,
+                          std::string* first_unknown_name) {
+  std::unordered_map<std::string, const NodeConfig*> nodes_by_name;
+  for (const NodeConfig& node : cluster.nodes) nodes_by_name.emplace(to_lower_case(node.name), &node);
+  const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
+    return fields.parse_field(column, [&](std::string_view name) -> NodeId {
+      const auto entry = nodes_by_name.find(to_lower_case(name));
+      if (entry == nodes_by_name.end() && first_unknown_name != nullptr && !name.empty()) {
+        if (first_unknown_name->empty()) *first_unknown_name = name;
+        return kNoNode;
+      }
+      const NodeConfig& node = entry != nodes_by_name.end() ? *entry->second : cluster.get_node(name);
+      if (node.role == expected_role) return node.id;
+      throw Error(ErrorCode::kInvalidArgument, "'{}' has the role {}, expected {}", name,
+                  to_string(node.role), to_string(expected_role));
+    });
+  };
+  const bool is_orbital = local_node != kNoNode && cluster.get_node(local_node).role == Role::kOrbital;
+  std::vector<Contact> contacts;
+  read_csv_table(source, kColumns, [&](const CsvRow& fields) {
+    const NodeId node = resolve_node(fields, "node", Role::kOrbital);
+    if (is_orbital && node != local_node) return;
+    const NodeId station = resolve_node(fields, "station", Role::kStation);
+    if (node == kNoNode || station == kNoNode) return;
+    const PlanRow row = parse_plan_row(fields);
+    if (row.offer && fields.has_value("booked") && !row.offer->is_booked)
+      throw Error(ErrorCode::kInvalidArgument,
+                  "the contact is offered but not booked; `obt plan schedule` chooses among offers");
+    contacts.push_back({node, station, row.start, row.end, row.downlink, row.uplink});
+  });
+  return {0, std::move(contacts)};
+}
+
 }  // namespace
 
 Error make_interval_error(std::string_view start_text, std::string_view end_text) {
@@ -45,34 +80,36 @@ std::vector<PlanRow> read_plan_rows(const TextSource& source) {
 }
 
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster, NodeId local_node) {
-  std::unordered_map<std::string, const NodeConfig*> nodes_by_name;
-  for (const NodeConfig& node : cluster.nodes) nodes_by_name.emplace(to_lower_case(node.name), &node);
-  const auto resolve_node = [&](const CsvRow& fields, std::string_view column, Role expected_role) {
-    return fields.parse_field(column, [&](std::string_view name) {
-      const auto entry = nodes_by_name.find(to_lower_case(name));
-      const NodeConfig& node = entry != nodes_by_name.end() ? *entry->second : cluster.get_node(name);
-      if (node.role == expected_role) return node.id;
-      throw Error(ErrorCode::kInvalidArgument, "'{}' has the role {}, expected {}", name,
-                  to_string(node.role), to_string(expected_role));
-    });
-  };
-  const bool is_orbital = local_node != kNoNode && cluster.get_node(local_node).role == Role::kOrbital;
-  std::vector<Contact> contacts;
-  read_csv_table(source, kColumns, [&](const CsvRow& fields) {
-    const NodeId node = resolve_node(fields, "node", Role::kOrbital);
-    if (is_orbital && node != local_node) return;
-    const NodeId station = resolve_node(fields, "station", Role::kStation);
-    const PlanRow row = parse_plan_row(fields);
-    if (row.offer && fields.has_value("booked") && !row.offer->is_booked)
-      throw Error(ErrorCode::kInvalidArgument,
-                  "the contact is offered but not booked; `obt plan schedule` chooses among offers");
-    contacts.push_back({node, station, row.start, row.end, row.downlink, row.uplink});
-  });
-  return {0, std::move(contacts)};
+  return read_contacts(source, cluster, local_node, /*first_unknown_name=*/nullptr);
+}
+
+InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node) {
+  try {
+    std::string name;
+    SharedPlan plan = std::make_shared<ContactPlan>(read_contacts(cluster.plan, cluster, local_node, &name));
+    return {std::move(plan), name.empty() ? ""
+                                          : fmt::format("{} names '{}', which the cluster file lacks",
+                                                        cluster.plan.string(), escape_text(name))};
+  } catch (const Error& error) {
+    return {std::make_shared<ContactPlan>(), error.what()};
+  }
 }
 
 ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster) {
   return read_plan_file(TextSource("plan", text), cluster);
+}
+
+std::vector<Contact> select_configured_contacts(std::span<const Contact> contacts,
+                                                const ClusterConfig& cluster) {
+  const auto has_role = [&](NodeId id, Role role) {
+    const NodeConfig* node = cluster.find_node(id);
+    return node != nullptr && node->role == role && !is_removed_node(*node);
+  };
+  std::vector<Contact> selected;
+  std::ranges::copy_if(contacts, std::back_inserter(selected), [&](const Contact& contact) {
+    return has_role(contact.node, Role::kOrbital) && has_role(contact.station, Role::kStation);
+  });
+  return selected;
 }
 
 std::vector<PlanRow> to_plan_rows(std::span<const Contact> contacts, const ClusterConfig& cluster) {

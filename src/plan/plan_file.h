@@ -30,8 +30,20 @@ std::vector<PlanRow> read_plan_rows(const TextSource& source);
 // Returns version 0. If `local_node` is an orbital node, only its own rows are parsed and kept.
 ContactPlan read_plan_file(const TextSource& source, const ClusterConfig& cluster,
                            NodeId local_node = kNoNode);
+
+struct InitialPlan {
+  SharedPlan plan;
+  std::string error;  // Why `plan` lacks rows of the file, or empty.
+};
+
+// For a node's start, which an outdated file must not prevent. Skips the rows of unknown nodes. After any
+// other error the plan is empty.
+InitialPlan read_initial_plan(const ClusterConfig& cluster, NodeId local_node);
 ContactPlan parse_plan_text(std::string_view text, const ClusterConfig& cluster);
 
+// Omits the contacts of nodes that have left `cluster`.
+std::vector<Contact> select_configured_contacts(std::span<const Contact> contacts,
+                                                const ClusterConfig& cluster);
 // A participant that `cluster` lacks is named by its id.
 std::vector<PlanRow> to_plan_rows(std::span<const Contact> contacts, const ClusterConfig& cluster);
 std::string format_plan_rows(std::span<const PlanRow> rows);  // The text of plan.csv.

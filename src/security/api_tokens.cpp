@@ -54,6 +54,7 @@ TokenStore::TokenStore(FileSystem& file_system, Path path)
   if (!file_system_.get_status(path_)) return;
   try {
     const auto document = nlohmann::json::parse(read_mirrored_file(file_system_, path_));
+    restore_id_ = document.value("restore_id", "");
     for (const nlohmann::json& entry : document.at("tokens")) {
       tokens_[entry.at("sha256")] = {
           entry.at("name"), parse_enum<TokenRole, kTokenRoleNames>(entry.at("role").get<std::string>()),
@@ -65,10 +66,12 @@ TokenStore::TokenStore(FileSystem& file_system, Path path)
   }
 }
 
-std::string TokenStore::create_token(const ApiToken& token) {
+std::string TokenStore::create_token(const ApiToken& token, const std::string& creator_name) {
   validate_token_name(token.name);
   const std::scoped_lock lock(change_mutex_);
   TokensByHash tokens = copy_tokens();
+  if (creator_name != kNodeTokenName && std::ranges::count(tokens, creator_name, get_token_name) == 0)
+    throw Error(ErrorCode::kUnauthorized, "token '{}' has been revoked", creator_name);
   if (std::ranges::count(tokens, token.name, get_token_name) > 0)
     throw Error(ErrorCode::kAlreadyExists, "token '{}' exists: revoke it first, or choose another name",
                 token.name);
@@ -80,7 +83,26 @@ std::string TokenStore::create_token(const ApiToken& token) {
   std::string secret = format_hex(random_bytes);
   tokens[hash_secret(secret)] = token;
   save_tokens(std::move(tokens));
+  if (fresh_names_.contains(creator_name)) fresh_names_.insert(token.name);
   return secret;
+}
+
+void TokenStore::revoke_restored_tokens(const std::string& restore_id) {
+  const std::scoped_lock lock(change_mutex_);
+  if (std::exchange(restore_id_, restore_id) == restore_id) return;
+  {
+    const std::scoped_lock tokens_lock(mutex_);
+    std::erase_if(tokens_, [this](const auto& entry) {
+      const bool is_restored = !fresh_names_.contains(entry.second.name);
+      if (is_restored) spdlog::warn("event=token_revoked name={} cause=old_disk", entry.second.name);
+      return is_restored;
+    });
+  }
+  try {
+    save_tokens(copy_tokens());
+  } catch (const Error& error) {
+    spdlog::error("cannot update {}: {}", path_.string(), error.what());
+  }
 }
 
 ApiToken TokenStore::revoke_token(const std::string& name) {
@@ -91,6 +113,7 @@ ApiToken TokenStore::revoke_token(const std::string& name) {
   if (entry == tokens.end()) throw Error(ErrorCode::kNotFound, "this node has no token '{}'", name);
   ApiToken token = std::move(tokens.extract(entry).mapped());
   save_tokens(std::move(tokens));
+  fresh_names_.erase(name);
   return token;
 }
 
@@ -122,7 +145,8 @@ void TokenStore::save_tokens(TokensByHash tokens) {
                        {"creation_time", format_time(token.creation_time)}});
   }
   replace_file_durably(file_system_, path_,
-                       encode_mirrored_file(as_bytes(nlohmann::json{{"tokens", entries}}.dump())));
+                       encode_mirrored_file(as_bytes(
+                           nlohmann::json{{"tokens", entries}, {"restore_id", restore_id_}}.dump())));
   const std::scoped_lock lock(mutex_);
   tokens_ = std::move(tokens);
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "core/file_system.h"
 #include "core/units.h"
@@ -32,9 +33,14 @@ class TokenStore {
  public:
   TokenStore(FileSystem& file_system, Path path);  // A damaged file is logged, and grants no access.
 
-  std::string create_token(const ApiToken& token);  // Returns the secret. Throws kAlreadyExists.
-  ApiToken revoke_token(const std::string& name);   // Throws kNotFound.
-  std::vector<ApiToken> list_tokens() const;        // Sorted by name.
+  // Returns the secret. Throws kAlreadyExists, or kUnauthorized if the creator's token has been revoked.
+  std::string create_token(const ApiToken& token, const std::string& creator_name = kNodeTokenName);
+  // For a disk that has missed changes, and perhaps revocations. Once for each restore_id, it revokes every
+  // token except those that the node's own token has created in this process, directly or through another.
+  // If that cannot be saved, it is logged, and the next process must call this again.
+  void revoke_restored_tokens(const std::string& restore_id);
+  ApiToken revoke_token(const std::string& name);  // Throws kNotFound.
+  std::vector<ApiToken> list_tokens() const;       // Sorted by name.
   std::optional<ApiToken> find_token(std::string_view secret) const;
 
  private:
@@ -48,6 +54,9 @@ class TokenStore {
   std::mutex change_mutex_;   // Orders the changes, and is held during their I/O.
   mutable std::mutex mutex_;  // Guards tokens_.
   TokensByHash tokens_;
+  // change_mutex_ guards these.
+  std::string restore_id_;
+  std::set<std::string> fresh_names_{kNodeTokenName};
 };
 
 }  // namespace obt

@@ -1,5 +1,7 @@
 #include "security/key_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <sstream>
 
@@ -123,6 +125,21 @@ std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node)
                 path.string(), kMinimumTokenLength);
   }
   return token;
+}
+
+void sync_key_files(FileSystem& file_system, const ClusterConfig& cluster, const NodeConfig& node) {
+  const KeyPaths paths = get_key_paths(cluster, node);
+  try {
+    for (const Path& path :
+         {paths.secret_keys, paths.public_keys, paths.api_token, paths.api_certificate, paths.api_key}) {
+      if (file_system.get_status(path))
+        file_system.open_file(path, OpenMode::kRead, CacheMode::kBuffered)->sync_data();
+    }
+    file_system.sync_directory(paths.secret_keys.parent_path());
+    file_system.sync_directory(cluster.key_directory);
+  } catch (const Error& error) {
+    spdlog::warn("the key files may not be durable: {}", error.what());
+  }
 }
 
 }  // namespace obt

@@ -37,4 +37,8 @@ std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const Node
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node);
 std::string load_api_token(const ClusterConfig& cluster, const NodeConfig& node);
 
+// Keeps a power loss from bringing back the files that were replaced, whichever program copied the new ones.
+// A failure is only logged, because a read-only file system may not support syncs.
+void sync_key_files(FileSystem& file_system, const ClusterConfig& cluster, const NodeConfig& node);
+
 }  // namespace obt

@@ -3,6 +3,7 @@
 #include <sodium/randombytes.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/error.h"
 #include "core/file_operations.h"
@@ -50,7 +51,7 @@ class KeyDirectory {
     if (file_system_.create_directory(token_path.parent_path())) {
       std::filesystem::permissions(token_path.parent_path(), perms::owner_all);
     }
-    if (!has_content(token_path)) write_private_file(token_path, format_hex(draw_secret()) + "\n", false);
+    if (!has_content(token_path)) write_private_file(token_path, format_hex(draw_secret()) + "\n");
     if (has_key(node)) return false;
     write_secret_keys(node, {{node.id, KeyState::kActive, draw_secret()}});
     return true;
@@ -63,11 +64,11 @@ class KeyDirectory {
     if (is_certificate_outdated({read_text(paths.api_certificate), read_text(paths.api_key)},
                                 authority.certificate, hosts)) {
       const CertifiedKey server = issue_server_certificate(authority, hosts);
-      write_private_file(paths.api_key, server.private_key, false);
-      write_private_file(paths.api_certificate, server.certificate, false);
+      write_private_file(paths.api_key, server.private_key);
+      write_private_file(paths.api_certificate, server.certificate);
     }
     if (read_text(paths.api_authority) != authority.certificate)
-      write_private_file(paths.api_authority, authority.certificate, false);
+      write_private_file(paths.api_authority, authority.certificate);
   }
 
   // Applies `edit` to the secret keys of every node. It returns whether it changed them.
@@ -81,6 +82,7 @@ class KeyDirectory {
 
   // Returns whether any node's list changed. Writes nothing unless every secret is readable.
   bool update_public_keys() {
+    commit_files();
     std::vector<KeyRecord> records;
     for (const NodeConfig& node : cluster_.nodes) {
       for (const KeyRecord& secret : read_secret_keys(cluster_, node)) {
@@ -94,14 +96,30 @@ class KeyDirectory {
     for (const NodeConfig& node : cluster_.nodes) {
       const Path path = get_key_paths(cluster_, node).public_keys;
       if (has_content(path) && as_text(read_whole_file(file_system_, path)) == text) continue;
-      write_private_file(path, text, false);
+      write_private_file(path, text);
       has_changed = true;
     }
+    commit_files();
     return has_changed;
   }
 
+  // No file appears before its content is durable, because a node may load it at once.
+  void commit_files() {
+    if (pending_paths_.empty()) return;
+    const std::vector<Path> paths = std::exchange(pending_paths_, {});
+    std::vector<Path> temporary_paths;
+    std::ranges::transform(paths, std::back_inserter(temporary_paths), get_temporary_path);
+    file_system_.sync_paths(temporary_paths, {});
+    std::set<Path> directories{cluster_.key_directory};
+    for (const Path& path : paths) {
+      file_system_.rename_path(get_temporary_path(path), path, RenameMode::kReplace);
+      directories.insert(path.parent_path());
+    }
+    file_system_.sync_paths(paths, std::vector(directories.begin(), directories.end()));
+  }
+
  private:
-  // A power loss can leave a new file empty.
+  // An earlier release could leave a new file empty after a power loss.
   bool has_content(const Path& path) {
     return file_system_.get_status(path).value_or(FileStatus{}).size_bytes > 0;
   }
@@ -116,33 +134,35 @@ class KeyDirectory {
     const Path key_path = cluster_.key_directory / "api_ca_key.pem";
     if (!has_content(certificate_path)) {
       const CertifiedKey authority = create_certificate_authority();
-      write_private_file(key_path, authority.private_key, true);
-      write_private_file(certificate_path, authority.certificate, true);
+      write_private_file(key_path, authority.private_key);
+      commit_files();
+      write_private_file(certificate_path, authority.certificate);
+      commit_files();
       std::filesystem::permissions(certificate_path, perms::group_read | perms::others_read,
                                    std::filesystem::perm_options::add);
     }
     return {read_text(certificate_path), read_text(key_path)};
   }
 
-  // Only a file that replaces secrets in use is synced: another run can recreate every other file.
   void write_secret_keys(const NodeConfig& node, const std::vector<KeyRecord>& records) {
-    write_private_file(get_key_paths(cluster_, node).secret_keys, format_key_records(records), has_key(node));
+    write_private_file(get_key_paths(cluster_, node).secret_keys, format_key_records(records));
   }
 
-  void write_private_file(const Path& path, std::string_view text, bool is_synced) {
-    const Path temporary_path = path.string() + ".tmp";
-    file_system_.remove_path(temporary_path);
-    const auto file =
-        file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
-    std::filesystem::permissions(temporary_path, perms::owner_read | perms::owner_write);
-    file->write_at(0, as_bytes(text));
-    if (is_synced) file->sync_data();
-    file_system_.rename_path(temporary_path, path, RenameMode::kReplace);
-    if (is_synced) file_system_.sync_directory(path.parent_path());
+  static Path get_temporary_path(const Path& path) { return path.string() + ".tmp"; }
+
+  // Takes effect with commit_files().
+  void write_private_file(const Path& path, std::string_view text) {
+    const Path temporary_path = get_temporary_path(path);
+    PosixFileSystem private_file_system({.private_directory = path.parent_path()});
+    private_file_system.remove_path(temporary_path);
+    private_file_system.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered)
+        ->write_at(0, as_bytes(text));
+    pending_paths_.push_back(path);
   }
 
   const ClusterConfig& cluster_;
   PosixFileSystem file_system_;
+  std::vector<Path> pending_paths_;
 };
 
 bool has_staged_key(const std::vector<KeyRecord>& records) {
@@ -176,6 +196,7 @@ std::size_t generate_missing_keys(const ClusterConfig& cluster) {
   for (const NodeConfig& node : cluster.nodes) {
     if (node.serves_tls()) directory.update_certificate(node);
   }
+  directory.commit_files();
   return created_count;
 }
 

@@ -37,6 +37,7 @@ void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport&
   const bool is_passed_on = context_.is_gateway(origin.node) && context_.is_orbital(report.summary.node);
   if (report.summary.node != origin.node && !is_passed_on) return;
   summaries_.put_summary(report.summary);
+  if (context_.is_orbital(report.summary.node)) summary_observers.notify_observers(report.summary);
   for (const auto* passes : {&report.passes, &report.missed_passes}) {
     for (const PassRecord& pass : *passes) record_pass(origin.node, pass);
   }

@@ -35,8 +35,9 @@ class SourceTracker {
   bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
   std::vector<NodeSummary> list_summaries() const { return summaries_.list_summaries(); }
 
-  ObserverList<NodeId> report_observers;            // An orbital node is in contact.
-  ObserverList<CustodyEntry&> knowledge_observers;  // Also when the contact with its node has ended.
+  ObserverList<const NodeSummary&> summary_observers;  // An orbital node has reported it.
+  ObserverList<NodeId> report_observers;               // An orbital node is in contact.
+  ObserverList<CustodyEntry&> knowledge_observers;     // Also when the contact with its node has ended.
 
  private:
   struct Source {

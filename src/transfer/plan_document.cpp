@@ -1,47 +1,63 @@
 #include "transfer/plan_document.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "link/link_layer.h"
+#include "manifest/hash_chain.h"
 #include "plan/plan_limits.h"
 #include "wire/tagged_encoding.h"
 
 namespace obt {
 namespace {
 
-static_assert(kMaximumEncodedPlanBytes + kMebibyte <= kMaximumBundleBytes);
+// The rest holds the signatures, of about 72 bytes for each orbital node.
+static_assert(kMaximumEncodedPlanBytes + 8 * kMebibyte <= kMaximumBundleBytes);
 
-struct PlanDocument {
-  VersionSignature signature;
-  Bytes encoded_plan;
-
-  OBT_FIELDS(signature, encoded_plan)
-};
-
-std::string format_signed_message(std::uint64_t version) {
-  return fmt::format("obt plan version {}", version);
+std::string format_signed_message(const ContactPlan& part, NodeId orbital_node) {
+  return fmt::format("obt plan contacts {} {} {}", part.get_version(), orbital_node,
+                     format_hex(compute_sha256(encode_value(part.get_contacts()))));
 }
 
 }  // namespace
 
-VersionSignature sign_plan_version(std::uint64_t version, NodeId signer, const KeyRing& keys) {
-  return {signer, keys.sign_message(as_bytes(format_signed_message(version)))};
+std::uint64_t PlanSignatures::compute_id() const {
+  return boost::endian::load_big_u64(compute_sha256(encode_tagged(*this)).data()) | 1;
 }
 
-bool verify_plan_version(std::uint64_t version, const VersionSignature& signature, const KeyRing& keys) {
-  return keys.verify_signature(signature.signer, as_bytes(format_signed_message(version)),
-                               signature.signature);
+PreparedPlan prepare_plan(ContactPlan plan) {
+  Bytes encoded_plan = encode_plan(plan);
+  return {std::make_shared<ContactPlan>(std::move(plan)), std::move(encoded_plan)};
 }
 
-PreparedPlan prepare_plan(ContactPlan plan, const VersionSignature& signature) {
-  PlanDocument fields{signature, encode_plan(plan)};
-  Buffer document = Buffer::copy_from(encode_tagged(fields));
-  return {std::make_shared<ContactPlan>(std::move(plan)), signature, std::move(fields.encoded_plan),
-          std::move(document)};
+PlanDocument sign_plan(const ContactPlan& plan, std::span<const NodeId> orbital_nodes, NodeId signer,
+                       const KeyRing& keys) {
+  PlanSignatures signatures{signer, plan.get_version()};
+  for (const NodeId node : orbital_nodes) {
+    signatures.by_orbital_node[node] =
+        keys.sign_message(as_bytes(format_signed_message(plan.select_contacts(node), node)));
+  }
+  const std::string version_message = fmt::format("obt plan version {}", plan.get_version());
+  return {.version_signature = {signer, keys.sign_message(as_bytes(version_message))},
+          .signatures = {std::move(signatures)}};
 }
 
-PreparedPlan decode_plan_document(const Buffer& document) {
-  auto fields = decode_tagged<PlanDocument>(document.get_view());
-  SharedPlan plan = std::make_shared<ContactPlan>(decode_plan(fields.encoded_plan));
-  return {std::move(plan), fields.signature, std::move(fields.encoded_plan), document};
+PlanDocument select_orbital_document(const ContactPlan& plan, const PlanDocument& document,
+                                     NodeId orbital_node) {
+  PlanDocument part{document.version_signature, encode_plan(plan.select_contacts(orbital_node))};
+  for (const PlanSignatures& signatures : document.signatures) {
+    if (const auto entry = signatures.by_orbital_node.find(orbital_node);
+        entry != signatures.by_orbital_node.end())
+      part.signatures.push_back({signatures.signer, signatures.version, {*entry}});
+  }
+  return part;
+}
+
+bool verify_orbital_plan(const ContactPlan& plan, NodeId orbital_node, const PlanSignatures& signatures,
+                         const KeyRing& keys) {
+  const auto entry = signatures.by_orbital_node.find(orbital_node);
+  return signatures.version == plan.get_version() && entry != signatures.by_orbital_node.end() &&
+         keys.verify_signature(signatures.signer, as_bytes(format_signed_message(plan, orbital_node)),
+                               entry->second);
 }
 
 }  // namespace obt

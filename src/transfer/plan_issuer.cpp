@@ -59,7 +59,8 @@ PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& 
            .action = "compare the contact plan with the store's",
            .remedy = "Make the store reachable. If its plan is damaged, run `obt plan load` again."},
           [this] { return prepare_synchronization(); }) {
-  peers_.status_observers.add_observer(std::bind_front(&PlanIssuer::handle_status, this));
+  peers_.status_observers.add_observer(
+      [this](NodeId peer, const PeerStatus& status) { handle_reported_version(peer, status.plan_version); });
   distributor_.change_observers.add_observer([this] {
     if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
   });
@@ -69,11 +70,11 @@ PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& 
 void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {
   const auto prepared = std::make_shared<PreparedPlan>();
   const auto number_plan =
-      [this, plan, prepared, known_version = std::max(get_version(), highest_reported_version_),
+      [plan, prepared, known_version = std::max(get_version(), highest_reported_version_),
        random_value = context_.random.draw_value<std::uint64_t>()](std::uint64_t stored_version) {
         const std::uint64_t version =
             compute_next_plan_version(std::max(known_version, stored_version), random_value);
-        *prepared = sign_plan({version, plan->get_contacts()});
+        *prepared = prepare_plan({version, plan->get_contacts()});
       };
   context_.loop.submit_work(
       WorkLane::kRequest,
@@ -104,18 +105,13 @@ bool PlanIssuer::has_station_status() const {
   });
 }
 
-PreparedPlan PlanIssuer::sign_plan(ContactPlan plan) const {
-  const VersionSignature signature = sign_plan_version(plan.get_version(), context_.self, context_.keys);
-  return prepare_plan(std::move(plan), signature);
-}
-
-void PlanIssuer::handle_status(NodeId peer, const PeerStatus& status) {
+void PlanIssuer::handle_reported_version(NodeId peer, std::uint64_t version) {
   const bool is_first_report = reporting_peers_.insert(peer).second;
-  if (status.plan_version <= std::max(get_version(), highest_reported_version_) ||
-      status.plan_version > std::max(get_version(), kFirstCountedPlanVersion) + kMaximumVersionLead) {
+  if (version <= std::max(get_version(), highest_reported_version_) ||
+      version > std::max(get_version(), kFirstCountedPlanVersion) + kMaximumVersionLead) {
     return;
   }
-  highest_reported_version_ = status.plan_version;
+  highest_reported_version_ = version;
   has_conflicting_report_ |= is_first_report;
   synchronization_job_.schedule_attempt();
 }
@@ -128,7 +124,7 @@ JobAttempt PlanIssuer::prepare_synchronization() {
             if (stored_version < plan->get_version())
               store_plan(*store_, plan->get_version(), encode_plan(*plan));
             if (stored_version > plan->get_version())
-              *newer_plan = sign_plan(read_stored_plan(*store_, stored_version));
+              *newer_plan = prepare_plan(read_stored_plan(*store_, stored_version));
           },
           [this, newer_plan, reported_version = highest_reported_version_] {
             if (*newer_plan) distributor_.adopt_plan(**newer_plan);
@@ -145,7 +141,9 @@ void PlanIssuer::handle_missing_plan() {
       kPlanMissing,
       {.message = fmt::format("the fleet uses plan version {}, but this node and the store have version {}",
                               highest_reported_version_, get_version()),
-       .remedy = "Save a station's plan with `obt plan show --csv`, and load it with `obt plan load`."});
+       .remedy =
+           "Load the plan on this node with `obt plan load`. A station that still has it prints it with "
+           "`obt plan show --csv`."});
 }
 
 }  // namespace obt

@@ -1,5 +1,5 @@
 // Gives each loaded plan a version above all earlier ones, without a clock. It learns the earlier versions
-// from the object store, which holds the newest plan, and from the other ground nodes, so either may have
+// from the object store, which holds the newest plan, and from the other nodes, so either may have
 // been lost.
 #pragma once
 
@@ -19,12 +19,12 @@ class PlanIssuer {
              std::shared_ptr<ObjectStore> store);
 
   void load_plan(const SharedPlan& plan, const LoadCallback& callback);
+  void handle_reported_version(NodeId peer, std::uint64_t version);
+  void synchronize_with_store() { synchronization_job_.schedule_attempt(); }
 
  private:
   std::uint64_t get_version() const { return context_.plan->get_version(); }
   bool has_station_status() const;
-  PreparedPlan sign_plan(ContactPlan plan) const;
-  void handle_status(NodeId peer, const PeerStatus& status);
   JobAttempt prepare_synchronization();
   void handle_missing_plan();
 

@@ -121,7 +121,8 @@ TEST(HostileStationTest, CannotReplaceTheFleetsPlanOrBlockLaterOnes) {
   const auto encode_empty_plan = [](std::uint64_t version) {
     return encode_document_bundle(
         {kStation, kGateway, kSimulationEpoch},
-        {DocumentType::kPlan, prepare_plan(ContactPlan(version, {}), {.signer = kGateway}).document});
+        {DocumentType::kPlan, Buffer::copy_from(encode_tagged(PlanDocument{
+                                  {.signer = kGateway}, encode_plan(ContactPlan(version, {}))}))});
   };
 
   ASSERT_TRUE(fleet.send_bundle(kGateway, encode_empty_plan(1)));

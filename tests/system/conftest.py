@@ -59,9 +59,12 @@ def archive_settings(request):
 
 @pytest.fixture(scope="session")
 def preload_library(tmp_path_factory):
-    """For LD_PRELOAD. It simulates disk faults."""
+    """For LD_PRELOAD. It simulates disk faults, and traces syncs."""
     path = tmp_path_factory.mktemp("preload") / "disk_faults.so"
-    sources = [Path(__file__).with_name(name) for name in ("unreadable_blocks.cpp", "small_disk.cpp")]
+    sources = [
+        Path(__file__).with_name(name)
+        for name in ("unreadable_blocks.cpp", "small_disk.cpp", "sync_trace.cpp")
+    ]
     subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", path, *sources], check=True)
     return path
 

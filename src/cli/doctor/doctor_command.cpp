@@ -34,6 +34,8 @@ std::vector<Finding> check_node(const ClusterConfig& cluster, const NodeConfig& 
         node_replies = {client.get_json("/v1/status", {{"limit", "1"}}), std::move(links)};
         return Finding{"node", kOk, fmt::format("{} answers at {}", node.name, node.api)};
       })};
+  if (findings.front().result == kFailed && plan.get_version() > 0)
+    findings.front() = {"plan", kOk, "the node has a loaded plan, and ignores the invalid plan file"};
   const NodeReplies* replies = node_replies ? &*node_replies : nullptr;
   findings.push_back(check_clock(replies));
   findings.push_back(run_check("keys", "Copy this node's key directory from where obt keygen ran.",

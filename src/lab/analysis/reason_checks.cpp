@@ -34,6 +34,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"newest_file_vanished", {.causes = {kFileLoss}, .is_persistent = true}},
     {"peer_incompatible", {.causes = {kKeyChange}, .is_persistent = true}},
     {"plan_missing", {.causes = {kDiskLoss, kCrash, kPartition, kPause, kStoreError}, .is_persistent = true}},
+    {"plan_rejected", {.causes = {kKeyChange}, .is_persistent = true}},
     {"publication_blocked",
      {.causes = {kStoreError, kDiskError, kDiskLoss, kRecordLoss, kCorruption, kFileLoss, kPause}}},
     {"quarantined_files", {}},

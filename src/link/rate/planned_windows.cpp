@@ -1,26 +1,18 @@
 #include "link/rate/planned_windows.h"
 
+#include "plan/pass.h"
+
 namespace obt {
 
 PlannedWindows::PlannedWindows(const ContactPlan& plan, NodeId self) {
   std::vector<BitRate> send_rates;
-  for (const Contact& contact : plan.list_upcoming_contacts(self, WallTime::min(), SIZE_MAX)) {
-    const bool is_orbital = contact.node == self;
-    PlannedWindow window{contact.start, contact.end, contact.downlink, contact.uplink};
-    if (!is_orbital) std::swap(window.send_rate, window.receive_rate);
-    if (window.send_rate > BitRate{}) send_rates.push_back(window.send_rate);
-
-    std::vector<Row>& rows = rows_by_peer_[is_orbital ? contact.station : contact.node];
-    if (!rows.empty() && rows.back().window.end >= window.start) {
-      window.start = rows.back().window.start;
-      window.end = std::max(window.end, rows.back().window.end);
-    }
-    rows.push_back({contact.start, window});
-  }
-  for (auto& [peer, rows] : rows_by_peer_) {
-    for (std::size_t index = rows.size() - 1; index > 0; --index) {
-      PlannedWindow& previous = rows[index - 1].window;
-      if (previous.start == rows[index].window.start) previous.end = rows[index].window.end;
+  for (const Pass& pass : group_passes(plan.list_upcoming_contacts(self, WallTime::min(), SIZE_MAX))) {
+    const bool is_orbital = pass.node == self;
+    for (const Contact& row : pass.rows) {
+      PlannedWindow window{pass.start, pass.end, row.downlink, row.uplink};
+      if (!is_orbital) std::swap(window.send_rate, window.receive_rate);
+      if (window.send_rate > BitRate{}) send_rates.push_back(window.send_rate);
+      rows_by_peer_[is_orbital ? pass.station : pass.node].push_back({row.start, window});
     }
   }
   std::ranges::sort(send_rates);
