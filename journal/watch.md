@@ -40,3 +40,16 @@ it overwrites. DeepSpeed and Hugging Face let rank 0 write the marker without a 
 A count cannot see a late rank's old file when one tag is saved again, so the state file keeps the last write time of each pushed name.
 A tensor file that is newer than its marker shows an overwrite. The cost is that `cp -r`, which sets new times in directory order, can make a
 whole checkpoint look unfinished; `watch` then names the file.
+
+## One judgment for every layout
+
+Testers found 16 faults in the rules above, most of them a check that one layout had and another lacked. [bugs/](bugs/) lists them. Now a rule only
+describes a checkpoint, and one class judges it. This replaces the subset test and the keys of the earlier sections.
+
+| Question | Evidence | Rejected |
+|---|---|---|
+| Is it the same checkpoint? | Names, sizes and times of the state files; with another inode, a checksum | The marker's time misses a copied marker. All files' times repeat a push for each `eval.json`. Times alone merge the files of two ranks. |
+| How old is it? | The marker, or rank 0's last write | The last write of any file lets an evaluation reorder checkpoints. |
+| Is a file after the marker an addition, or the next save? | The framework's names, or another checkpoint with the same older files | A rename leaves no trace: its ctime equals the mtime within one tick. |
+| Is an overwritten rank file stale? | The previous save's record, `global_steps`, or a time nearer to the first save than to this one | "Older than rank 0's model states" needs a barrier between the two files, which DeepSpeed's source does not have. |
+| Is equal content a copy? | Yes if it equals an older push, or keeps its times, and has that push's text files too | State files alone merge saves whose progress is in JSON, beside one shared binary file. A save that equals the newest push cannot make `latest` wrong, so it is pushed. |

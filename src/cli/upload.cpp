@@ -5,12 +5,17 @@
 
 #include <utility>
 
+#include "cli/source_version.h"
 #include "content/tar_packer.h"
 #include "platform/file_descriptor.h"
 #include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {
+
+auto get_version(const struct stat& status) {
+  return std::tuple(status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
 
 class FileReader {
  public:
@@ -33,11 +38,20 @@ class FileReader {
     if (requested_size == 0) return 0;
     const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
     if (remaining_bytes_) *remaining_bytes_ -= size;
-    if ((size == 0 || remaining_bytes_ == 0) && has_changed()) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "{} changed while it was read, so it is refused; nothing was stored", name_);
-    }
+    if ((size == 0 || remaining_bytes_ == 0) && has_changed()) throw_source_changed(name_);
     return size;
+  }
+
+  bool needs_second_read() const { return remaining_bytes_ && !are_writes_timestamped(file_.get()); }
+
+  // Reads the remaining bytes without moving the file's offset. This reader must outlive the result.
+  ByteSource create_second_source() const {
+    return [this, offset = lseek(file_.get(), 0, SEEK_CUR)](MutableByteView buffer) mutable {
+      const ssize_t size =
+          check_system_call(pread(file_.get(), buffer.data(), buffer.size(), offset), operation_);
+      offset += size;
+      return static_cast<std::size_t>(size);
+    };
   }
 
  private:
@@ -48,9 +62,6 @@ class FileReader {
   }
 
   bool has_changed() const {
-    const auto get_version = [](const struct stat& status) {
-      return std::tuple(status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-    };
     return remaining_bytes_ > 0 ||
            (S_ISREG(initial_status_.st_mode) && get_version(get_status()) != get_version(initial_status_));
   }
@@ -66,27 +77,62 @@ class FileReader {
 class DirectoryReader {
  public:
   DirectoryReader(const Path& path, const std::vector<std::string>& member_names)
-      : packer_(file_system_, path, CacheMode::kBuffered, member_names) {}
+      : packer_(file_system_, path, CacheMode::kBuffered, member_names),
+        remaining_bytes_(packer_.compute_size_bytes()) {
+    for (const TarEntry& entry : packer_.get_entries()) {
+      if (entry.is_directory) continue;
+      auto& [file_path, status] = initial_statuses_.emplace_back();
+      file_path = path / entry.path;
+      const std::string operation = "open " + file_path;
+      const FileDescriptor file(open(file_path.c_str(), O_RDONLY | O_NONBLOCK), operation);
+      check_system_call(fstat(file.get(), &status), operation);
+      needs_second_read_ = needs_second_read_ || !are_writes_timestamped(file.get());
+    }
+  }
 
-  std::uint64_t compute_size_bytes() const { return packer_.compute_size_bytes(); }
-  std::size_t read_bytes(MutableByteView buffer) { return source_(buffer); }
+  std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
+  bool needs_second_read() const { return needs_second_read_; }
+  ByteSource create_second_source() const { return packer_.create_source(); }
+
+  std::size_t read_bytes(MutableByteView buffer) {
+    const std::size_t size = source_(buffer);
+    remaining_bytes_ -= size;
+    if (size == 0 || remaining_bytes_ > 0) return size;
+    // The packer compares modification times, which a writer can set back.
+    for (const auto& [path, initial_status] : initial_statuses_) {
+      struct stat status {};
+      if (stat(path.c_str(), &status) != 0 || get_version(status) != get_version(initial_status))
+        throw_source_changed(path);
+    }
+    return size;
+  }
 
  private:
   PosixFileSystem file_system_;
   TarPacker packer_;
   ByteSource source_ = packer_.create_source();
+  std::uint64_t remaining_bytes_;
+  std::vector<std::pair<std::string, struct stat>> initial_statuses_;  // By path.
+  bool needs_second_read_ = false;
 };
+
+template <typename Reader>
+ByteSource create_checked_source(const std::shared_ptr<Reader>& reader, const Path& path) {
+  ByteSource source = std::bind_front(&Reader::read_bytes, reader);
+  if (!reader->needs_second_read()) return source;
+  return create_rereading_source(source, reader->create_second_source(), *reader->get_remaining_bytes(),
+                                 path);
+}
 
 Upload open_file_upload(FileDescriptor file, const Path& path) {
   const auto reader = std::make_shared<FileReader>(std::move(file), path);
-  return {path.filename(), false, reader->get_remaining_bytes(),
-          std::bind_front(&FileReader::read_bytes, reader)};
+  return {path.filename(), false, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
 Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names) {
   const auto reader = std::make_shared<DirectoryReader>(path, member_names);
   const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
-  return {name, true, reader->compute_size_bytes(), std::bind_front(&DirectoryReader::read_bytes, reader)};
+  return {name, true, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ import pytest
 from browser_support import start_browser
 from lab_support import Cluster, run_scenario, write_scenario
 from s3_support import MinioServer, format_archive_settings
+from watch_support import TrainingDirectory
 
 
 @pytest.fixture
@@ -28,6 +29,12 @@ def start_cluster(tmp_path):
 def cluster(start_cluster):
     """sat-01, gs-01 and archive-1, in one contact that lasts for the whole test."""
     return start_cluster()
+
+
+@pytest.fixture
+def training(cluster, tmp_path):
+    """The output directory of a training job, for obt watch."""
+    return TrainingDirectory(cluster, tmp_path / "training")
 
 
 @pytest.fixture

@@ -1,61 +1,17 @@
 """obt watch pushes only whole checkpoints, in the layouts that training frameworks write."""
 
-import io
 import json
 import os
 import pickle
 import shutil
 import struct
 import subprocess
-import time
-import zipfile
 from pathlib import Path
 
 import pytest
 from command_support import FUTURE_CONTACT, list_transfers, write_random_file
 from test_watch import write_checkpoint
-
-
-def create_torch_bytes(**state):
-    output = io.BytesIO()
-    with zipfile.ZipFile(output, "w") as archive:
-        archive.writestr("archive/data.pkl", pickle.dumps(state, 2))
-        archive.writestr("archive/data/0", bytes(1000))
-    return output.getvalue()
-
-
-def create_safetensors_bytes():
-    header = json.dumps({"weight": {"dtype": "F32", "shape": [25], "data_offsets": [0, 100]}}).encode()
-    return struct.pack("<Q", len(header)) + header + bytes(100)
-
-
-TORCH_BYTES = create_torch_bytes()
-SAFETENSORS_BYTES = create_safetensors_bytes()
-TIMESTAMP_RESOLUTION_S = 0.02
-
-
-class TrainingDirectory:
-    def __init__(self, cluster, path):
-        self.cluster = cluster
-        self.path = path
-
-    def write_files(self, prefix, contents):
-        for name, content in contents.items():
-            write_random_file(self.path / prefix / name, 0).write_bytes(content)
-        time.sleep(TIMESTAMP_RESOLUTION_S)
-
-    def watch_once(self, *arguments, **options):
-        """Returns the names that were pushed."""
-        result = self.cluster.run_command(
-            "sat-01", "watch", self.path, "--stream", "s", "--once", "--json", *arguments, **options
-        )
-        self.messages = result.stderr
-        return [json.loads(line)["name"] for line in result.stdout.splitlines()]
-
-
-@pytest.fixture
-def training(cluster, tmp_path):
-    return TrainingDirectory(cluster, tmp_path / "training")
+from watch_support import SAFETENSORS_BYTES, TORCH_BYTES, TrainingDirectory, create_torch_bytes
 
 
 def test_temporary_names_wait_for_their_rename(training):
@@ -70,6 +26,7 @@ def test_temporary_names_wait_for_their_rename(training):
 def test_equal_marker_times_are_ordered_by_step(training):
     for name in ("step-10000", "step-9900"):
         write_checkpoint(training.path / name, 1000)
+        os.utime(training.path / name / "weights.pt", (1000, 1000))
     assert training.watch_once("--marker", "DONE") == ["step-9900", "step-10000"]
 
 

@@ -1,128 +1,155 @@
 #include "cli/watch/checkpoint_scan.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <fmt/core.h>
 
 #include <cstring>
+#include <deque>
+#include <set>
 
-#include "cli/watch/content_checks.h"
-#include "cli/watch/file_completeness.h"
-#include "manifest/hash_chain.h"
+#include "cli/watch/file_names.h"
 
 namespace obt {
 namespace {
 
-// A writer may remove its own lock or scratch file this soon after its last write.
-constexpr Duration kCleanupTime = 2s;
-constexpr std::array kTemporaryPatterns = {"tmp[-_.]*", ".*",          "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
-                                           "*.partial", "*.incomplete"};
-constexpr std::size_t kPythonTemporaryNameBytes = 11;  // "tmp" and eight random characters.
+struct Entry {
+  Path path;
+  std::string name_prefix;
 
-bool has_temporary_name(const Path& path) {
-  const std::string stem = path.stem();
-  return (stem.starts_with("tmp") && stem.size() == kPythonTemporaryNameBytes) ||
-         std::ranges::any_of(kTemporaryPatterns, std::bind_front(matches_pattern, path));
-}
+  std::string get_name() const { return name_prefix + path.filename().string(); }
+};
 
-Checkpoint describe_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name,
-                               const Inspection& inspection) {
-  const FileTime time = *inspection.completion_time;
-  const auto create_key = [&](const std::string& identity) {
-    const std::string text = fmt::format("{}/{}/{}", scan.stream, identity, time.time_since_epoch().count());
-    return "watch-" + format_hex(compute_sha256(as_bytes(text)));
-  };
-  struct statx status {};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+Checkpoint describe_checkpoint(const std::string& name, const std::string& name_prefix,
+                               Inspection inspection) {
+  const FileMetadata metadata = read_metadata(inspection.tree.root);
   // Inode numbers are reused, so one identifies a checkpoint only together with its birth time.
-  const std::string inode =
-      (status.stx_mask & STATX_BTIME) == 0
-          ? name
-          : fmt::format("{}/{}/{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
-  return {name,      create_key(name), create_key(inode), path, time, std::filesystem::is_symlink(path),
-          inspection};
+  const std::string identity =
+      metadata.birth_time
+          ? fmt::format("{}/{}", metadata.inode, metadata.birth_time->time_since_epoch().count())
+          : name;
+  return {name,     compute_digest(identity), inspection.tree.compute_version(), compute_digest(name_prefix),
+          metadata, std::move(inspection)};
 }
 
-// Returns whether `path` may contain further checkpoints.
-bool append_checkpoint(const CheckpointScan& scan, const Path& path, const std::string& name,
-                       ScanResult& result) {
-  const Inspection inspection = scan.inspect_path(path);
-  if (inspection.completion_time) {
-    result.checkpoints.push_back(describe_checkpoint(scan, path, name, inspection));
-  } else if (inspection.is_checkpoint) {
-    result.wait_reasons[name] = inspection.find_wait_reason();
-  } else if (has_tensor_extension(path)) {
-    result.unmatched_tensor_file = path;
-  }
-  return !inspection.is_checkpoint || !inspection.member_names.empty();
+bool is_saved_earlier(const Checkpoint& left, const Checkpoint& right) {
+  const auto order = left.inspection.save_time <=> right.inspection.save_time;
+  return order == 0 ? strverscmp(left.name.c_str(), right.name.c_str()) < 0 : order < 0;
 }
 
-void append_children(const CheckpointScan& scan, const Path& directory, const std::string& name_prefix,
-                     ScanResult& result) {
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string name = name_prefix + entry.path().filename().string();
-    try {
-      if (has_temporary_name(entry.is_symlink() ? std::filesystem::canonical(entry) : entry.path())) continue;
-      if (append_checkpoint(scan, entry, name, result) && scan.is_recursive && entry.is_directory() &&
-          !entry.is_symlink())
-        append_children(scan, entry, name + "--", result);
-    } catch (const std::runtime_error& error) {
-      // Otherwise the job removed or renamed it during the scan.
-      if (std::error_code ignored_error;
-          std::filesystem::exists(entry.path(), ignored_error) && !name.ends_with("lost+found"))
-        result.wait_reasons[name] = error.what();
+// Of a checkpoint and its copy, such as `best`, the first gives the name in the archive.
+void move_originals_first(std::vector<Checkpoint>& checkpoints) {
+  for (auto first = checkpoints.begin(); first != checkpoints.end(); ++first) {
+    for (auto other = first + 1;
+         other != checkpoints.end() && other->inspection.save_time == first->inspection.save_time; ++other) {
+      if (other->version == first->version && other->metadata.birth_time < first->metadata.birth_time &&
+          mask_numbers(other->name) != mask_numbers(first->name))
+        std::iter_swap(first, other);
     }
   }
 }
 
-bool is_completed_earlier(const Checkpoint& left, const Checkpoint& right) {
-  const auto order = std::tie(left.completion_time, left.is_symbolic_link) <=>
-                     std::tie(right.completion_time, right.is_symbolic_link);
-  return order == 0 ? strverscmp(left.name.c_str(), right.name.c_str()) < 0 : order < 0;
-}
+class Scanner {
+ public:
+  explicit Scanner(const CheckpointScan& scan)
+      : scan_(scan), root_(std::filesystem::canonical(scan.directory)) {}
 
-// The removed entry was then no part of the checkpoint, like an editor's swap file.
-bool has_files_of_intact_checkpoint(const CheckpointTree& tree, const std::vector<Checkpoint>& checkpoints) {
-  return std::ranges::any_of(checkpoints, [&](const Checkpoint& other) {
-    if (!std::filesystem::is_directory(other.path)) return false;
-    const CheckpointTree other_tree = read_checkpoint_tree(other.path);
-    return !other_tree.removal_time && other_tree.files == tree.files;
-  });
-}
+  ScanResult scan_directory() {
+    try {
+      if (Inspection inspection = scan_.inspect_path(scan_.directory / ""); !inspection.member_names.empty())
+        result_.checkpoints.push_back(describe_checkpoint("final-model", "", std::move(inspection)));
+    } catch (const std::runtime_error& error) {
+      result_.unreadable_paths.push_back({"final-model", error.what(), FileTime::max()});
+    }
+    append_children(scan_.directory, root_, "");
+    // Links such as `latest` come last, so that a checkpoint has its own name.
+    for (; !links_.empty(); links_.pop_front()) append_link(links_.front());
+    std::ranges::sort(result_.checkpoints, is_saved_earlier);
+    move_originals_first(result_.checkpoints);
+    return std::move(result_);
+  }
 
-// Rotation follows a later save, or comes long after the checkpoint's own.
-bool is_partly_deleted(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) {
-  if (!std::filesystem::is_directory(checkpoint.path) || !checkpoint.inspection.member_names.empty())
-    return false;
-  const CheckpointTree tree = read_checkpoint_tree(checkpoint.path);
-  if (!tree.removal_time || has_files_of_intact_checkpoint(tree, checkpoints)) return false;
-  return *tree.removal_time - kCleanupTime > tree.change_time ||
-         std::ranges::any_of(checkpoints, [&](const Checkpoint& other) {
-           return other.inode_key != checkpoint.inode_key && is_completed_earlier(checkpoint, other) &&
-                  other.completion_time <= tree.removal_time;
-         });
-}
+ private:
+  void append_children(const Path& directory, const Path& real_path, const std::string& name_prefix) {
+    for (const auto& child : std::filesystem::directory_iterator(directory)) {
+      const Entry entry{child.path(), name_prefix};
+      if (std::error_code ignored_error; child.is_symlink(ignored_error)) {
+        if (!has_temporary_name(entry.path)) links_.push_back(entry);
+      } else {
+        append_entry(entry, real_path / entry.path.filename());
+      }
+    }
+  }
+
+  void append_link(const Entry& link) {
+    std::error_code error;
+    const Path target = std::filesystem::canonical(link.path, error);
+    if (error == std::errc::permission_denied) {
+      result_.unreadable_paths.push_back({link.get_name(), error.message(), FileTime::min()});
+    } else if (error) {
+      result_.other_paths[link.get_name()] = "its link cannot be followed: " + error.message();
+    } else if (!(root_ / "").native().starts_with((target / "").native())) {
+      append_entry(link, target);
+    }
+  }
+
+  void append_entry(const Entry& entry, const Path& real_path) {
+    if (real_path.filename() == "lost+found") return;
+    const bool is_temporary = has_temporary_name(real_path);
+    try {
+      if (visited_paths_.contains(real_path)) return;
+      Inspection inspection = scan_.inspect_path(entry.path);
+      if (is_temporary) {
+        if (inspection.is_checkpoint) result_.other_paths[entry.get_name()] = "its name is a temporary one";
+        return;
+      }
+      const bool is_checkpoint = inspection.is_checkpoint;
+      const bool may_have_checkpoints = !is_checkpoint || !inspection.member_names.empty();
+      if (is_checkpoint) {
+        result_.checkpoints.push_back(
+            describe_checkpoint(entry.get_name(), entry.name_prefix, std::move(inspection)));
+        visited_paths_.insert(real_path);
+      }
+      if (!may_have_checkpoints || !std::filesystem::is_directory(entry.path)) {
+        if (!is_checkpoint && has_tensor_extension(entry.path)) result_.unmatched_tensor_file = entry.path;
+        return;
+      }
+      const std::size_t checkpoint_count = result_.checkpoints.size();
+      if (scan_.is_recursive) {
+        visited_paths_.insert(real_path);
+        append_children(entry.path, real_path, entry.get_name() + "--");
+      }
+      if (!is_checkpoint && checkpoint_count == result_.checkpoints.size()) note_unmatched_directory(entry);
+    } catch (const std::runtime_error& error) {
+      if (!is_temporary) note_error(entry, error);
+    }
+  }
+
+  void note_unmatched_directory(const Entry& entry) {
+    for (const auto& child : std::filesystem::directory_iterator(entry.path)) {
+      if (!has_tensor_extension(child)) continue;
+      result_.unmatched_tensor_file = child;
+      result_.other_paths[entry.get_name()] = fmt::format(
+          "it has {}, but nothing declares it a finished checkpoint", child.path().filename().string());
+      return;
+    }
+  }
+
+  void note_error(const Entry& entry, const std::runtime_error& error) {
+    std::error_code status_error;
+    const FileTime time = std::filesystem::last_write_time(entry.path, status_error);
+    // Otherwise the job removed or renamed it during the scan.
+    if (status_error != std::errc::no_such_file_or_directory)
+      result_.unreadable_paths.push_back({entry.get_name(), error.what(), time});
+  }
+
+  const CheckpointScan& scan_;
+  Path root_;
+  std::set<Path> visited_paths_;  // Canonical.
+  std::deque<Entry> links_;
+  ScanResult result_;
+};
 
 }  // namespace
 
-ScanResult CheckpointScan::scan_directory() const {
-  ScanResult result;
-  if (const Inspection inspection = inspect_path(directory / ""); !inspection.member_names.empty())
-    result.checkpoints.push_back(describe_checkpoint(*this, directory / "", "final-model", inspection));
-  append_children(*this, directory, "", result);
-  std::ranges::sort(result.checkpoints, is_completed_earlier);
-  return result;
-}
-
-std::string CheckpointScan::find_defect(const Checkpoint& checkpoint,
-                                        const std::vector<Checkpoint>& checkpoints) const {
-  const bool has_lost_files = is_partly_deleted(checkpoint, checkpoints);
-  const Inspection inspection = inspect_path(checkpoint.path);
-  if (inspection.completion_time != checkpoint.completion_time)
-    throw Error(ErrorCode::kNotFound, "it was removed or rewritten after the scan");
-  if (has_lost_files) return "files were deleted from it after it was finished";
-  if (const std::string reason = inspection.find_wait_reason(); !reason.empty())
-    throw Error(ErrorCode::kNotFound, "it changed after the scan: {}", reason);
-  return inspection.find_defect();
-}
+ScanResult CheckpointScan::scan_directory() const { return Scanner(*this).scan_directory(); }
 
 }  // namespace obt

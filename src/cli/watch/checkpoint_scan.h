@@ -1,37 +1,41 @@
-// Finds the finished checkpoints below a directory.
+// Finds the checkpoints below a directory.
 #pragma once
-
-#include <map>
 
 #include "cli/watch/completion_rules.h"
 
 namespace obt {
 
 struct Checkpoint {
-  std::string name;             // Its path below the watched directory, with "--" for each '/'.
-  std::string idempotency_key;  // From the name, which a copy of the watched directory retains.
-  std::string inode_key;        // From the inode, which a rename retains.
-  Path path;
-  FileTime completion_time;
-  bool is_symbolic_link = false;  // Such as `latest`. Its target sorts first, and so gives the name.
+  std::string name;      // Its path below the watched directory, with "--" for each '/'.
+  std::string identity;  // From its inode, which a rename retains, or else from its name.
+  std::string version;   // CheckpointTree::compute_version().
+  std::string run;       // A digest of the path of its parent below the watched directory.
+  FileMetadata metadata;
   Inspection inspection;
+
+  const Path& get_path() const { return inspection.tree.root; }
+  FileTime get_write_time() const { return inspection.tree.get_last_time(&FileMetadata::write_time); }
+};
+
+struct UnreadablePath {
+  std::string name;
+  std::string error;
+  FileTime write_time;
 };
 
 struct ScanResult {
-  std::vector<Checkpoint> checkpoints;  // Those that their writers have declared finished, in that order.
-  std::map<std::string, std::string> wait_reasons;  // Of the others, by name.
-  Path unmatched_tensor_file;                       // An example of a file that belongs to no checkpoint.
+  std::vector<Checkpoint> checkpoints;  // Finished or not, oldest first.
+  std::vector<UnreadablePath> unreadable_paths;
+  std::map<std::string, std::string> other_paths;  // Why each, by name, is none although it resembles one.
+  Path unmatched_tensor_file;                      // An example of a file that belongs to no checkpoint.
 };
 
 struct CheckpointScan {
   Path directory;
-  std::string stream;
   CompletionRule inspect_path;
   bool is_recursive = false;
 
   ScanResult scan_directory() const;
-  // Why `checkpoint`, one of `checkpoints`, is not whole now; or empty. Throws kNotFound if it is gone.
-  std::string find_defect(const Checkpoint& checkpoint, const std::vector<Checkpoint>& checkpoints) const;
 };
 
 }  // namespace obt

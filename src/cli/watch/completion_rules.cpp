@@ -1,152 +1,229 @@
 #include "cli/watch/completion_rules.h"
 
 #include <cstring>
-#include <thread>
+#include <fstream>
+#include <set>
 
-#include "cli/watch/content_checks.h"
 #include "cli/watch/file_completeness.h"
+#include "cli/watch/file_names.h"
+#include "core/error.h"
 
 namespace obt {
 namespace {
 
 using std::filesystem::exists;
 using std::filesystem::is_directory;
-using std::filesystem::last_write_time;
 
-constexpr Duration kFileSettleTime = 5s;   // For a file whose format does not show its end.
 constexpr Duration kModelSettleTime = 2s;  // A job often saves its tokenizer right after its final model.
-constexpr std::string_view kDigits = "0123456789";
+constexpr auto kWriteTime = &FileMetadata::write_time;
 
-Inspection describe_unfinished(const std::string& reason) {
-  return {.is_checkpoint = true, .find_wait_reason = [reason] { return reason; }};
+Inspection describe_undeclared(CheckpointTree tree, const std::string& reason) {
+  const FileTime time = tree.get_last_time(kWriteTime);
+  return {.is_checkpoint = true, .tree = std::move(tree), .undeclared_reason = reason, .save_time = time};
+}
+
+// Unlike read_file_range(), it does not take an unreadable file for an empty one.
+std::string read_marker_text(const Path& path, std::uint64_t maximum_bytes) {
+  if (!std::ifstream(path)) throw Error(ErrorCode::kIo, "cannot read {}: {}", path.string(), strerror(errno));
+  return read_file_range(path, {0, std::min<std::uint64_t>(maximum_bytes, std::filesystem::file_size(path))});
+}
+
+Inspection inspect_marker(const Path& marker, const Path& path,
+                          const std::vector<std::string>& member_names) {
+  const FileMetadata metadata = read_metadata(path / marker);
+  if (metadata.type == std::filesystem::file_type::not_found) return {};
+  // The marker's change time also covers its rename, and a copy that keeps the times.
+  Inspection inspection{.is_checkpoint = true,
+                        .tree = read_checkpoint_tree(path, member_names, marker),
+                        .save_time = std::min(metadata.write_time, metadata.change_time),
+                        .marker_name = marker,
+                        .commit_time = std::max(metadata.write_time, metadata.change_time),
+                        .marker_write_time = metadata.write_time,
+                        .member_names = member_names};
+  // A marker that was copied with its time, into a save that was not, says nothing about that save's age.
+  const bool is_oldest_file =
+      !inspection.tree.find_state_file([&](const Path& file, const FileMetadata& other) {
+        return file != marker && other.write_time <= metadata.write_time;
+      });
+  if (is_oldest_file || metadata.write_time < metadata.birth_time) {
+    const auto is_of_save = [&](const Path&, const FileMetadata& other) {
+      return other.write_time <= metadata.change_time &&
+             (is_oldest_file || other.write_time >= other.birth_time);
+    };
+    inspection.save_time =
+        std::max(inspection.save_time, inspection.tree.get_last_time(kWriteTime, is_of_save));
+  }
+  return inspection;
 }
 
 Inspection inspect_marked_directory(const Path& marker, const Path& path) {
-  if (!exists(path / marker)) return {};
-  return {true, last_write_time(path / marker), [=] {
-            const CheckpointTree tree = read_checkpoint_tree(path);
-            const std::string reason = find_file_after_marker(path, tree, marker);
-            return reason.empty() ? find_incomplete_content(path, tree) : reason;
-          }};
+  return inspect_marker(marker, path, {});
 }
 
 Inspection inspect_file(const std::string& pattern, const Path& path) {
   if (!matches_pattern(path, pattern) || !std::filesystem::is_regular_file(path)) return {};
-  const FileTime time = last_write_time(path);
-  return {true, time, [=]() -> std::string {
-            const Completeness completeness = check_file_completeness(path);
-            if (completeness == Completeness::kTruncated || std::filesystem::is_empty(path))
-              return "it is truncated";
-            if (completeness == Completeness::kUnknown && FileTime::clock::now() - time <= kFileSettleTime)
-              return "it has just changed";
-            return is_open_for_writing(path) ? "it is open for writing" : "";
-          }};
+  CheckpointTree tree = read_checkpoint_tree(path);
+  if (!tree.is_single_file()) return {};
+  const FileMetadata metadata = tree.files.at({});
+  return {.is_checkpoint = true,
+          .tree = std::move(tree),
+          .save_time = std::min(metadata.write_time, metadata.change_time)};
 }
 
-// DeepSpeed's tracker holds a name, and Megatron's the number in iter_0001000.
-Path read_tracked_path(const Path& tracker) {
-  const std::string tag(trim_whitespace(read_file_range(tracker, {0, NAME_MAX})));
-  const Path path = tracker.parent_path() / tag;
-  const bool is_number = tag.find_first_not_of(kDigits) == tag.npos;
-  return tag.empty() || (is_number && !exists(path)) ? tracker.parent_path() / fmt::format("iter_{:0>7}", tag)
-                                                     : path;
+// DeepSpeed's tracker holds a name, and Megatron's the number in iter_0001000. It is empty during its write.
+std::string read_tracked_name(const Path& tracker) {
+  const std::string tag(trim_whitespace(read_marker_text(tracker, PATH_MAX)));
+  if (mask_numbers(tag) == "#" && !exists(tracker.parent_path() / tag))
+    return fmt::format("iter_{:0>7}", tag);
+  return (Path(tag) / "").lexically_normal().parent_path().filename();
 }
 
-std::string remove_digits(std::string name) {
-  std::erase_if(name, [](char character) { return kDigits.find(character) != kDigits.npos; });
-  return name;
+std::set<std::string> list_file_kinds(const CheckpointTree& tree) {
+  std::set<std::string> kinds;
+  for (const auto& [file, metadata] : tree.files) {
+    if (metadata.is_state) kinds.insert(mask_numbers(file.string()));
+  }
+  return kinds;
 }
 
-// The tracker vouches only for the checkpoint that it names. A crash may have cut an earlier one short.
-std::string find_defect_of_earlier(const Path& path, const CheckpointTree& tree, const Path& tracked_path) {
-  const std::set<Path> expected_files = read_checkpoint_tree(tracked_path).files;
-  if (tree.files.size() >= expected_files.size() || !std::ranges::includes(expected_files, tree.files))
-    return find_incomplete_content(path, tree);
-  return fmt::format("it has only {} of the {} files that {} has", tree.files.size(), expected_files.size(),
-                     tracked_path.filename().string());
+// The last write of rank 0, or else of a file of the kinds that the tracked checkpoint has.
+FileTime find_save_time(const CheckpointTree& tree, const CheckpointTree& tracked_tree) {
+  FileTime time = tree.get_last_time(kWriteTime, [](const Path& file, const FileMetadata&) {
+    return is_framework_file(file) && !may_follow_marker(file);
+  });
+  if (time != FileTime::min()) return time;
+  const std::set<std::string> kinds = list_file_kinds(tracked_tree);
+  time = tree.get_last_time(kWriteTime, [&](const Path& file, const FileMetadata&) {
+    return kinds.contains(mask_numbers(file.string()));
+  });
+  return time != FileTime::min() ? time : tree.get_last_time(kWriteTime);
+}
+
+// The files of the tracked checkpoint, without those that were added after the tracker's write.
+CheckpointTree read_tracked_tree(const Path& path, FileTime commit_time) {
+  CheckpointTree tree = read_checkpoint_tree(path);
+  std::erase_if(tree.files, [&](const auto& entry) {
+    return entry.second.write_time > commit_time && !is_framework_file(entry.first);
+  });
+  return tree;
+}
+
+// Framework files below a subdirectory other than Megatron's belong to a nested run.
+bool resembles_checkpoint(const CheckpointTree& tree, const CheckpointTree& tracked_tree) {
+  const std::set<std::string> kinds = list_file_kinds(tracked_tree);
+  return tree
+      .find_state_file([&](const Path& file, const FileMetadata&) {
+        const Path parent = file.parent_path();
+        return kinds.contains(mask_numbers(file.string())) ||
+               (is_framework_file(file) &&
+                (parent.empty() || (!parent.has_parent_path() && matches_pattern(parent, "mp_rank_*"))));
+      })
+      .has_value();
 }
 
 Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path) {
+  if (!path.has_filename() || !is_directory(path)) return {};
   const Path tracker = path.parent_path() / tracker_name;
-  if (!is_directory(path) || !std::filesystem::is_regular_file(tracker)) return {};
-  const FileTime tracker_time = last_write_time(tracker);
-  const Path tracked_path = read_tracked_path(tracker);
-  if (remove_digits(path.filename()) != remove_digits(tracked_path.filename())) return {};
-  if (strverscmp(path.c_str(), tracked_path.c_str()) > 0)
-    return describe_unfinished(tracker_name.string() + " does not name it");
-  const CheckpointTree tree = read_checkpoint_tree(path);
-  if (tree.files.empty()) return describe_unfinished("it has no files");
-  // DeepSpeed's rank 0 writes the tracker without waiting for the other ranks.
-  const bool is_rewritten = std::ranges::any_of(tree.files, [&](const Path& file) {
-    const bool may_be_late = matches_pattern(file, "*_states.pt") && file != "mp_rank_00_model_states.pt" &&
-                             !matches_pattern(file, "*zero_pp_rank_0_mp_rank_00_*");
-    return !may_be_late && last_write_time(path / file) > tracker_time;
-  });
-  if (is_rewritten) return describe_unfinished("it was written after " + tracker_name.string());
-  if (path != tracked_path)
-    return {.is_checkpoint = true, .completion_time = tree.write_time, .find_defect = [=] {
-              return find_defect_of_earlier(path, tree, tracked_path);
-            }};
-  return {true, tree.write_time, [=] { return find_incomplete_content(path, tree); }};
+  const FileMetadata metadata = read_metadata(tracker);
+  if (!metadata.is_file() || read_metadata(path / tracker_name).is_file()) return {};
+  const std::string tracked_name = read_tracked_name(tracker);
+  const FileTime commit_time = std::max(metadata.write_time, metadata.change_time);
+  CheckpointTree tracked_tree;
+  if (!tracked_name.empty()) tracked_tree = read_tracked_tree(path.parent_path() / tracked_name, commit_time);
+  const bool is_same_series = mask_numbers(path.filename().string()) == mask_numbers(tracked_name);
+  CheckpointTree tree = read_checkpoint_tree(path);
+  if (!is_same_series && !resembles_checkpoint(tree, tracked_tree)) return {};
+  if (tree.get_last_time(kWriteTime) == FileTime::min())
+    return describe_undeclared(std::move(tree), "it has no files");
+  const FileTime save_time = find_save_time(tree, tracked_tree);
+  Inspection inspection{.is_checkpoint = true,
+                        .tree = std::move(tree),
+                        .save_time = save_time,
+                        .marker_name = tracker_name,
+                        .commit_time = commit_time};
+  if (path.filename() == tracked_name) return inspection;
+  // A later step can precede the tracked one in time, if the job has resumed from an earlier checkpoint.
+  const bool is_later_step = is_same_series && strverscmp(path.filename().c_str(), tracked_name.c_str()) > 0;
+  if (tracked_name.empty() || save_time > commit_time ||
+      (is_later_step && save_time >= find_save_time(tracked_tree, tracked_tree)))
+    inspection.undeclared_reason = tracker_name.string() + " does not name it";
+  inspection.tracked_tree = std::move(tracked_tree);
+  return inspection;
 }
 
-// Trainer.save_model() writes into the run's directory, beside its checkpoints and logs, or into a new one.
+bool holds_trainer_output(const Path& directory) {
+  return matches_pattern(directory, "checkpoint-[0-9]*") ||
+         read_checkpoint_tree(directory).count_files("training_args.bin") > 0;
+}
+
+// sentence-transformers saves each module in a numbered subdirectory, and PEFT each further adapter.
+bool is_model_directory(const Path& directory) {
+  const CheckpointTree tree = read_checkpoint_tree(directory);
+  return matches_pattern(directory, "[0-9]*_*") || matches_pattern(directory, "*chat_templates") ||
+         tree.count_files("*config.json") + tree.count_files("*model*.safetensors") +
+                 tree.count_files("*model*.bin") >
+             0;
+}
+
+// Trainer.save_model() writes into the run's directory, beside its checkpoints, logs and data, or into a new
+// one. The path of the watched directory ends with a slash.
 Inspection inspect_final_model(const Path& path) {
   const Path marker = "training_args.bin";
   if (!exists(path / marker)) return {};
-  const FileTime time = last_write_time(path / marker);
-  if (const Duration age = FileTime::clock::now() - time; age >= 0s)
-    std::this_thread::sleep_for(kModelSettleTime - age);
-  CheckpointTree tree;
-  for (const auto& entry : std::filesystem::directory_iterator(path)) {
-    constexpr std::array kForeignPatterns = {".*",      "*.log", "*.out",      "*.err",
-                                             "*.jsonl", "*.csv", "*tfevents*", "*log*.txt"};
-    if (entry.is_regular_file() &&
-        std::ranges::none_of(kForeignPatterns, std::bind_front(matches_pattern, entry.path())))
-      tree.files.insert(entry.path().filename());
+  const std::set<Path> children(std::filesystem::directory_iterator(path), {});
+  const bool is_run_directory = !path.has_filename() || std::ranges::any_of(children, [](const Path& child) {
+    return matches_pattern(child, "checkpoint-[0-9]*");
+  });
+  std::vector<std::string> member_names;
+  std::vector<std::string> omitted_names;
+  for (const Path& child : children) {
+    if (has_temporary_name(child) || is_log_file(child) || !exists(child)) continue;
+    bool is_member = std::filesystem::is_regular_file(child) &&
+                     !(is_run_directory && matches_any_pattern(child, std::array{"*.jsonl", "*.csv"}));
+    if (is_directory(child)) {
+      constexpr std::array kLogDirectories = {"runs", "logs", "wandb", "mlruns", "tensorboard", "lost+found"};
+      if (matches_any_pattern(child, kLogDirectories) || holds_trainer_output(child)) continue;
+      is_member = !is_run_directory || is_model_directory(child);
+    }
+    (is_member ? member_names : omitted_names).push_back(child.filename());
   }
-  if (count_files(tree, "*model*.safetensors") + count_files(tree, "*model*.bin") == 0) return {};
-  const auto find_wait_reason = [=] {
-    const std::string reason = find_file_after_marker(path, tree, marker);
-    return reason.empty() ? find_incomplete_content(path, tree) : reason;
-  };
-  return {.is_checkpoint = true,
-          .completion_time = time,
-          .find_wait_reason = find_wait_reason,
-          .member_names = {tree.files.begin(), tree.files.end()}};
+  if (member_names.empty()) return {};
+  Inspection inspection = inspect_marker(marker, path, member_names);
+  if (!inspection.tree.find_state_file([&](const Path& file, const FileMetadata&) { return file != marker; }))
+    inspection.undeclared_reason = "it has no weights";
+  inspection.settle_time = kModelSettleTime;
+  inspection.omitted_names = std::move(omitted_names);
+  return inspection;
 }
 
 // trainer_state.json is last, except that some versions write the random states after it. Python writes NaN
 // into it, which is not JSON, so only its end is checked.
 Inspection inspect_hugging_face_directory(const Path& path) {
   if (!is_directory(path)) return {};
-  if (!matches_pattern(path, "checkpoint-[0-9]*"))
-    return std::filesystem::is_symlink(path) ? Inspection() : inspect_final_model(path);
   const Path marker = "trainer_state.json";
+  // A renamed checkpoint has its random state. A run's directory has only trainer_state.json.
+  if (!matches_pattern(path, "checkpoint-[0-9]*") && !exists(path / "rng_state.pth") &&
+      !exists(path / "rng_state_0.pth"))
+    return inspect_final_model(path);
   Inspection inspection = inspect_marked_directory(marker, path);
-  if (!inspection.is_checkpoint) return describe_unfinished("it lacks trainer_state.json");
-  inspection.find_wait_reason = [=, check_content = inspection.find_wait_reason]() -> std::string {
-    const std::string state = read_file_range(path / marker, {0, std::filesystem::file_size(path / marker)});
-    if (state.empty() || std::ranges::count(state, '{') > std::ranges::count(state, '}'))
-      return "trainer_state.json is truncated";
-    const CheckpointTree tree = read_checkpoint_tree(path);
-    if (tree.files.contains("scheduler.pt") && count_files(tree, "rng_state*") == 0)
-      return "it lacks the random state";
-    return check_content();
-  };
+  if (!inspection.is_checkpoint)
+    return describe_undeclared(read_checkpoint_tree(path), "it lacks trainer_state.json");
+  if (inspection.tree.files.contains("scheduler.pt") && inspection.tree.count_files("rng_state*") == 0)
+    inspection.undeclared_reason = "it lacks the random state";
   return inspection;
 }
 
 // The metadata file exists from the start of a save, and gains its commit time at the end.
 Inspection inspect_orbax_directory(const Path& path) {
   if (exists(path / "commit_success.txt")) return inspect_marked_directory("commit_success.txt", path);
-  const Path marker = path / "_CHECKPOINT_METADATA";
-  if (!exists(marker)) return {};
-  const Json metadata = read_json_file(marker);
-  const bool is_committed =
-      metadata.is_object() && metadata.value("commit_timestamp_nsecs", Json()).is_number();
-  return is_committed ? Inspection{true, last_write_time(marker)}
-                      : describe_unfinished("it has no commit time");
+  const Path marker = "_CHECKPOINT_METADATA";
+  Inspection inspection = inspect_marked_directory(marker, path);
+  if (!inspection.is_checkpoint) return {};
+  const Json metadata = Json::parse(read_marker_text(path / marker, UINT64_MAX), nullptr, false);
+  if (!metadata.is_object() || !metadata.contains("commit_timestamp_nsecs") ||
+      !metadata["commit_timestamp_nsecs"].is_number())
+    inspection.undeclared_reason = "it has no commit time";
+  return inspection;
 }
 
 // The FSDP strategy ends a directory with meta.pt, and the DeepSpeed strategy with a tracker.
@@ -156,11 +233,11 @@ Inspection inspect_lightning_path(const Path& path) {
   for (const char* marker : {"meta.pt", "latest"}) {
     if (exists(path / marker)) return inspect_marked_directory(marker, path);
   }
-  return describe_unfinished("it lacks meta.pt or latest");
+  return describe_undeclared(read_checkpoint_tree(path), "it lacks meta.pt or latest");
 }
 
 std::map<std::string, CompletionRule> create_framework_rules() {
-  return {{"dcp", create_marker_rule(".metadata")},
+  return {{"dcp", std::bind_front(inspect_marked_directory, ".metadata")},
           {"deepspeed", create_tracker_rule("latest")},
           {"huggingface", inspect_hugging_face_directory},
           {"lightning", inspect_lightning_path},
@@ -171,7 +248,11 @@ std::map<std::string, CompletionRule> create_framework_rules() {
 }  // namespace
 
 CompletionRule create_marker_rule(const Path& marker) {
-  return std::bind_front(inspect_marked_directory, marker);
+  return [marker](const Path& path) {
+    Inspection inspection = inspect_marked_directory(marker, path);
+    inspection.is_user_marker = true;
+    return inspection;
+  };
 }
 
 CompletionRule create_tracker_rule(const Path& tracker_name) {

@@ -1,24 +1,32 @@
-// How each training framework shows that a checkpoint is finished. docs/watch.md lists the rules.
+// How each training framework declares a checkpoint finished. docs/watch.md lists the rules.
 #pragma once
-
-#include <functional>
 
 #include "cli/watch/checkpoint_tree.h"
 
 namespace obt {
 
+// What a rule reads from names and times. Whether the checkpoint is whole is decided in the same way for
+// every rule, from these fields.
 struct Inspection {
-  bool is_checkpoint = false;               // Finished or not.
-  std::optional<FileTime> completion_time;  // Set once the writer has declared it finished.
-  // Returns what shows that a writer is not done, or "". It reads the files, so pushed checkpoints skip it.
-  std::function<std::string()> find_wait_reason = [] { return std::string(); };
-  // Returns why it must not be pushed although it is not being written, or "".
-  std::function<std::string()> find_defect = [] { return std::string(); };
+  bool is_checkpoint = false;  // Finished or not.
+  CheckpointTree tree;
+  std::string undeclared_reason;  // Empty once its writer has declared it finished.
+  // Orders checkpoints. Late ranks and files that are added to a checkpoint do not change it.
+  FileTime save_time = FileTime::min();
+  // The marker or tracker, which vouches for the files that were written by commit_time.
+  std::string marker_name;
+  FileTime commit_time = FileTime::max();
+  std::optional<FileTime> marker_write_time;  // Only of a marker inside the checkpoint.
+  bool is_user_marker = false;                // No framework says which files a save has.
+  // Set if the tracker has moved on to this checkpoint, so that only files can show that the save ended.
+  std::optional<CheckpointTree> tracked_tree;
+  Duration settle_time = 1s;  // A job often adds files of its own right after the framework's save.
   // If not empty, only these children belong to it, and the directory may also contain other checkpoints.
   std::vector<std::string> member_names;
+  std::vector<std::string> omitted_names;  // The children that are neither members, logs nor checkpoints.
 };
 
-using CompletionRule = std::function<Inspection(const Path&)>;
+using CompletionRule = std::function<Inspection(const Path&)>;  // Throws if the path cannot be read.
 
 CompletionRule create_marker_rule(const Path& marker);
 // The tracker is a file beside the checkpoints that holds the name or the step of the newest finished one.

@@ -1,111 +1,151 @@
 #include "cli/watch/content_checks.h"
 
-#include <fnmatch.h>
-#include <unistd.h>
+#include <fmt/core.h>
+
+#include <set>
 
 #include "cli/watch/file_completeness.h"
+#include "cli/watch/file_names.h"
 
 namespace obt {
 namespace {
 
-// Files that each rank writes for itself, possibly after rank 0 has declared the checkpoint finished.
-struct RankFiles {
-  std::string pattern;
-  std::string source_pattern;  // Rank 0's file that records the number of ranks.
-  std::vector<std::string> world_size_keys;
-  std::uint64_t minimum_count = 1;
-};
+using enum Readiness;
 
-const RankFiles kRankFiles[] = {
-    {"rng_state_*.pth", "training_args.bin", {"num_processes"}, 2},
-    {"mp_rank_*_model_states.pt", "mp_rank_00_model_states.pt", {"mp_world_size"}},
-    {"zero_pp_rank_*_model_states.pt", "*mp_rank_00_model_states.pt", {"dp_world_size", "mp_world_size"}},
-    {"*zero_pp_rank_*_optim_states.pt", "*mp_rank_00_model_states.pt", {"dp_world_size", "mp_world_size"}},
-};
+// No job resumes and saves the same step again within this time.
+constexpr Duration kLateFileTime = 2s;
 
-bool is_rank_file(const Path& file) {
-  return std::ranges::any_of(kRankFiles,
-                             [&](const RankFiles& kind) { return matches_pattern(file, kind.pattern); });
+bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) {
+  const Json index = read_json_file(tree.get_path(index_file));
+  if (!index.is_object()) return false;
+  return !index.contains("weight_map") || std::ranges::all_of(index["weight_map"], [&](const Json& shard) {
+    return shard.is_string() && tree.files.contains(index_file.parent_path() / shard.get<std::string>());
+  });
 }
 
-std::string find_missing_rank(const Path& directory, const CheckpointTree& tree) {
-  for (const RankFiles& kind : kRankFiles) {
-    const std::size_t file_count = count_files(tree, kind.pattern);
-    if (file_count == 0) continue;
-    const auto source = std::ranges::find_if(
-        tree.files, [&](const Path& file) { return matches_pattern(file, kind.source_pattern); });
-    const std::uint64_t expected_count =
-        std::max(kind.minimum_count,
-                 source == tree.files.end() ? 0 : read_world_size(directory / *source, kind.world_size_keys));
-    if (file_count < expected_count)
-      return fmt::format("only {} of {} ranks have written {}", file_count, expected_count, kind.pattern);
+// Python writes NaN into trainer_state.json, which is not JSON, so only its braces are counted.
+bool has_open_brace(const Path& path, std::uint64_t size_bytes) {
+  const std::string text = read_file_range(path, {0, size_bytes});
+  return text.empty() || std::ranges::count(text, '{') > std::ranges::count(text, '}');
+}
+
+// Without a marker, the format or the kernel must show that the writer is done.
+ReadinessReport check_single_file(const Path& path, const FileMetadata& metadata) {
+  const WriterState writer_state = query_writer_state(path);
+  const Completeness completeness = check_file_completeness(path);
+  if (completeness == Completeness::kTruncated || metadata.size_bytes == 0)
+    return {kUnfinished, "it is truncated"};
+  if (writer_state == WriterState::kOpen) return {kUnfinished, "it is open for writing"};
+  if (completeness == Completeness::kComplete &&
+      (writer_state == WriterState::kNone || path.extension() != ".safetensors" ||
+       !has_unwritten_range(path)))
+    return {};
+  if (writer_state == WriterState::kNotAllowed) {
+    return {kUndecided,
+            "its format does not show its end, and only its owner or a process with CAP_LEASE can tell "
+            "whether it is still open for writing; run watch as the job's user"};
   }
-  return "";
-}
-
-bool has_all_indexed_shards(const Path& directory, const CheckpointTree& tree, const Path& index_file) {
-  const Json index = read_json_file(directory / index_file);
-  return index.is_object() &&
-         std::ranges::all_of(index.value("weight_map", Json::object()), [&](const Json& shard) {
-           return shard.is_string() &&
-                  tree.files.contains(index_file.parent_path() / shard.get<std::string>());
-         });
+  if (is_recent(metadata.write_time, kFileSettleTime)) return {kSettling, "it has just changed"};
+  return {kReady, "its format does not show whether its writer finished"};
 }
 
 }  // namespace
 
-bool matches_pattern(const Path& path, const std::string& pattern) {
-  return fnmatch(pattern.c_str(), path.filename().c_str(), 0) == 0;
-}
-
-std::size_t count_files(const CheckpointTree& tree, const std::string& pattern) {
-  return std::ranges::count_if(tree.files, [&](const Path& file) { return matches_pattern(file, pattern); });
-}
-
-std::string find_incomplete_content(const Path& directory, const CheckpointTree& tree) {
-  for (const Path& file : tree.files) {
-    if (access((directory / file).c_str(), R_OK) != 0) continue;  // The push reports that, and is retried.
-    if (check_file_completeness(directory / file) == Completeness::kTruncated)
-      return file.string() + " is truncated";
-    if (has_tensor_extension(file) && is_open_for_writing(directory / file))
-      return file.string() + " is open for writing";
-    if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(directory, tree, file))
-      return "it lacks shards of " + file.string();
+ReadinessReport check_file_contents(const Inspection& inspection) {
+  const CheckpointTree& tree = inspection.tree;
+  if (tree.is_single_file()) return check_single_file(tree.root, tree.files.at({}));
+  for (const auto& [file, metadata] : tree.files) {
+    if (is_scratch_file(file)) continue;
+    const Path path = tree.get_path(file);
+    // The marker vouches for a file whose writers the kernel does not reveal.
+    const bool is_open = query_writer_state(path) == WriterState::kOpen;
+    if (check_file_completeness(path) == Completeness::kTruncated ||
+        (file == "trainer_state.json" && has_open_brace(path, metadata.size_bytes)))
+      return {kUnfinished, file.string() + " is truncated"};
+    if (is_open && metadata.is_state) return {kUnfinished, file.string() + " is open for writing"};
+    if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(tree, file))
+      return {kUnfinished, "it lacks shards of " + file.string()};
   }
-  return find_missing_rank(directory, tree);
+  return {};
 }
 
-// The marker's change time also covers its rename, and a copy of the directory that keeps the times.
-std::string find_file_after_marker(const Path& directory, const CheckpointTree& tree, const Path& marker) {
-  const FileTime marker_time =
-      std::max(std::filesystem::last_write_time(directory / marker), read_change_time(directory / marker));
-  // A job may add its own files after the marker, and other ranks may be late.
-  const auto precedes_marker = [&](const Path& file) {
-    if (marker == ".metadata") return file.extension() == ".distcp";
-    if (!has_tensor_extension(file) || is_rank_file(file) || file == "rng_state.pth") return false;
-    // Hugging Face replaces its weights by a rename.
-    return (tree.files.contains("training_args.bin") && matches_pattern(file, "*model*.safetensors")) ||
-           read_birth_time(directory / file) <= marker_time;
+bool is_committed_file(const Inspection& inspection, const Path& file, const FileMetadata& metadata) {
+  return metadata.write_time <= inspection.commit_time || may_follow_marker(file);
+}
+
+ReadinessReport check_uncommitted_files(const Inspection& inspection) {
+  const CheckpointTree& tree = inspection.tree;
+  const auto has_committed_file = [&](const auto& has_name) {
+    return tree
+        .find_state_file([&](const Path& file, const FileMetadata& metadata) {
+          return metadata.write_time <= inspection.commit_time && has_name(file);
+        })
+        .has_value();
   };
-  for (const Path& file : tree.files) {
-    if (std::filesystem::last_write_time(directory / file) > marker_time && precedes_marker(file))
-      return fmt::format("{} was written after {}", file.string(), marker.string());
-  }
-  return "";
-}
-
-std::string find_stale_rank_file(const Path& directory, FileTime previous_write_time) {
-  std::string reason;
-  bool has_new_file = false;
-  for (const Path& file : read_checkpoint_tree(directory).files) {
-    if (!is_rank_file(file)) continue;
-    if (std::filesystem::last_write_time(directory / file) > previous_write_time) {
-      has_new_file = true;
-    } else {
-      reason = file.string() + " is from the previous save";
+  const bool has_committed_state = has_committed_file([](const Path&) { return true; });
+  const bool has_committed_tensors = has_committed_file(has_tensor_extension);
+  const bool has_known_names = !inspection.is_user_marker && has_committed_file(is_framework_file);
+  const std::string name = tree.root.filename();
+  ReadinessReport finding;
+  for (const auto& [file, metadata] : tree.files) {
+    if (!metadata.is_state || (has_committed_state && is_committed_file(inspection, file, metadata)))
+      continue;
+    const std::string reason = fmt::format("{} was written after {}", file.string(), inspection.marker_name);
+    if (!has_committed_state || is_framework_file(file)) return {kUnfinished, reason};
+    if (metadata.birth_time && metadata.birth_time <= inspection.commit_time) return {kUnfinished, reason};
+    // Hugging Face replaces its weights by a rename.
+    const bool is_weights = tree.files.contains("training_args.bin") && !file.has_parent_path() &&
+                            matches_any_pattern(file, std::array{"model*.safetensors", "adapter_model*"});
+    const bool is_late_file = mask_numbers(name) != name && metadata.birth_time &&
+                              *metadata.birth_time - inspection.commit_time < kLateFileTime;
+    const bool is_addition = has_known_names || is_late_file ||
+                             inspection.marker_name == "_CHECKPOINT_METADATA" ||
+                             (has_committed_tensors && !has_tensor_extension(file));
+    if (is_weights || !is_addition) {
+      finding = {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
+                                         reason, inspection.marker_name)};
     }
   }
-  return has_new_file ? reason : "";
+  return finding;
+}
+
+ReadinessReport compare_with_tracked(const Inspection& inspection, bool is_rank_count_recorded) {
+  const auto list_files = [](const CheckpointTree& tree) {
+    std::map<std::string, std::set<Path>> files_by_kind;
+    for (const auto& [file, metadata] : tree.files) {
+      if (metadata.is_state) files_by_kind[mask_numbers(file.string())].insert(file);
+    }
+    return files_by_kind;
+  };
+  const std::string tracked_name = inspection.tracked_tree->root.filename();
+  const auto expected_files = list_files(*inspection.tracked_tree);
+  auto files = list_files(inspection.tree);
+  std::size_t expected_count = 0;
+  std::size_t common_count = 0;
+  std::size_t count = 0;
+  bool has_every_framework_kind = true;
+  for (const auto& [kind, paths] : expected_files) {
+    expected_count += paths.size();
+    count += files[kind].size();
+    for (const Path& path : paths) common_count += files[kind].count(path);
+    // The prefix of a file's name, and Megatron's directory, depend on the job's settings.
+    const std::string suffix = Path(kind.substr(kind.rfind('#') + 1)).filename();
+    if (is_framework_file(*paths.begin()) && inspection.tree.count_files("*" + suffix) == 0)
+      has_every_framework_kind = false;
+  }
+  if (is_rank_count_recorded && has_every_framework_kind) return {};
+  if (expected_count > 0 && count == expected_count && common_count == count) return {};
+  if (common_count == count && count < expected_count) {
+    return {kUnfinished,
+            fmt::format("it has only {} of the {} files that {} has", count, expected_count, tracked_name)};
+  }
+  return {kUndecided, fmt::format("its files differ from those of {}, and do not show that its save ended",
+                                  tracked_name)};
+}
+
+bool is_recent(FileTime time, Duration maximum_age) {
+  const FileTime now = FileTime::clock::now();
+  return time <= now && time > now - maximum_age;
 }
 
 }  // namespace obt

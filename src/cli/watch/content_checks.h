@@ -1,19 +1,40 @@
-// What the files of a checkpoint directory say about its writers. Each check returns why the checkpoint is
-// not finished, or "".
+// What the files of one checkpoint say about its writers.
 #pragma once
 
-#include "cli/watch/checkpoint_tree.h"
+#include "cli/watch/completion_rules.h"
 
 namespace obt {
 
-bool matches_pattern(const Path& path, const std::string& pattern);  // Compares the last component.
-std::size_t count_files(const CheckpointTree& tree, const std::string& pattern);
+// For a file whose format does not show its end.
+inline constexpr Duration kFileSettleTime = 5s;
 
-// A file is truncated or open for writing, or the file of a rank or an indexed shard is absent.
-std::string find_incomplete_content(const Path& directory, const CheckpointTree& tree);
-// A later save is overwriting the files that `marker` vouches for.
-std::string find_file_after_marker(const Path& directory, const CheckpointTree& tree, const Path& marker);
-// A rank has not yet overwritten its file of the save that ended at previous_write_time.
-std::string find_stale_rank_file(const Path& directory, FileTime previous_write_time);
+enum class Readiness {
+  kReady,
+  kSettling,    // It has just changed. Later checkpoints wait.
+  kUnfinished,  // Its files show that its save has not ended.
+  kUndecided,   // Its files do not show whether its save has ended.
+  kUnreadable,  // Later checkpoints wait.
+};
+
+struct ReadinessReport {
+  Readiness readiness = Readiness::kReady;
+  std::string reason;  // With kReady: what could not be checked, if anything.
+
+  bool is_ready() const { return readiness == Readiness::kReady; }
+};
+
+// A file is truncated or open for writing, or an indexed shard is absent. Throws if a file is unreadable.
+ReadinessReport check_file_contents(const Inspection& inspection);
+
+// Whether the marker vouches for the file, or the framework lets a rank write it later.
+bool is_committed_file(const Inspection& inspection, const Path& file, const FileMetadata& metadata);
+// kUnfinished if a later save is overwriting the checkpoint. kUndecided if a file that was created after the
+// marker may be either an addition, or a later save's replacement by a rename.
+ReadinessReport check_uncommitted_files(const Inspection& inspection);
+
+// For a checkpoint that the tracker has passed: whether it has the files of the tracked one.
+ReadinessReport compare_with_tracked(const Inspection& inspection, bool is_rank_count_recorded);
+
+bool is_recent(FileTime time, Duration maximum_age);  // False for a time in the future.
 
 }  // namespace obt

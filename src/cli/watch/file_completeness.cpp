@@ -3,10 +3,9 @@
 #include <fcntl.h>
 
 #include <boost/endian/conversion.hpp>
-#include <csignal>
 #include <fstream>
-#include <set>
 
+#include "cli/watch/file_names.h"
 #include "content/containers/pickle_scanner.h"
 #include "platform/file_descriptor.h"
 
@@ -77,13 +76,6 @@ bool has_all_tensors(const Path& path, std::uint64_t size_bytes) {
 
 }  // namespace
 
-bool has_tensor_extension(const Path& path) {
-  static const std::set<Path> extensions = {".bin",   ".ckpt",    ".distcp",     ".gguf", ".h5",
-                                            ".keras", ".msgpack", ".npy",        ".npz",  ".pkl",
-                                            ".pt",    ".pth",     ".safetensors"};
-  return extensions.contains(path.extension());
-}
-
 Completeness check_file_completeness(const Path& path) {
   using enum Completeness;
   const std::uint64_t size_bytes = std::filesystem::file_size(path);
@@ -108,19 +100,19 @@ Completeness check_file_completeness(const Path& path) {
                                                                                        : kUnknown;
 }
 
-// The kernel refuses a read lease on a file that is open for writing.
-bool is_open_for_writing(const Path& path) {
+WriterState query_writer_state(const Path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK), "open " + path.string());
-  fcntl(file.get(), F_SETSIG, SIGURG);  // A writer that breaks the lease must not end this process.
-  return fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  return query_writer_state(file.get());
 }
 
-std::uint64_t read_world_size(const Path& path, const std::vector<std::string>& keys) {
+bool has_unwritten_range(const Path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK), "open " + path.string());
+  return lseek(file.get(), 0, SEEK_HOLE) < lseek(file.get(), 0, SEEK_END);
+}
+
+std::map<std::string, std::uint64_t> read_job_parameters(const Path& path) {
   const bool is_zip = read_file_range(path, {0, kZipStartSignature.size()}) == kZipStartSignature;
-  PickleScan scan = is_zip ? scan_torch_zip_file(path) : scan_legacy_torch_file(path);
-  std::uint64_t world_size = 1;
-  for (const std::string& key : keys) world_size *= scan.world_sizes[key];
-  return world_size;
+  return (is_zip ? scan_torch_zip_file(path) : scan_legacy_torch_file(path)).world_sizes;
 }
 
 std::string read_file_range(const Path& path, Range range) {

@@ -6,12 +6,10 @@
 
 namespace obt {
 
-void IdleReport::print_new_conditions(const ScanResult& result) {
-  std::vector<std::string> messages;
-  messages.reserve(result.wait_reasons.size());
-  for (const auto& [name, reason] : result.wait_reasons)
-    messages.push_back(fmt::format("{} is not finished: {}", name, reason));
+void IdleReport::print_new_conditions(const ScanResult& result, std::vector<std::string> messages) {
   if (messages.empty() && result.checkpoints.empty()) messages.push_back(explain_empty_scan(result));
+  for (const auto& [name, reason] : result.other_paths)
+    messages.push_back(fmt::format("{} is not pushed: {}", name, reason));
   std::erase_if(print_times_,
                 [&](const auto& entry) { return std::ranges::count(messages, entry.first) == 0; });
   const MonotonicTime now = std::chrono::steady_clock::now();
@@ -28,13 +26,14 @@ std::string IdleReport::explain_empty_scan(const ScanResult& result) {
   Path tensor_file = result.unmatched_tensor_file;
   for (const std::string& framework : list_framework_names()) {
     const ScanResult other =
-        CheckpointScan{scan_.directory, scan_.stream, create_framework_rule(framework), true}
-            .scan_directory();
+        CheckpointScan{scan_.directory, create_framework_rule(framework), true}.scan_directory();
     if (tensor_file.empty()) tensor_file = other.unmatched_tensor_file;
-    has_found_other_framework_ = !other.checkpoints.empty();
+    const auto checkpoint = std::ranges::find_if(other.checkpoints, [](const Checkpoint& candidate) {
+      return candidate.inspection.undeclared_reason.empty();
+    });
+    has_found_other_framework_ = checkpoint != other.checkpoints.end();
     if (has_found_other_framework_)
-      return fmt::format("{}, but --framework {} finds {}", message, framework,
-                         other.checkpoints.front().name);
+      return fmt::format("{}, but --framework {} finds {}", message, framework, checkpoint->name);
   }
   if (tensor_file.empty()) return message + " yet";
   return fmt::format(

@@ -1,4 +1,4 @@
-// Tells the user why obt watch pushes nothing.
+// Tells the user why obt watch does not push something.
 #pragma once
 
 #include "cli/watch/checkpoint_scan.h"
@@ -10,7 +10,8 @@ class IdleReport {
   // A condition is printed once it has lasted for `delay`, so that an ordinary save prints nothing.
   IdleReport(const CheckpointScan& scan, Duration delay) : scan_(scan), delay_(delay) {}
 
-  void print_new_conditions(const ScanResult& result);
+  // `messages` has the reasons of the checkpoints of `result` that wait.
+  void print_new_conditions(const ScanResult& result, std::vector<std::string> messages);
   bool has_found_other_framework() const { return has_found_other_framework_; }
 
  private:

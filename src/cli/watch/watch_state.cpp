@@ -1,27 +1,98 @@
 #include "cli/watch/watch_state.h"
 
-#include <algorithm>
 #include <sstream>
 
+#include "cli/watch/content_checks.h"
+#include "cli/watch/file_names.h"
 #include "config/text_file.h"
 #include "core/error.h"
 #include "core/file_operations.h"
+#include "manifest/hash_chain.h"
 #include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {
 
-constexpr std::string_view kHeader = "obt-watch-state 2";
-constexpr std::string_view kVersion1Header = "obt-watch-state 1";  // It has only the lines of done_keys_.
+using Kind = SaveRecord::Kind;
 
-bool is_same_checkpoint(const Checkpoint& left, const Checkpoint& right) {
-  return left.idempotency_key == right.idempotency_key || left.inode_key == right.inode_key;
+constexpr std::array<std::string_view, 3> kHeaders = {"obt-watch-state 1", "obt-watch-state 2",
+                                                      "obt-watch-state 3"};
+constexpr std::array<std::string_view, 5> kKindNames = {"waiting", "whole", "pushed", "late", "copy"};
+
+FileTime::rep get_count(FileTime time) { return time.time_since_epoch().count(); }
+
+FileTime read_time(std::istream& fields) {
+  FileTime::rep count = 0;
+  fields >> count;
+  return FileTime(FileTime::duration(count));
+}
+
+// A name may begin with a space.
+std::string read_name(std::istream& fields) {
+  std::string name;
+  if (!std::getline(fields.ignore(), name)) throw Error(ErrorCode::kMalformedData, "the line is incomplete");
+  return name;
+}
+
+std::string format_record(const SaveRecord& record) {
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {:d} {} {} {}\n",
+                     kKindNames.at(static_cast<int>(record.kind)), record.identity, record.version,
+                     record.run, record.layout, record.content, record.sidecars, get_count(record.save_time),
+                     get_count(record.write_time), get_count(record.sidecar_time), record.file_count,
+                     record.state_file_count, record.is_certainly_whole, record.world_size,
+                     record.uncounted_rank_file_count, record.name);
+}
+
+SaveRecord parse_record(Kind kind, std::istream& fields) {
+  SaveRecord record{kind};
+  fields >> record.identity >> record.version >> record.run >> record.layout >> record.content >>
+      record.sidecars;
+  for (FileTime* time : {&record.save_time, &record.write_time, &record.sidecar_time})
+    *time = read_time(fields);
+  fields >> record.file_count >> record.state_file_count >> record.is_certainly_whole >> record.world_size >>
+      record.uncounted_rank_file_count;
+  record.name = read_name(fields);
+  return record;
+}
+
+std::string get_skip_note(const SaveRecord& record) {
+  return fmt::format("skipped {} {}", record.identity, record.kind == Kind::kPending ? record.version : "");
 }
 
 }  // namespace
 
-WatchState::WatchState(Path path) : path_(std::move(path)) {
+bool SaveRecord::has_location_of(const Checkpoint& checkpoint) const {
+  return identity == checkpoint.identity || name == escape_text(checkpoint.name);
+}
+
+SaveRecord create_record(Kind kind, const Checkpoint& checkpoint, FileTime end_time) {
+  SaveRecord record{.kind = kind,
+                    .name = escape_text(checkpoint.name),
+                    .identity = checkpoint.identity,
+                    .version = std::string(kUnknownDigest),
+                    .run = checkpoint.run};
+  if (kind == Kind::kWaiting) return record;  // Its files are still changing.
+  const Inspection& inspection = checkpoint.inspection;
+  record.version = inspection.tree.compute_version(end_time);
+  record.layout = inspection.tree.compute_layout(std::bind_front(is_committed_file, std::cref(inspection)));
+  record.save_time = inspection.save_time;
+  record.write_time = record.sidecar_time = FileTime::min();
+  for (const auto& [file, metadata] : inspection.tree.files) {
+    if (metadata.write_time > end_time || (!metadata.is_state && is_scratch_file(file))) continue;
+    ++record.file_count;
+    record.state_file_count += metadata.is_state ? 1 : 0;
+    if (metadata.is_state) record.write_time = std::max(record.write_time, metadata.write_time);
+    // A log that keeps growing must not cause a write of the state file in each scan.
+    if (kind != Kind::kPending) record.sidecar_time = std::max(record.sidecar_time, metadata.write_time);
+  }
+  return record;
+}
+
+WatchState::WatchState(Path path, std::string stream, std::string_view rule)
+    : path_(std::move(path)), stream_(std::move(stream)) {
   if (std::filesystem::exists(path_)) read_text_lines(path_, std::bind_front(&WatchState::load_line, this));
+  if (!rule_digest_.empty() && rule_digest_ != compute_digest(rule)) unpushed_.clear();
+  rule_digest_ = compute_digest(rule);
   try {
     save_file();
   } catch (const Error& error) {
@@ -29,81 +100,138 @@ WatchState::WatchState(Path path) : path_(std::move(path)) {
   }
 }
 
-bool WatchState::is_done(const Checkpoint& checkpoint) const {
-  return done_keys_.contains(checkpoint.idempotency_key) || done_keys_.contains(checkpoint.inode_key);
-}
-
-std::vector<Checkpoint> WatchState::list_vanished(const std::vector<Checkpoint>& checkpoints) const {
-  std::vector<Checkpoint> vanished = pending_;
-  std::erase_if(vanished, [&](const Checkpoint& pending) {
-    return std::ranges::any_of(checkpoints, std::bind_front(is_same_checkpoint, std::cref(pending)));
-  });
-  return vanished;
-}
-
-void WatchState::set_pending(const std::vector<Checkpoint>& checkpoints) {
-  if (std::ranges::equal(pending_, checkpoints, is_same_checkpoint)) return;
-  pending_ = checkpoints;
+void WatchState::add_archived(const SaveRecord& record) {
+  archived_.push_back(record);
+  std::erase_if(unpushed_, [&](const SaveRecord& other) { return other.identity == record.identity; });
   save_file();
 }
 
-FileTime WatchState::get_pushed_write_time(const std::string& name) const {
-  const auto entry = pushed_write_times_.find(escape_text(name));
-  return entry == pushed_write_times_.end() ? FileTime::min() : entry->second;
-}
-
-void WatchState::mark_pushed(const Checkpoint& checkpoint, std::optional<FileTime> write_time) {
-  if (write_time) pushed_write_times_[escape_text(checkpoint.name)] = *write_time;
-  done_keys_.insert({checkpoint.idempotency_key, checkpoint.inode_key});
-  std::erase_if(pending_, std::bind_front(is_same_checkpoint, checkpoint));
+void WatchState::set_unpushed(std::vector<SaveRecord> records) {
+  if (records == unpushed_) return;
+  unpushed_ = std::move(records);
   save_file();
 }
 
-void WatchState::mark_skipped(const Checkpoint& checkpoint, std::string_view cause) {
-  done_keys_.insert({checkpoint.idempotency_key, checkpoint.inode_key});
-  mark_vanished(checkpoint, cause);
+bool WatchState::is_skipped(const SaveRecord& record) const { return has_note(get_skip_note(record)); }
+
+void WatchState::mark_skipped(const SaveRecord& record, std::string_view cause) {
+  skip_lines_.push_back(fmt::format("skipped {}: {}", record.name, escape_text(cause)));
+  add_note(get_skip_note(record));
 }
 
-void WatchState::mark_vanished(const Checkpoint& checkpoint, std::string_view cause) {
-  skip_records_.push_back(fmt::format("skipped {}: {}", escape_text(checkpoint.name), escape_text(cause)));
-  std::erase_if(pending_, std::bind_front(is_same_checkpoint, checkpoint));
+bool WatchState::add_note(std::string_view text) {
+  if (!notes_.insert(compute_digest(text)).second) return false;
   save_file();
+  return true;
+}
+
+// From the name and from the inode, each with the time of the marker or else of the last write.
+std::array<std::string, 2> WatchState::compute_old_keys(const Checkpoint& checkpoint) const {
+  const FileTime time =
+      checkpoint.inspection.marker_write_time.value_or(create_record(Kind::kPushed, checkpoint).sidecar_time);
+  const auto create_key = [&](const std::string& identity) {
+    return "watch-" +
+           format_hex(compute_sha256(as_bytes(fmt::format("{}/{}/{}", stream_, identity, get_count(time)))));
+  };
+  if (!checkpoint.metadata.birth_time) return {create_key(checkpoint.name), create_key(checkpoint.name)};
+  const Duration birth = FileTime::clock::to_sys(*checkpoint.metadata.birth_time).time_since_epoch();
+  return {create_key(checkpoint.name),
+          create_key(fmt::format("{}/{}/{}", checkpoint.metadata.inode, birth / 1s, (birth % 1s).count()))};
+}
+
+void WatchState::convert_old_keys(const std::vector<Checkpoint>& checkpoints) {
+  if (old_keys_.empty()) return;
+  const std::size_t record_count = archived_.size();
+  for (const Checkpoint& checkpoint : checkpoints) {
+    const Inspection& inspection = checkpoint.inspection;
+    if (std::ranges::any_of(archived_,
+                            [&](const SaveRecord& record) { return record.has_location_of(checkpoint); }))
+      continue;
+    FileTime end_time = get_old_write_time(checkpoint);
+    if (end_time == FileTime::min()) {
+      // The keys also cover what was skipped, which is judged anew.
+      const std::string prefix = fmt::format("skipped {}: files were deleted", escape_text(checkpoint.name));
+      const std::string other_prefix = fmt::format("skipped {}: it has only", escape_text(checkpoint.name));
+      if (std::ranges::none_of(compute_old_keys(checkpoint),
+                               [&](const auto& key) { return old_keys_.contains(key); }) ||
+          std::ranges::any_of(skip_lines_, [&](const std::string& line) {
+            return line.starts_with(prefix) || line.starts_with(other_prefix);
+          }))
+        continue;
+      end_time = FileTime::max();
+    }
+    // A final model was pushed without its subdirectories.
+    const bool is_partly_pushed =
+        !inspection.member_names.empty() && std::ranges::any_of(inspection.tree.files, [](const auto& entry) {
+          return entry.first.has_parent_path();
+        });
+    if (is_partly_pushed || inspection.save_time > end_time || inspection.tree.files.empty()) continue;
+    SaveRecord& record = archived_.emplace_back(create_record(Kind::kPushed, checkpoint, end_time));
+    record.is_certainly_whole = false;
+    record.layout = kUnknownDigest;
+  }
+  if (archived_.size() != record_count) save_file();
+}
+
+FileTime WatchState::get_old_write_time(const Checkpoint& checkpoint) const {
+  const auto entry = old_write_times_.find(escape_text(checkpoint.name));
+  return entry == old_write_times_.end() ? FileTime::min() : entry->second;
+}
+
+std::optional<std::string> WatchState::find_old_pending_key(const Checkpoint& checkpoint) const {
+  if (old_pending_keys_.empty()) return std::nullopt;
+  const std::string key = compute_old_keys(checkpoint).front();
+  const bool is_archived = std::ranges::any_of(
+      archived_, [&](const SaveRecord& record) { return record.has_location_of(checkpoint); });
+  return old_pending_keys_.contains(key) && !is_archived ? std::optional(key) : std::nullopt;
 }
 
 void WatchState::load_line(std::string_view line, std::size_t line_number) {
   if (line_number == 1) {
-    if (line != kHeader && line != kVersion1Header)
-      throw Error(ErrorCode::kMalformedData, "expected '{}'", kHeader);
+    if (std::ranges::count(kHeaders, line) == 0)
+      throw Error(ErrorCode::kMalformedData, "expected '{}'", kHeaders.back());
     return;
   }
   std::istringstream fields{std::string(line)};
   std::string first_field;
+  std::string key;
   fields >> first_field;
-  if (first_field == "skipped") {
-    skip_records_.emplace_back(line);
+  if (const auto* kind_name = std::ranges::find(kKindNames, first_field); kind_name != kKindNames.end()) {
+    const auto kind = static_cast<Kind>(kind_name - kKindNames.begin());
+    (kind <= Kind::kPending ? unpushed_ : archived_).push_back(parse_record(kind, fields));
+  } else if (first_field == "skipped") {
+    skip_lines_.emplace_back(line);
+  } else if (first_field == "rule") {
+    rule_digest_ = read_name(fields);
+  } else if (first_field == "note") {
+    notes_.insert(read_name(fields));
+  } else if (first_field == "submitted") {
+    old_pending_keys_.insert(read_name(fields));
   } else if (first_field == "pending") {
-    Checkpoint& checkpoint = pending_.emplace_back();
-    std::getline(fields >> checkpoint.idempotency_key >> checkpoint.inode_key >> std::ws, checkpoint.name);
+    std::string inode_key;
+    fields >> key >> inode_key;
+    old_pending_keys_.insert(key);
+    const std::string unknown(kUnknownDigest);
+    unpushed_.push_back(
+        {.name = read_name(fields), .identity = inode_key, .version = unknown, .run = unknown});
   } else if (first_field == "written") {
-    FileTime::rep time = 0;
-    std::string name;
-    if (std::getline(fields >> time >> std::ws, name))
-      pushed_write_times_[name] = FileTime(FileTime::duration(time));
+    const FileTime time = read_time(fields);
+    old_write_times_[read_name(fields)] = time;
   } else if (!first_field.empty()) {
-    done_keys_.insert(first_field);
+    old_keys_.insert(first_field);
   }
 }
 
 void WatchState::save_file() const {
-  std::string text = std::string(kHeader) + '\n';
-  for (const std::string& key : done_keys_) text += key + '\n';
-  for (const std::string& record : skip_records_) text += record + '\n';
-  for (const auto& [name, time] : pushed_write_times_)
-    text += fmt::format("written {} {}\n", time.time_since_epoch().count(), name);
-  for (const Checkpoint& checkpoint : pending_) {
-    text += fmt::format("pending {} {} {}\n", checkpoint.idempotency_key, checkpoint.inode_key,
-                        escape_text(checkpoint.name));
-  }
+  std::string text = fmt::format("{}\nrule {}\n", kHeaders.back(), rule_digest_);
+  for (const std::string& key : old_keys_) text += key + '\n';
+  for (const std::string& key : old_pending_keys_) text += "submitted " + key + '\n';
+  for (const auto& [name, time] : old_write_times_)
+    text += fmt::format("written {} {}\n", get_count(time), name);
+  for (const std::string& note : notes_) text += "note " + note + '\n';
+  for (const std::string& line : skip_lines_) text += line + '\n';
+  for (const SaveRecord& record : archived_) text += format_record(record);
+  for (const SaveRecord& record : unpushed_) text += format_record(record);
   PosixFileSystem file_system;
   replace_file_durably(file_system, path_, as_bytes(text));
 }

@@ -10,8 +10,15 @@
 
 namespace obt {
 
-// Under these keys, DeepSpeed and Accelerate record how many ranks a job has.
-inline constexpr std::array kWorldSizeKeys = {"dp_world_size", "mp_world_size", "num_processes"};
+// Under these keys, DeepSpeed, Accelerate and Megatron record how many ranks a job has, and its step.
+inline constexpr std::array kWorldSizeKeys = {"dp_world_size",
+                                              "mp_world_size",
+                                              "num_processes",
+                                              "num_experts",
+                                              "global_steps",
+                                              "tensor_model_parallel_size",
+                                              "pipeline_model_parallel_size",
+                                              "expert_model_parallel_size"};
 
 struct PickleScan {
   std::map<std::string, Tensor> storages;  // By key. Those before the first invalid opcode, if there is one.

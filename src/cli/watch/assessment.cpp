@@ -1,0 +1,284 @@
+#include "cli/watch/assessment.h"
+
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "cli/watch/file_names.h"
+#include "cli/watch/rank_files.h"
+#include "core/error.h"
+#include "manifest/manifest.h"
+
+namespace obt {
+namespace {
+
+using enum Readiness;
+using Kind = SaveRecord::Kind;
+
+// A writer may remove its own lock or scratch file this soon after its last write.
+constexpr Duration kCleanupTime = 2s;
+
+const SaveRecord* find_last(const std::vector<SaveRecord>& records, const auto& predicate) {
+  const auto record = std::find_if(records.rbegin(), records.rend(), predicate);
+  return record == records.rend() ? nullptr : &*record;
+}
+
+std::string compute_committed_layout(const Inspection& inspection) {
+  return inspection.tree.compute_layout(std::bind_front(is_committed_file, std::cref(inspection)));
+}
+
+bool has_only_gained_files(const Checkpoint& checkpoint, const SaveRecord& record) {
+  return checkpoint.inspection.tree.compute_version(record.write_time) == record.version;
+}
+
+// A rank's file differs from another rank's only in its numbers.
+bool has_gained_rank(const CheckpointTree& tree, FileTime previous_write_time) {
+  std::set<std::string> kinds;
+  for (const auto& [file, metadata] : tree.files) {
+    if (metadata.is_state && metadata.write_time <= previous_write_time)
+      kinds.insert(mask_numbers(file.string()));
+  }
+  return tree
+      .find_state_file([&](const Path& file, const FileMetadata& metadata) {
+        return metadata.write_time > previous_write_time &&
+               (is_framework_file(file) || kinds.contains(mask_numbers(file.string())));
+      })
+      .has_value();
+}
+
+bool has_files_of(const CheckpointTree& tree, const Inspection& other) {
+  return std::ranges::all_of(other.tree.files, [&](const auto& entry) {
+    return entry.second.write_time > other.commit_time || is_scratch_file(entry.first) ||
+           is_log_file(entry.first) || tree.files.contains(entry.first);
+  });
+}
+
+}  // namespace
+
+Assessment Assessor::assess_checkpoint(const Checkpoint& checkpoint) const {
+  Assessment assessment;
+  if (const SaveRecord* record = find_last_record(checkpoint); record && is_archived_as(checkpoint, *record))
+    return {record};
+  assessment.record = create_record(Kind::kPending, checkpoint);
+  try {
+    assessment.finding = check_completeness(checkpoint, assessment);
+  } catch (const std::runtime_error& error) {
+    assessment.finding = {kUnreadable, error.what()};
+  }
+  try {
+    validate_file_name(checkpoint.name);
+  } catch (const Error& error) {
+    assessment.finding = {kUndecided, fmt::format("the archive cannot take its name: {}", error.what())};
+  }
+  if (!assessment.finding.is_ready()) assessment.record = create_record(Kind::kWaiting, checkpoint);
+  return assessment;
+}
+
+const SaveRecord* Assessor::find_last_record(const Checkpoint& checkpoint) const {
+  const SaveRecord* record = find_last(
+      state_.get_archived(), [&](const SaveRecord& other) { return other.identity == checkpoint.identity; });
+  if (record != nullptr) return record;
+  const std::string name = escape_text(checkpoint.name);
+  return find_last(state_.get_archived(), [&](const SaveRecord& other) { return other.name == name; });
+}
+
+// With another inode, only the content can show that it is the same checkpoint.
+bool Assessor::is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const {
+  const Inspection& inspection = checkpoint.inspection;
+  if (record.identity != checkpoint.identity) return false;
+  const bool is_marked_again =
+      inspection.is_user_marker &&
+      std::min(inspection.save_time, *inspection.marker_write_time) > record.save_time;
+  if (is_marked_again) return false;
+  if (checkpoint.version == record.version) return true;
+  const SaveRecord current = create_record(Kind::kPushed, checkpoint);
+  // The job is deleting it. Without any tensor left, other files count as its state.
+  if (current.state_file_count < record.state_file_count && current.write_time <= record.write_time)
+    return true;
+  if (current.file_count < record.file_count && current.sidecar_time <= record.sidecar_time) return true;
+  if (!has_only_gained_files(checkpoint, record) || has_gained_rank(inspection.tree, record.write_time))
+    return false;
+  // Another tensor file may be a late part of the newest save. In an older one it is an evaluation's output.
+  return find_newer_push(checkpoint) != nullptr ||
+         !inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
+           return metadata.write_time > record.write_time && has_tensor_extension(file);
+         });
+}
+
+ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const {
+  const Inspection& inspection = checkpoint.inspection;
+  SaveRecord& record = assessment.record;
+  const SaveRecord* pending = find_pending_record(checkpoint);
+  const bool was_whole = pending != nullptr && pending->version == record.version;
+  // A tracker is empty for a moment, and may go back to an earlier step.
+  if (!inspection.undeclared_reason.empty() && !(was_whole && inspection.tracked_tree))
+    return {kUnfinished, inspection.undeclared_reason};
+  ReadinessReport content_finding = check_file_contents(inspection);
+  if (!content_finding.is_ready()) return content_finding;
+  if (ReadinessReport finding = check_uncommitted_files(inspection); !finding.is_ready()) {
+    // A save that replaces a file leaves fewer committed files than a whole checkpoint has.
+    if (finding.readiness != kUndecided ||
+        (!is_recorded_layout(record.layout) && !has_sibling_with_layout(checkpoint, record.layout)))
+      return finding;
+  }
+  for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
+    if (earlier == nullptr || earlier->identity != checkpoint.identity || !earlier->is_certainly_whole ||
+        inspection.tree.is_single_file() || inspection.save_time > earlier->save_time)
+      continue;
+    const auto file = inspection.tree.find_state_file([&](const Path&, const FileMetadata& metadata) {
+      return metadata.write_time > std::max(earlier->write_time, inspection.commit_time);
+    });
+    if (file && !has_only_gained_files(checkpoint, *earlier))
+      return {kUnfinished,
+              fmt::format("{} was written again after {}", file->string(), inspection.marker_name)};
+  }
+  ReadinessReport finding = check_ranks(checkpoint, record);
+  if (!finding.is_ready()) return finding;
+  assessment.is_partly_deleted = is_partly_deleted(checkpoint, record);
+  if (assessment.is_partly_deleted) return {kUnfinished, "files were deleted from it after it was finished"};
+  const FileTime change_time = inspection.tree.get_last_time(&FileMetadata::change_time);
+  const FileTime commit_time = inspection.tracked_tree ? FileTime::min() : inspection.commit_time;
+  if (!was_whole &&
+      (is_recent(change_time, inspection.settle_time) || is_recent(commit_time, inspection.settle_time)))
+    return {kSettling, "it has just changed"};
+  return finding.reason.empty() ? content_finding : finding;
+}
+
+ReadinessReport Assessor::check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const {
+  const Inspection& inspection = checkpoint.inspection;
+  // The last write of an earlier save. A file that was added to this save is newer than its save time.
+  FileTime previous_time = state_.get_old_write_time(checkpoint);
+  const SaveRecord* pending = find_pending_record(checkpoint);
+  for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
+    if (earlier != nullptr && earlier->save_time < inspection.save_time)
+      previous_time = std::max(previous_time, earlier->write_time);
+  }
+  const bool was_whole = pending != nullptr && pending->version == record.version;
+  const RankReport ranks = check_rank_files(inspection.tree, previous_time);
+  if (!ranks.missing_reason.empty()) return {kUnfinished, ranks.missing_reason};
+  record.world_size = ranks.world_size;
+  record.uncounted_rank_file_count = ranks.is_count_recorded ? 0 : ranks.file_count;
+  record.is_certainly_whole = was_whole ? pending->is_certainly_whole
+                                        : record.uncounted_rank_file_count == 0 && !ranks.may_have_stale_file;
+  if (inspection.tracked_tree && !was_whole) {
+    const RankReport report = ranks.file_count > 0 ? ranks : check_megatron_files(inspection.tree);
+    if (!report.missing_reason.empty()) return {kUnfinished, report.missing_reason};
+    const auto stale_file = inspection.tree.find_state_file(
+        [&](const Path&, const FileMetadata& metadata) { return metadata.write_time <= previous_time; });
+    if (stale_file && ranks.file_count == 0 && inspection.tree.count_files("*.distcp") == 0)
+      return {kUndecided, stale_file->string() + " is from the previous save"};
+    if (ReadinessReport finding =
+            compare_with_tracked(inspection, ranks.world_size > 0 || report.is_count_recorded);
+        !finding.is_ready() && !is_recorded_layout(record.layout))
+      return finding;
+  }
+  // Without a recorded count, the previous save is the evidence, until a later one confirms the new count.
+  const auto is_previous = [&](const SaveRecord& other) {
+    return other.kind != Kind::kWaiting && other.run == checkpoint.run &&
+           other.save_time < inspection.save_time;
+  };
+  const SaveRecord* previous = find_last(state_.get_unpushed(), is_previous);
+  if (previous == nullptr) previous = find_last(state_.get_archived(), is_previous);
+  if (previous != nullptr && ranks.file_count > 0 && previous->world_size == ranks.world_size &&
+      ranks.file_count < previous->uncounted_rank_file_count &&
+      !has_sibling_with_layout(checkpoint, record.layout)) {
+    return {kUndecided,
+            fmt::format("it has {} files of ranks, {} had {}, and no file records how many there are",
+                        ranks.file_count, previous->name, previous->uncounted_rank_file_count)};
+  }
+  return {kReady, record.is_certainly_whole ? "" : "its files do not show that every rank has written"};
+}
+
+// Rotation follows a later save, or comes long after the checkpoint's own.
+bool Assessor::is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord& record) const {
+  const CheckpointTree& tree = checkpoint.inspection.tree;
+  if (!checkpoint.inspection.member_names.empty()) return false;
+  if (const SaveRecord* pending = find_pending_record(checkpoint);
+      pending != nullptr && record.save_time <= pending->save_time) {
+    return record.file_count < pending->file_count || !has_only_gained_files(checkpoint, *pending);
+  }
+  // A file that is added later hides the removal from the times.
+  if (!tree.removal_time && !state_.has_note("deleted " + checkpoint.identity + checkpoint.version))
+    return false;
+  // The removed entry was no part of the checkpoint, like an editor's swap file.
+  if (std::ranges::any_of(checkpoints_, [&](const Checkpoint& other) {
+        return other.identity != checkpoint.identity && other.inspection.undeclared_reason.empty() &&
+               !other.inspection.tree.removal_time &&
+               compute_committed_layout(other.inspection) == record.layout &&
+               has_files_of(tree, other.inspection);
+      }))
+    return false;
+  if (!tree.removal_time) return true;
+  FileTime change_time = FileTime::min();
+  for (const auto& [file, metadata] : tree.files) change_time = std::max(change_time, metadata.change_time);
+  return *tree.removal_time - kCleanupTime > change_time ||
+         std::ranges::any_of(checkpoints_, [&](const Checkpoint& other) {
+           const FileTime time = other.inspection.save_time;
+           return other.inspection.undeclared_reason.empty() && time > record.save_time &&
+                  time <= tree.removal_time;
+         });
+}
+
+const SaveRecord* Assessor::find_pending_record(const Checkpoint& checkpoint) const {
+  return find_last(state_.get_unpushed(), [&](const SaveRecord& record) {
+    return record.kind == Kind::kPending && record.identity == checkpoint.identity;
+  });
+}
+
+bool Assessor::is_recorded_layout(const std::string& layout) const {
+  const auto has_layout = [&](const SaveRecord& record) { return record.layout == layout; };
+  return std::ranges::any_of(state_.get_archived(), has_layout) ||
+         std::ranges::any_of(state_.get_unpushed(), has_layout);
+}
+
+bool Assessor::has_sibling_with_layout(const Checkpoint& checkpoint, const std::string& layout) const {
+  return std::ranges::any_of(checkpoints_, [&](const Checkpoint& other) {
+    return other.identity != checkpoint.identity && other.version != checkpoint.version &&
+           other.run == checkpoint.run && other.inspection.undeclared_reason.empty() &&
+           compute_committed_layout(other.inspection) == layout;
+  });
+}
+
+const SaveRecord* Assessor::find_newer_push(const Checkpoint& checkpoint) const {
+  // Runs do not wait for each other's ranks. A time in the future shows that the clock was set back.
+  const FileTime save_time = checkpoint.inspection.save_time;
+  const FileTime completion_time =
+      std::max(save_time, checkpoint.inspection.tree.get_last_time(
+                              &FileMetadata::write_time,
+                              [](const Path& file, const FileMetadata&) { return may_follow_marker(file); }));
+  const FileTime now = FileTime::clock::now();
+  const SaveRecord* own_record = find_last_record(checkpoint);
+  return find_last(state_.get_archived(), [&](const SaveRecord& record) {
+    if (record.kind != Kind::kPushed || record.identity == checkpoint.identity || record.save_time > now)
+      return false;
+    // The order of the pushes decides between equal times, and after a step of the clock.
+    if (own_record != nullptr && own_record->identity == checkpoint.identity &&
+        save_time <= own_record->save_time)
+      return &record > own_record || own_record->kind != Kind::kPushed;
+    return record.save_time > (record.run == checkpoint.run ? save_time : completion_time);
+  });
+}
+
+// A new save with the content of the newest push cannot make an older checkpoint `latest`, so it is pushed.
+const SaveRecord* Assessor::find_original(const Checkpoint& checkpoint, const std::string& content) const {
+  const std::vector<SaveRecord>& records = state_.get_archived();
+  const SaveRecord* newest =
+      find_last(records, [](const SaveRecord& record) { return record.kind == Kind::kPushed; });
+  const SaveRecord* own_record = find_last_record(checkpoint);
+  const bool has_own_inode = own_record != nullptr && own_record->identity == checkpoint.identity;
+  if (has_own_inode && checkpoint.inspection.is_user_marker &&
+      checkpoint.inspection.save_time > own_record->save_time && checkpoint.version == own_record->version)
+    return nullptr;  // Its marker was written again.
+  return find_last(records, [&](const SaveRecord& record) {
+    if (record.kind == Kind::kCopy) return false;
+    const bool has_same_times = record.version == checkpoint.version;
+    if (record.content == kUnknownDigest)
+      return has_same_times && record.save_time >= checkpoint.inspection.save_time;
+    // A job may keep its progress in text, beside a binary file that every save shares.
+    if (record.content != content || !checkpoint.inspection.tree.has_sidecars(record.sidecars)) return false;
+    return has_same_times || newest == nullptr || newest->content != content ||
+           (!has_own_inode && record.has_location_of(checkpoint));
+  });
+}
+
+}  // namespace obt

@@ -1,0 +1,41 @@
+// Decides for a checkpoint of any layout whether it is archived, whole, a copy, or older than the last push.
+#pragma once
+
+#include "cli/watch/content_checks.h"
+#include "cli/watch/watch_state.h"
+
+namespace obt {
+
+struct Assessment {
+  const SaveRecord* archived = nullptr;  // Set if there is nothing to push. Valid until the state changes.
+  ReadinessReport finding;
+  bool is_partly_deleted = false;
+  SaveRecord record;  // Of kind kPending if it is ready, and otherwise kWaiting.
+};
+
+class Assessor {
+ public:
+  Assessor(const WatchState& state, const std::vector<Checkpoint>& checkpoints)
+      : state_(state), checkpoints_(checkpoints) {}
+
+  Assessment assess_checkpoint(const Checkpoint& checkpoint) const;  // One of `checkpoints`.
+  // Whether it would become `latest` although a newer checkpoint is pushed. Returns the newer one.
+  const SaveRecord* find_newer_push(const Checkpoint& checkpoint) const;
+  // The pushed checkpoint of which it is a copy. `content` is its content digest.
+  const SaveRecord* find_original(const Checkpoint& checkpoint, const std::string& content) const;
+  const SaveRecord* find_last_record(const Checkpoint& checkpoint) const;  // Of its inode, or else its name.
+
+ private:
+  bool is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const;
+  ReadinessReport check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const;
+  ReadinessReport check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const;
+  bool is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord& record) const;
+  const SaveRecord* find_pending_record(const Checkpoint& checkpoint) const;
+  bool is_recorded_layout(const std::string& layout) const;
+  bool has_sibling_with_layout(const Checkpoint& checkpoint, const std::string& layout) const;
+
+  const WatchState& state_;
+  const std::vector<Checkpoint>& checkpoints_;
+};
+
+}  // namespace obt

@@ -1,0 +1,71 @@
+#include "cli/watch/file_names.h"
+
+#include <fnmatch.h>
+
+#include <array>
+#include <set>
+
+namespace obt {
+
+bool matches_pattern(const Path& path, const std::string& pattern) {
+  return fnmatch(pattern.c_str(), path.filename().c_str(), 0) == 0;
+}
+
+std::string mask_numbers(std::string_view text) {
+  std::string masked;
+  bool is_in_number = false;
+  for (const char character : text) {
+    const bool is_digit = character >= '0' && character <= '9';
+    if (!is_digit || !is_in_number) masked += is_digit ? '#' : character;
+    is_in_number = is_digit;
+  }
+  return masked;
+}
+
+bool has_tensor_extension(const Path& path) {
+  static const std::set<Path> extensions = {".bin",   ".ckpt",    ".distcp",     ".gguf", ".h5",
+                                            ".keras", ".msgpack", ".npy",        ".npz",  ".pkl",
+                                            ".pt",    ".pth",     ".safetensors"};
+  return extensions.contains(path.extension());
+}
+
+bool has_temporary_name(const Path& path) {
+  constexpr std::array kPatterns = {"tmp[-_.]*", ".*",          "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
+                                    "*.partial", "*.incomplete"};
+  constexpr std::size_t kPythonTemporaryNameBytes = 11;  // "tmp" and eight random characters.
+  const std::string stem = path.stem();
+  return (stem.starts_with("tmp") && stem.size() == kPythonTemporaryNameBytes) ||
+         matches_any_pattern(path, kPatterns);
+}
+
+bool is_scratch_file(const Path& path) {
+  return has_temporary_name(path) || matches_any_pattern(path, std::array{"lock", "*.lock", "*~"});
+}
+
+bool is_log_file(const Path& path) {
+  constexpr std::array kPatterns = {"*.log",     "*.log.[0-9]*", "*.out",  "*.err", "*tfevents*",
+                                    "*log*.txt", "log",          "stdout", "stderr"};
+  return matches_any_pattern(path, kPatterns);
+}
+
+bool is_sidecar_file(const Path& path) {
+  static const std::set<Path> extensions = {".csv",  ".html", ".jpg", ".json", ".jsonl",
+                                            ".md",   ".pdf",  ".png", ".py",   ".svg",
+                                            ".toml", ".tsv",  ".txt", ".yaml", ".yml"};
+  return extensions.contains(path.extension()) || is_scratch_file(path) || is_log_file(path);
+}
+
+bool is_framework_file(const Path& path) {
+  constexpr std::array kPatterns = {"*.distcp",           "*model_states.pt", "*_optim_states.pt",
+                                    "model_optim_rng.pt", "distrib_optim.pt", "training_args.bin",
+                                    "rng_state*.pth"};
+  return matches_any_pattern(path, kPatterns);
+}
+
+bool may_follow_marker(const Path& path) {
+  constexpr std::array kFirstRankPatterns = {"mp_rank_00_model_states.pt", "*zero_pp_rank_0_mp_rank_00_*"};
+  constexpr std::array kPatterns = {"rng_state*.pth", "*model_states.pt", "*_optim_states.pt"};
+  return matches_any_pattern(path, kPatterns) && !matches_any_pattern(path, kFirstRankPatterns);
+}
+
+}  // namespace obt

@@ -1,0 +1,351 @@
+#include "cli/watch/watcher.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "cli/text_format.h"
+#include "cli/watch/file_names.h"
+#include "manifest/hash_chain.h"
+
+namespace obt {
+namespace {
+
+using enum Readiness;
+using Kind = SaveRecord::Kind;
+
+constexpr std::string_view kLateStreamSuffix = ".late";
+
+void print_message(std::string_view name, std::string_view text) {
+  fmt::print(stderr, "obt: {} {}\n", escape_text(name), escape_text(text));
+}
+
+std::string compute_upload_sha256(const Upload& upload) {
+  Sha256Hasher hasher;
+  Bytes chunk(256 * kKibibyte);
+  while (const std::size_t count = upload.source(chunk)) hasher.append_bytes({chunk.data(), count});
+  return format_hex(hasher.get_digest());
+}
+
+// Lightning's save_last writes each checkpoint a second time, as last.ckpt or last-vN.ckpt. It need not be
+// pushed if the stream's newest push has the same bytes, and is visible or on its way.
+bool is_repeated_last_checkpoint(const Checkpoint& checkpoint, std::optional<std::uint64_t> size_bytes,
+                                 const Json& push) {
+  if (push.is_null() ||
+      !matches_any_pattern(checkpoint.get_path(), std::array{"last.ckpt", "last-v[0-9]*.ckpt"}))
+    return false;
+  const bool is_live =
+      (push["state"] == "queued" || push["state"] == "active" || push["state"] == "visible") &&
+      !push.value("is_deleted", false);
+  return is_live && push["name"] != checkpoint.name && push["size_bytes"] == size_bytes.value_or(0) &&
+         push["sha256"] == compute_upload_sha256(open_upload(checkpoint.get_path()));
+}
+
+bool has_same_files(const Inspection& left, const Inspection& right) {
+  return left.member_names == right.member_names &&
+         left.tree.compute_version() == right.tree.compute_version() &&
+         std::ranges::all_of(left.tree.files, [&](const auto& entry) {
+           return is_scratch_file(entry.first) || right.tree.files.contains(entry.first);
+         });
+}
+
+}  // namespace
+
+ScanOutcome Watcher::push_ready_checkpoints() {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  // One scan can miss a checkpoint that finishes or is renamed during it, and yet see a later one.
+  const bool needs_second_scan = scan_checkpoints();
+  ScanOutcome outcome{.scan_time = std::chrono::steady_clock::now() - start_time};
+  if (needs_second_scan) scan_checkpoints();
+  update_unpushed();
+  wait_messages_.clear();
+  for (const UnreadablePath& path : result_.unreadable_paths) {
+    wait_messages_.push_back(fmt::format("{} is unreadable: {}", path.name, path.error));
+    outcome.has_left_out = true;
+  }
+  std::string blocker;  // The name of a checkpoint for which later ones wait.
+  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
+    const Checkpoint& checkpoint = result_.checkpoints[index];
+    // Each push is evidence for the checkpoints after it.
+    const Assessment assessment =
+        assessments_[index].archived != nullptr || assessments_[index].finding.is_ready()
+            ? get_assessor().assess_checkpoint(checkpoint)
+            : assessments_[index];
+    const Readiness readiness = assessment.finding.readiness;
+    if (assessment.archived != nullptr) {
+      report_added_files(checkpoint, *assessment.archived);
+    } else if (readiness == kUndecided && !outcome.error && try_record_copy(checkpoint)) {
+      continue;
+    } else if (readiness != kReady) {
+      report_waiting(checkpoint, assessment, outcome);
+      const bool is_active = checkpoint.inspection.undeclared_reason.empty() &&
+                             !assessment.is_partly_deleted &&
+                             is_recent(checkpoint.get_write_time(), kFileSettleTime);
+      if (blocker.empty() && (readiness == kSettling || readiness == kUnreadable || is_active))
+        blocker = checkpoint.name;
+      if (readiness == kUnreadable && !outcome.error) outcome.error = ErrorCode::kIo;
+    } else if (const UnreadablePath* path = find_unreadable_predecessor(checkpoint)) {
+      wait_messages_.push_back(fmt::format("{} waits for {}", checkpoint.name, path->name));
+    } else if (!blocker.empty()) {
+      wait_messages_.push_back(fmt::format("{} waits for {}", checkpoint.name, blocker));
+      outcome.is_settling = true;
+    } else {
+      outcome.error = try_push(checkpoint, assessment);
+      if (outcome.error) blocker = checkpoint.name;
+    }
+  }
+  return outcome;
+}
+
+bool Watcher::scan_checkpoints() {
+  result_ = scan_.scan_directory();
+  state_.convert_old_keys(result_.checkpoints);
+  assessments_.clear();
+  for (const Checkpoint& checkpoint : result_.checkpoints)
+    assessments_.push_back(get_assessor().assess_checkpoint(checkpoint));
+  return std::ranges::any_of(state_.get_unpushed(), std::bind_front(&Watcher::has_vanished, this)) ||
+         std::ranges::any_of(assessments_, [](const Assessment& assessment) {
+           return assessment.archived == nullptr && assessment.finding.is_ready();
+         });
+}
+
+bool Watcher::has_vanished(const SaveRecord& record) const {
+  return std::ranges::none_of(result_.unreadable_paths,
+                              [&](const UnreadablePath& path) {
+                                return (record.name + "--").starts_with(escape_text(path.name) + "--");
+                              }) &&
+         std::ranges::none_of(result_.checkpoints, [&](const Checkpoint& checkpoint) {
+           if (record.kind == Kind::kWaiting) return record.has_location_of(checkpoint);
+           return record.version == checkpoint.version || record.identity == checkpoint.identity;
+         });
+}
+
+// A record of a whole checkpoint stays while its files change, as evidence of what it had.
+void Watcher::update_unpushed() {
+  constexpr std::string_view kCause = "it was removed or rewritten before the node confirmed it";
+  std::vector<SaveRecord> records;
+  std::set<std::string> identities;
+  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
+    const Checkpoint& checkpoint = result_.checkpoints[index];
+    const Assessment& assessment = assessments_[index];
+    if (!identities.insert(checkpoint.identity).second || assessment.archived != nullptr) continue;
+    const auto& old_records = state_.get_unpushed();
+    const auto old_record = std::ranges::find(old_records, checkpoint.identity, &SaveRecord::identity);
+    const bool has_old_record = old_record != old_records.end();
+    if (assessment.finding.is_ready()) {
+      if (has_old_record && old_record->kind == Kind::kPending &&
+          old_record->save_time < assessment.record.save_time &&
+          old_record->version != assessment.record.version)
+        report_skip(*old_record, kCause);
+      records.push_back(assessment.record);
+    } else if (has_old_record) {
+      records.push_back(*old_record);
+    } else if (checkpoint.inspection.undeclared_reason.empty()) {
+      records.push_back(assessment.record);
+    }
+  }
+  for (const SaveRecord& record : state_.get_unpushed()) {
+    if (identities.contains(record.identity)) continue;
+    if (has_vanished(record)) {
+      report_skip(record,
+                  record.kind == Kind::kPending ? kCause : "it was removed before it could be pushed");
+    } else if (std::ranges::none_of(result_.checkpoints,
+                                    std::bind_front(&SaveRecord::has_location_of, &record)) &&
+               !result_.unreadable_paths.empty()) {
+      records.push_back(record);
+    }
+  }
+  std::erase_if(content_digests_, [&](const auto& entry) { return !identities.contains(entry.first); });
+  state_.set_unpushed(std::move(records));
+}
+
+// Any directory may be unreadable, so it holds others back only if its name is like that of a checkpoint.
+const UnreadablePath* Watcher::find_unreadable_predecessor(const Checkpoint& checkpoint) const {
+  constexpr std::array kPatterns = {"*[0-9]*", "*checkpoint*", "*ckpt*", "*best*",
+                                    "*last*",  "*latest*",     "*final*"};
+  const auto path = std::ranges::find_if(result_.unreadable_paths, [&](const UnreadablePath& candidate) {
+    const std::string name = escape_text(candidate.name);
+    const bool is_earlier = mask_numbers(candidate.name) == mask_numbers(checkpoint.name)
+                                ? strverscmp(candidate.name.c_str(), checkpoint.name.c_str()) < 0
+                                : candidate.write_time <= checkpoint.inspection.save_time;
+    return is_earlier && matches_any_pattern(candidate.name, kPatterns) &&
+           std::ranges::none_of(state_.get_archived(), [&](const SaveRecord& record) {
+             return record.name == name ||
+                    (record.kind == Kind::kPushed && record.save_time > candidate.write_time &&
+                     candidate.write_time != FileTime::min());
+           });
+  });
+  return path == result_.unreadable_paths.end() ? nullptr : &*path;
+}
+
+// Whether the job has finished a later save, so that this one is unlikely to end.
+bool Watcher::is_overtaken(const Checkpoint& checkpoint) const {
+  const bool is_declared = checkpoint.inspection.undeclared_reason.empty();
+  for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
+    const Checkpoint& other = result_.checkpoints[index];
+    const bool is_later_step = mask_numbers(other.name) == mask_numbers(checkpoint.name) &&
+                               strverscmp(other.name.c_str(), checkpoint.name.c_str()) > 0;
+    if (other.run == checkpoint.run && other.inspection.save_time > checkpoint.inspection.save_time &&
+        assessments_[index].finding.is_ready() && (is_declared || is_later_step))
+      return true;
+  }
+  return false;
+}
+
+void Watcher::report_waiting(const Checkpoint& checkpoint, const Assessment& assessment,
+                             ScanOutcome& outcome) {
+  const auto& [readiness, reason] = assessment.finding;
+  const bool has_successor =
+      (readiness == kUnfinished || readiness == kUndecided) && is_overtaken(checkpoint);
+  const bool is_stopped = has_successor && !is_recent(checkpoint.get_write_time(), kFileSettleTime);
+  outcome.is_settling = outcome.is_settling || readiness == kSettling || (has_successor && !is_stopped);
+  outcome.has_left_out = outcome.has_left_out || readiness == kUndecided;
+  if (assessment.is_partly_deleted) state_.add_note("deleted " + checkpoint.identity + checkpoint.version);
+  if ((is_stopped || assessment.is_partly_deleted) && !state_.is_skipped(assessment.record)) {
+    report_skip(assessment.record, reason);
+  } else {
+    const char* state = readiness == kUnreadable ? "is unreadable" : "is not finished";
+    wait_messages_.push_back(fmt::format("{} {}: {}", checkpoint.name,
+                                         readiness == kUndecided ? "may be unfinished" : state, reason));
+  }
+}
+
+void Watcher::report_added_files(const Checkpoint& checkpoint, const SaveRecord& record) {
+  if (record.kind == Kind::kCopy) return;
+  for (const auto& [file, metadata] : checkpoint.inspection.tree.files) {
+    if (metadata.write_time <= record.sidecar_time || is_scratch_file(file) || is_log_file(file)) continue;
+    if (state_.add_note(fmt::format("added {} {} {}", record.identity, record.version, file.string())))
+      print_message(checkpoint.name,
+                    fmt::format("was pushed before {} was written, and is not pushed again for that file",
+                                file.string()));
+  }
+}
+
+void Watcher::report_skip(const SaveRecord& record, std::string_view cause) {
+  if (state_.is_skipped(record)) return;
+  fmt::print(stderr, "obt: skipped {}: {}\n", record.name, escape_text(cause));
+  has_skipped_ = true;
+  state_.mark_skipped(record, cause);
+}
+
+std::optional<ErrorCode> Watcher::try_push(const Checkpoint& checkpoint, const Assessment& assessment) {
+  try {
+    return push_checkpoint(checkpoint, assessment) ? std::nullopt
+                                                   : std::optional(ErrorCode::kStorageExhausted);
+  } catch (const std::runtime_error& exception) {
+    fmt::print(stderr, "obt: {}: {}\n", checkpoint.get_path().string(), exception.what());
+    const auto* error = dynamic_cast<const Error*>(&exception);
+    return error == nullptr ? ErrorCode::kIo : error->get_code();
+  }
+}
+
+// Returns false if the node refuses it.
+bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& assessment) {
+  const Json pushes =
+      session_.client
+          .get_json("/v1/status", {{"stream", options_.stream}, {"direction", "push"}, {"limit", "1"}})
+          .at("transfers");
+  const Json last_push = pushes.empty() ? Json() : pushes.front();
+  if (try_record_copy(checkpoint)) return true;
+  SaveRecord record = assessment.record;
+  record.content = get_content_digest(checkpoint);
+  record.sidecars = checkpoint.inspection.tree.compute_sidecar_digests(record.save_time);
+  record.sidecar_time = create_record(Kind::kPushed, checkpoint).sidecar_time;
+  // The upload fails on any change after this listing, so the check for earlier changes must follow it.
+  Upload upload = open_upload(checkpoint.get_path(), checkpoint.inspection.member_names);
+  if (!has_same_files(checkpoint.inspection, scan_.inspect_path(checkpoint.get_path())))
+    throw Error(ErrorCode::kUnavailable, "it changed after the scan");
+  if (is_repeated_last_checkpoint(checkpoint, upload.size_bytes, last_push)) {
+    print_message(checkpoint.name,
+                  fmt::format("equals {}, which is already pushed", last_push["name"].get<std::string>()));
+    record.kind = Kind::kCopy;
+    state_.add_archived(record);
+    return true;
+  }
+  upload.name = checkpoint.name;
+  Submission submission = options_.create_submission();
+  submission.idempotency_key = compute_idempotency_key(checkpoint, record);
+  const std::optional<std::string> newer_name = find_newer_push(checkpoint, last_push);
+  record.kind = newer_name ? Kind::kLate : Kind::kPushed;
+  if (newer_name) submission.stream += kLateStreamSuffix;
+  Json transfer;
+  try {
+    transfer = push_upload(session_.client, upload, submission);
+  } catch (const Error& error) {
+    // The key covers the state files, so the node has this checkpoint, with other sidecars or in the other
+    // stream.
+    if (error.get_code() != ErrorCode::kAlreadyExists) throw;
+    print_message(checkpoint.name, fmt::format("is already pushed: {}", error.what()));
+    state_.add_archived(record);
+    return true;
+  }
+  session_.print_result(
+      transfer, format_table({{transfer["id"], transfer["name"], transfer["state"], transfer["reason"]}}));
+  if (transfer["state"] == "refused") return false;
+  if (newer_name) {
+    print_message(checkpoint.name,
+                  fmt::format("is older than {}, so it went to the stream {} and does not become `latest`",
+                              *newer_name, submission.stream));
+    has_skipped_ = true;
+  }
+  if (!assessment.finding.reason.empty())
+    print_message(checkpoint.name, fmt::format("is pushed although {}; it is pushed again if it changes",
+                                               assessment.finding.reason));
+  if (const auto& names = checkpoint.inspection.omitted_names; !names.empty())
+    print_message(checkpoint.name, fmt::format("is pushed without {}, which save_model() does not write",
+                                               fmt::join(names, ", ")));
+  state_.add_archived(record);
+  return true;
+}
+
+bool Watcher::try_record_copy(const Checkpoint& checkpoint) {
+  const auto& records = state_.get_archived();
+  if (records.empty() || is_recent(checkpoint.get_write_time(), checkpoint.inspection.settle_time))
+    return false;
+  SaveRecord record = create_record(Kind::kCopy, checkpoint);
+  const SaveRecord* original = nullptr;
+  try {
+    record.content = get_content_digest(checkpoint);
+    original = get_assessor().find_original(checkpoint, record.content);
+  } catch (const Error&) {
+    return false;  // A push reports the cause.
+  }
+  if (original == nullptr) return false;
+  if (original->name != record.name)
+    print_message(checkpoint.name, fmt::format("equals {}, which is already pushed", original->name));
+  record.layout = kUnknownDigest;
+  state_.add_archived(record);
+  return true;
+}
+
+const std::string& Watcher::get_content_digest(const Checkpoint& checkpoint) {
+  ContentDigest& entry = content_digests_[checkpoint.identity];
+  if (entry.version != checkpoint.version)
+    entry = {checkpoint.version, checkpoint.inspection.tree.compute_content_digest()};
+  return entry.digest;
+}
+
+std::optional<std::string> Watcher::find_newer_push(const Checkpoint& checkpoint,
+                                                    const Json& last_push) const {
+  if (const SaveRecord* record = get_assessor().find_newer_push(checkpoint)) return record->name;
+  if (last_push.is_null() || last_push["state"] == "refused") return std::nullopt;
+  // The state file may have been lost. Then the node's last push is a later checkpoint that has no record.
+  const FileTime submit_time = FileTime::clock::from_sys(last_push["submit_time"].get<WallTime>());
+  for (const Checkpoint& other : result_.checkpoints) {
+    if (last_push["name"] == other.name && other.inspection.save_time > checkpoint.inspection.save_time &&
+        other.inspection.save_time < submit_time && get_assessor().find_last_record(other) == nullptr)
+      return other.name;
+  }
+  return std::nullopt;
+}
+
+std::string Watcher::compute_idempotency_key(const Checkpoint& checkpoint, const SaveRecord& record) const {
+  if (const std::optional<std::string> key = state_.find_old_pending_key(checkpoint)) return *key;
+  const Inspection& inspection = checkpoint.inspection;
+  const FileTime marker_time = inspection.is_user_marker ? *inspection.marker_write_time : FileTime();
+  return "watch-" +
+         compute_digest(fmt::format("{}/{}/{}/{}/{}", options_.stream, checkpoint.name, record.version,
+                                    record.content, marker_time.time_since_epoch().count()));
+}
+
+}  // namespace obt

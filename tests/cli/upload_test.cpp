@@ -1,0 +1,85 @@
+#include "cli/upload.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "core/temporary_directory.h"
+#include "platform/file_descriptor.h"
+
+namespace obt {
+namespace {
+
+constexpr std::size_t kFileBytes = kMebibyte;
+
+// The parameter says whether the upload is the file's directory.
+class MappedUploadTest : public testing::TestWithParam<bool> {
+ protected:
+  MappedUploadTest() {
+    const FileDescriptor file(open(path_.c_str(), O_RDWR | O_CREAT, 0600), "create the file");
+    check_system_call(ftruncate(file.get(), kFileBytes), "resize the file");
+    mapping_ = static_cast<std::uint8_t*>(
+        mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
+    std::fill_n(mapping_, kFileBytes, 1);
+    upload_ = open_upload(GetParam() ? directory_.get_path() : path_);
+  }
+  ~MappedUploadTest() override { munmap(mapping_, kFileBytes); }
+
+  void read_upload(std::uint64_t end_offset) {
+    Bytes chunk(4096);
+    while (bytes_.size() < end_offset) {
+      const std::size_t size = upload_.source(chunk);
+      ASSERT_GT(size, 0);
+      bytes_.insert(bytes_.end(), chunk.data(), chunk.data() + size);
+    }
+  }
+
+  TemporaryDirectory directory_;
+  Path path_ = directory_.get_path() / "state.bin";
+  std::uint8_t* mapping_ = nullptr;
+  Upload upload_;
+  Bytes bytes_;
+};
+
+TEST_P(MappedUploadTest, FailsBeforeItsLastByteIfTheMappingIsWritten) {
+  read_upload(kFileBytes / 2);
+  std::fill_n(mapping_, kFileBytes, 2);
+  EXPECT_THROW(read_upload(*upload_.size_bytes), Error);
+  EXPECT_LT(bytes_.size(), *upload_.size_bytes);
+}
+
+TEST_P(MappedUploadTest, SucceedsIfTheMappingIsIdle) {
+  read_upload(*upload_.size_bytes);
+  EXPECT_EQ(bytes_.size(), *upload_.size_bytes);
+  EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
+  EXPECT_EQ(upload_.source(bytes_), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(FileOrDirectory, MappedUploadTest, testing::Bool());
+
+TEST(DirectoryUploadTest, FailsIfAMemberIsReplacedByOneOfEqualSizeAndTime) {
+  const TemporaryDirectory directory;
+  const auto write_files = [&](char content) {
+    for (const char* name : {"a", "b"}) {
+      const Path temporary_path = directory.get_path() / "temporary";
+      std::ofstream(temporary_path) << std::string(kFileBytes, content);
+      std::filesystem::last_write_time(temporary_path, {});
+      std::filesystem::rename(temporary_path, directory.get_path() / name);
+    }
+  };
+  write_files('1');
+  const Upload upload = open_upload(directory.get_path());
+  Bytes chunk(4096);
+  for (std::size_t offset = 0; offset < kFileBytes / 2;) offset += upload.source(chunk);
+  write_files('2');
+  const auto read_remainder = [&] {
+    while (upload.source(chunk) > 0) continue;
+  };
+  EXPECT_THROW(read_remainder(), Error);
+}
+
+}  // namespace
+}  // namespace obt

@@ -1,0 +1,61 @@
+"""Imitates the files of training frameworks, and reads what obt watch has archived."""
+
+import io
+import json
+import pickle
+import struct
+import time
+import zipfile
+from pathlib import Path
+
+from command_support import list_transfers, write_random_file
+
+TIMESTAMP_RESOLUTION_S = 0.02
+
+
+def create_torch_bytes(**state):
+    output = io.BytesIO()
+    with zipfile.ZipFile(output, "w") as archive:
+        archive.writestr("archive/data.pkl", pickle.dumps(state, 2))
+        archive.writestr("archive/data/0", bytes(1000))
+    return output.getvalue()
+
+
+def read_torch_state(path):
+    with zipfile.ZipFile(path) as archive:
+        return pickle.loads(archive.read("archive/data.pkl"))
+
+
+def create_safetensors_bytes():
+    header = json.dumps({"weight": {"dtype": "F32", "shape": [25], "data_offsets": [0, 100]}}).encode()
+    return struct.pack("<Q", len(header)) + header + bytes(100)
+
+
+TORCH_BYTES = create_torch_bytes()
+SAFETENSORS_BYTES = create_safetensors_bytes()
+
+
+class TrainingDirectory:
+    def __init__(self, cluster, path):
+        self.cluster = cluster
+        self.path = path
+
+    def write_files(self, prefix, contents):
+        for name, content in contents.items():
+            write_random_file(self.path / prefix / name, 0).write_bytes(content)
+        time.sleep(TIMESTAMP_RESOLUTION_S)
+
+    def watch_once(self, *arguments, **options):
+        """Returns the names that were pushed."""
+        result = self.cluster.run_command(
+            "sat-01", "watch", self.path, "--stream", "s", "--once", "--json", *arguments, **options
+        )
+        self.messages = result.stderr
+        return [json.loads(line)["name"] for line in result.stdout.splitlines()]
+
+    def list_archived_paths(self, stream="s"):
+        """Waits for the stream's pushes, and returns their paths in the store in order."""
+        return [
+            Path(self.cluster.run_json("sat-01", "wait", transfer["id"], "--timeout", 60)["path"])
+            for transfer in list_transfers(self.cluster, "sat-01", "--stream", stream)
+        ]
