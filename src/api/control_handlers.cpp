@@ -92,8 +92,9 @@ HttpResponse decommission_node(const ApiCall& call) {
 
 HttpResponse set_draining(const ApiCall& call) {
   const bool is_draining = !get_boolean_parameter(call.query, "cancel");
-  bool is_pending = false;
-  call.node.run_on_engine([&](Engine& engine) { is_pending = engine.set_draining(is_draining); });
+  const bool is_pending = call.node.call_engine<bool>([&](Engine& engine, const auto& callback) {
+    engine.commit_changes(std::bind_front(callback, engine.set_draining(is_draining)));
+  });
   const NodeSummary summary = call.get_snapshot().nodes.front();
   Json document{{"node", call.node.get_self().name},
                 {"draining", is_draining},

@@ -1,4 +1,6 @@
 // Requests for published files: pushes on an archive node, the inbox on an orbital node.
+#include <future>
+
 #include "api/handlers.h"
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
@@ -7,6 +9,8 @@
 
 namespace obt {
 namespace {
+
+constexpr Duration kRefreshTimeout = 10s;
 
 enum class FileState { kVisible, kRecovered, kDeleted };
 constexpr std::array<std::string_view, 3> kFileStateNames = {"visible", "recovered", "deleted"};
@@ -67,7 +71,6 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
 CatalogQuery parse_file_query(const ApiCall& call) {
   const Direction direction = get_inbound_direction(call.node.get_self());
   call.wait_until_caught_up();
-  call.node.get_catalog().wait_until_durable();
   CatalogQuery query = call.get_page_query();
   query.direction = direction;
   const FileState state = call.query.contains("state")
@@ -76,6 +79,61 @@ CatalogQuery parse_file_query(const ApiCall& call) {
   query.states = {state == FileState::kRecovered ? TransferState::kRecovered : TransferState::kVisible};
   query.is_deleted = state == FileState::kDeleted;
   return query;
+}
+
+// Another gateway's notice of a publication can be late or lost. Throws kUnavailable after a timeout.
+void read_other_gateways_records(const ApiCall& call, const CatalogQuery& query) {
+  const auto has_other_gateways = [](const ClusterConfig& cluster) {
+    return cluster.list_nodes(Role::kArchive).size() > 1;
+  };
+  if (query.direction != Direction::kPush || !call.node.read_cluster(has_other_gateways)) return;
+  std::map<std::string, std::uint64_t> log_ends;
+  call.node.run_on_engine([&](Engine& engine) { log_ends = engine.list_log_ends(); });
+  const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
+  std::mutex mutex;
+  std::vector<std::string> outdated_names;
+  std::vector<BlockingJob> jobs;
+  for (const auto& log : log_ends) {
+    if (!query.node_name.empty() && query.node_name != log.first) continue;
+    jobs.emplace_back([&] {
+      const RecordLog records(*store, format_log_key(Direction::kPush, log.first));
+      if (!store->read_record(records.format_key(log.second))) return;
+      const std::scoped_lock lock(mutex);
+      outdated_names.push_back(log.first);
+    });
+  }
+  store->run_jobs(jobs);
+  std::vector<std::future<void>> refreshes;
+  for (const std::string& name : outdated_names) {
+    const auto promise = std::make_shared<std::promise<void>>();
+    refreshes.push_back(promise->get_future());
+    call.node.run_on_engine(
+        [&](Engine& engine) { engine.refresh_catalog(name, [promise] { promise->set_value(); }); });
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kRefreshTimeout;
+  for (const std::future<void>& refresh : refreshes) {
+    if (refresh.wait_until(deadline) != std::future_status::ready) {
+      throw Error(ErrorCode::kUnavailable, "node {} has not yet read what other archive nodes have published",
+                  call.node.get_self().name);
+    }
+  }
+}
+
+// Returns why the catalog may lack the newest files, or an empty string.
+std::string refresh_catalog(const ApiCall& call, const CatalogQuery& query) {
+  try {
+    read_other_gateways_records(call, query);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  for (const auto deadline = std::chrono::steady_clock::now() + kRefreshTimeout;
+       !call.node.get_catalog().wait_until_durable();) {
+    if (get_parameter(call.query, "sequence") != "latest")
+      break;  // Other listings include unwritten statuses.
+    if (std::chrono::steady_clock::now() >= deadline)
+      return fmt::format("node {} cannot commit its newest outcomes", call.node.get_self().name);
+  }
+  return "";
 }
 
 HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::vector<TransferStatus> files) {
@@ -90,20 +148,32 @@ HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::ve
                                });
 }
 
-}  // namespace
-
-HttpResponse list_files(const ApiCall& call) {
+HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
+  const Catalog& catalog = call.node.get_catalog();
+  const std::uint64_t rebuild_count = catalog.get_rebuild_count();
   CatalogQuery query = parse_file_query(call);
-  const std::string store_error = call.get_snapshot().store_error;
+  std::string store_error = call.get_snapshot().store_error;
   FilePage page;
-  if (get_parameter(call.query, "sequence") == "latest") {
-    page.statuses = call.get_published_files().list_latest_files(query);
-  } else {
-    query.sequence = get_integer_parameter<std::uint64_t>(call.query, "sequence", 0);
-    if (query.sequence == 0 && call.query.contains("sequence"))
-      throw Error(ErrorCode::kInvalidArgument, "sequence=0 is invalid: sequence numbers start at 1");
-    page = store_error.empty() ? call.get_published_files().list_files(query)
-                               : FilePage{call.node.get_catalog().list_statuses(query)};
+  try {
+    if (get_parameter(call.query, "sequence") == "latest") {
+      if (const std::string cause = refresh_catalog(call, query); !cause.empty())
+        throw Error(ErrorCode::kUnavailable, "cannot determine the latest file: {}", cause);
+      page.statuses = call.get_published_files().list_latest_files(query);
+    } else {
+      query.sequence = get_integer_parameter<std::uint64_t>(call.query, "sequence", 0);
+      if (query.sequence == 0 && call.query.contains("sequence"))
+        throw Error(ErrorCode::kInvalidArgument, "sequence=0 is invalid: sequence numbers start at 1");
+      if (store_error.empty()) store_error = refresh_catalog(call, query);
+      page = store_error.empty() ? call.get_published_files().list_files(query)
+                                 : FilePage{catalog.list_statuses(query)};
+    }
+  } catch (const Error&) {
+    if (catalog.get_rebuild_count() == rebuild_count) throw;
+  }
+  // The query has found damage, and was answered before the new catalog was complete.
+  if (catalog.get_rebuild_count() != rebuild_count) {
+    if (attempt_count == 1) catalog.check_rebuild_count(rebuild_count);
+    return list_files_with_retries(call, attempt_count - 1);
   }
   JsonWriter document = ApiCall::describe_paging(page);
   document.add_field("absent_count", page.absent_count);
@@ -111,6 +181,10 @@ HttpResponse list_files(const ApiCall& call) {
     document.add_field("warning", "the listing was not checked against the store: " + store_error);
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
+
+}  // namespace
+
+HttpResponse list_files(const ApiCall& call) { return list_files_with_retries(call, /*attempt_count=*/2); }
 
 HttpResponse download_content(const ApiCall& call) {
   const TransferStatus status = call.get_transfer();
@@ -154,8 +228,12 @@ HttpResponse delete_file(const ApiCall& call) {
       (file.is_deleted || file.is_missing) && file.direction == Direction::kPush &&
       call.node.open_file_store()->find_absent_objects({format_file_key(file)}).empty();
   // The deletion of a missing file removes no object, so that object would stay without being listed.
-  if (has_reappeared && !file.is_deleted)
-    throw Error(ErrorCode::kAlreadyExists, "{} has returned, and will be visible within seconds", file.path);
+  if (has_reappeared && !file.is_deleted) {
+    throw Error(ErrorCode::kAlreadyExists,
+                "{} has returned, and will be visible once its SHA-256 matches; if it is an incomplete copy, "
+                "remove it from the store first",
+                file.path);
+  }
   if (!file.is_deleted || has_reappeared) call.get_published_files().delete_files({&file, 1});
   return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup()));
 }
@@ -171,13 +249,17 @@ HttpResponse prune_files(const ApiCall& call) {
   if (call.query.contains("older_than"))
     rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
+  const std::uint64_t rebuild_count = call.node.get_catalog().get_rebuild_count();
   const CatalogQuery query = parse_file_query(call);
+  // It must work on a full disk too, and an outdated catalog makes it keep more files, never fewer.
+  refresh_catalog(call, query);
   const PublishedFiles published_files = call.get_published_files();
   std::vector<TransferStatus> listed_files;
   std::uint64_t file_count = 0;
   std::uint64_t size_bytes = 0;
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    call.node.get_catalog().check_rebuild_count(rebuild_count);
     if (!is_dry_run) published_files.delete_files(files);
     for (TransferStatus& file : files) {
       file.is_deleted = !is_dry_run;
@@ -191,6 +273,7 @@ HttpResponse prune_files(const ApiCall& call) {
     published_files.visit_reappeared_files(query, delete_batch);
     published_files.visit_expired_files(query, rule, delete_batch);
   }
+  call.node.get_catalog().check_rebuild_count(rebuild_count);
   JsonWriter document;
   if (rule.published_before) document.add_field("published_before", rule.published_before);
   document.add_field("dry_run", is_dry_run);

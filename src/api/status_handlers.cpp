@@ -57,7 +57,12 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
 
 HttpResponse list_transfers(const ApiCall& call) {
   Overview overview = collect_overview(call);
-  CatalogPage page = call.node.get_catalog().list_statuses(parse_transfer_query(call));
+  const CatalogQuery query = parse_transfer_query(call);
+  CatalogPage page = call.node.get_catalog().list_statuses(query);
+  call.node.get_catalog().remove_uncommitted_changes(page.statuses);
+  std::erase_if(page.statuses, [&](const TransferStatus& status) {
+    return !query.states.empty() && !query.states.contains(get_reported_state(status));
+  });
   const NodeSnapshot& snapshot = overview.snapshot;
   const NodeSummary& summary = snapshot.nodes.front();
   JsonWriter document = ApiCall::describe_paging(page);
@@ -85,9 +90,15 @@ HttpResponse show_transfer(const ApiCall& call) {
     const auto status = call.node.get_catalog().wait_for_outcome(id, timeout);
     return !status || has_outcome(status->state);
   });
-  TransferStatus status = call.get_transfer();
+  std::vector statuses{call.get_transfer()};
+  call.node.get_catalog().remove_uncommitted_changes(statuses);
+  if (statuses.empty()) {
+    throw Error(ErrorCode::kUnavailable, "node {} has not yet committed its record of transfer {}",
+                call.node.get_self().name, call.id_text);
+  }
   const FleetView fleet = collect_fleet_view(call);
-  JsonWriter transfer = describe_current_transfer(std::move(status), fleet, CustodianDetail::kRanges);
+  JsonWriter transfer =
+      describe_current_transfer(std::move(statuses.front()), fleet, CustodianDetail::kRanges);
   transfer.add_field("time", fleet.snapshot.time);
   return make_json_response(transfer);
 }

@@ -103,6 +103,7 @@ void ArchiveMonitor::run_probe(Probe& probe) {
   const std::uint64_t failed_write_count = store_.get_failed_write_count();
   if (checked_failure_count_ == failed_write_count || !probe.failed_receipts.empty()) return;
   check_store(store, name_);
+  if (failed_write_count > 0) check_free_space(store, name_);
   checked_failure_count_ = failed_write_count;
 }
 

@@ -13,6 +13,8 @@ constexpr Duration kIndexInterval = 1h;
 constexpr Duration kLogWaitInterval = 20ms;
 constexpr Duration kTickInterval = 1s;
 constexpr Duration kFileCheckInterval = 5s;
+// A file that stays wrong is hashed again at this average rate.
+constexpr BitRate kRehashingRate = BitRate::from_mbps(800);
 constexpr std::size_t kPageSize = 256;
 
 std::string format_log_source(const std::string& node_name, std::uint64_t epoch) {
@@ -33,7 +35,8 @@ void keep_returned_files(ObjectStore& store, std::vector<CatalogRow>& rows) {
   if (keys.empty()) return;
   const std::set<std::string> absent_keys = store.find_absent_objects(keys);
   for (CatalogRow& row : rows) {
-    if (row.status.is_missing && !absent_keys.contains(format_file_key(row.status)))
+    if (row.status.is_missing && !absent_keys.contains(format_file_key(row.status)) &&
+        confirm_returned_file(store, row.status))
       row.is_amendment = row.ends_loss = false;
   }
 }
@@ -146,8 +149,7 @@ JobAttempt CatalogIndexer::prepare_indexing() {
     }
     if (catalog_.read_position(kCompletionSource) != 0) return;
     files_.finish_deletions();
-    if (rebuild_count != catalog_.get_rebuild_count())
-      throw Error(ErrorCode::kUnavailable, "the catalog was rebuilt");
+    catalog_.check_rebuild_count(rebuild_count);
     catalog_.apply_change({.positions = {{kCompletionSource, 1}}});
   };
   return {index_all_logs, [this, rebuild_count, pending_ids, callback_count = std::ssize(callbacks_)] {
@@ -171,7 +173,7 @@ JobAttempt CatalogIndexer::prepare_file_check() {
   checked_missing_count_ = catalog_.get_missing_count();
   const auto files = std::make_shared<std::vector<TransferStatus>>();
   const auto query = std::make_shared<CatalogQuery>(missing_query_);
-  return {[this, files, query] {
+  return {[this, files, query, now = loop_.get_time()] {
             files_.finish_deletions();
             if (catalog_.get_missing_count() == 0) return query->before.reset();
             // A file that returns during index_log() is missing only in the database, and is amended again.
@@ -181,6 +183,7 @@ JobAttempt CatalogIndexer::prepare_file_check() {
             files_.mark_absent_files(*files);
             std::erase_if(*files,
                           [](const TransferStatus& file) { return file.is_deleted && !file.is_missing; });
+            check_returned_files(*files, now);
           },
           [this, files, query] {
             missing_query_ = *query;
@@ -189,7 +192,20 @@ JobAttempt CatalogIndexer::prepare_file_check() {
           }};
 }
 
-// is_deleted marks those of `files` that are still absent.
+// Sets is_deleted for those that have something other than their content at their paths.
+void CatalogIndexer::check_returned_files(std::span<TransferStatus> files, MonotonicTime now) {
+  std::erase_if(rehashing_times_, [&](const auto& item) { return item.second <= now; });
+  for (TransferStatus& file : files) {
+    if (file.is_deleted || !file.is_missing) continue;
+    files_.mark_incomplete_files({&file, 1});
+    file.is_deleted |= rehashing_times_.contains(file.id);
+    if (file.is_deleted || confirm_returned_file(*store_, file)) continue;
+    file.is_deleted = true;
+    rehashing_times_[file.id] = now + *compute_transmission_time(file.content->size_bytes, kRehashingRate);
+  }
+}
+
+// is_deleted marks those of `files` that are still missing.
 void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page) {
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {

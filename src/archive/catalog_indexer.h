@@ -27,6 +27,7 @@ class CatalogIndexer {
   JobAttempt prepare_indexing();
   JobAttempt prepare_file_check();
   void handle_tick();
+  void check_returned_files(std::span<TransferStatus> files, MonotonicTime now);  // Blocks.
   void report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page);
 
   EventLoop& loop_;
@@ -43,6 +44,7 @@ class CatalogIndexer {
   std::set<std::string> missing_paths_;
   std::set<std::string> unchecked_paths_;  // Those of missing_paths_ that no page of this round has had.
   std::uint64_t checked_missing_count_ = 0;
+  std::map<TransferId, MonotonicTime> rehashing_times_;  // Only for check_returned_files().
   RetriedJob index_job_;
   RetriedJob check_job_;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};

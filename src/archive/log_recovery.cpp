@@ -40,7 +40,7 @@ std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
                                                     std::vector<TransferStatus> statuses) {
   const auto abandonments = std::ranges::partition(
       statuses, [](const TransferStatus& status) { return status.state != TransferState::kAbandoned; });
-  files.mark_absent_files({statuses.begin(), abandonments.begin()});
+  files.mark_incomplete_files({statuses.begin(), abandonments.begin()});
   std::vector<PublicationOutcome> outcomes;
   std::ranges::transform(statuses, std::back_inserter(outcomes), to_restatement);
   return outcomes;
@@ -85,9 +85,13 @@ void LogRecovery::compare_log(const std::string& node_name, Differences& differe
     logged_outcomes[status.id] = {status.state, status.sequence};
   });
   const CatalogQuery query{.node_name = node_name, .direction = Direction::kPush};
-  // A backup that copied objects/ before records/ has the records of files that it lacks.
-  const std::vector<TransferId> absent_files = files_.list_absent_newest_files(query);
-  const std::set<TransferId> absent_ids(absent_files.begin(), absent_files.end());
+  // A backup can have the records of files that it lacks.
+  CatalogQuery visible_query = query;
+  visible_query.states = {TransferState::kVisible};
+  std::set<TransferId> absent_ids;
+  files_.visit_vanished_files(visible_query, [&](const std::vector<TransferStatus>& files) {
+    for (const TransferStatus& file : files) absent_ids.insert(file.id);
+  });
   std::vector<TransferStatus> lost_statuses;
   const auto compare_status = [&](TransferStatus status) {
     if (!is_logged_outcome(status)) return;

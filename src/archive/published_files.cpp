@@ -6,6 +6,7 @@
 #include "archive/deletion_record.h"
 #include "archive/restore_claims.h"
 #include "manifest/base_file.h"
+#include "publication/publication_log.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -33,6 +34,26 @@ CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
   return page;
 }
 
+ObjectDescriptor describe_object(const TransferStatus& file) {
+  return {format_file_key(file), file.content->sha256, file.content->is_directory};
+}
+
+// It reads one byte, and so shows cheaply that a copy is still under way or was interrupted.
+bool has_last_byte(ObjectStore& store, const TransferStatus& file) {
+  if (file.content->size_bytes == 0) return true;
+  try {
+    std::array<std::uint8_t, 1> byte{};
+    store.open_range_reader(describe_object(file))(file.content->size_bytes - 1, byte);
+    return true;
+  } catch (const Error& error) {
+    const ErrorCode code = error.get_code();
+    if (code == ErrorCode::kUnavailable) throw;
+    // An unreadable object, as in an archived storage class, may be complete.
+    return code != ErrorCode::kNotFound && code != ErrorCode::kMalformedData &&
+           code != ErrorCode::kInvalidArgument;
+  }
+}
+
 void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   std::vector<BlockingJob> jobs;
   jobs.reserve(keys.size());
@@ -52,6 +73,29 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
 }
 
 }  // namespace
+
+bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
+  const ObjectDescriptor descriptor = describe_object(file);
+  try {
+    if (!has_last_byte(store, file)) return false;
+    if (store.is_remote()) return has_object(store, descriptor);
+    // With nothing staged, this hashes the object and syncs it.
+    return store.expose_object({descriptor, store.create_staging_name()}, StagingOrigin::kUnknown);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+    spdlog::warn("event=returned_file_unreadable path={} cause={}", file.path, error.what());
+    return false;
+  }
+}
+
+void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) const {
+  mark_absent_files(files);
+  std::vector<BlockingJob> jobs;
+  for (TransferStatus& file : files) {
+    if (!file.is_deleted) jobs.emplace_back([&] { file.is_deleted = !has_last_byte(*store_, file); });
+  }
+  store_->run_jobs(jobs);
+}
 
 void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
   std::vector<std::string> keys;
@@ -123,20 +167,6 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
     });
   }
   return latest_files;
-}
-
-std::vector<TransferId> PublishedFiles::list_absent_newest_files(const CatalogQuery& query) const {
-  std::vector<TransferId> ids;
-  for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    for (auto files = catalog_.list_files(stream, UINT64_MAX, 1); !files.empty();
-         files = catalog_.list_files(stream, files.back().sequence, kMaximumBatchSize)) {
-      mark_absent_files(files);
-      auto file = files.begin();
-      for (; file != files.end() && file->is_deleted; ++file) ids.push_back(file->id);
-      if (file != files.end()) break;
-    }
-  }
-  return ids;
 }
 
 std::optional<TransferStatus> PublishedFiles::find_newest_push(const CatalogStream& stream) const {
@@ -213,7 +243,7 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
 }
 
 void PublishedFiles::read_file(const TransferStatus& file, Range range, const ByteSink& sink) const {
-  const ObjectDescriptor descriptor{format_file_key(file), file.content->sha256, file.content->is_directory};
+  const ObjectDescriptor descriptor = describe_object(file);
   if (range == Range{0, file.content->size_bytes}) return store_->read_object(descriptor, sink);
   store_->read_object_range(descriptor, range, sink);
 }
@@ -275,6 +305,10 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   }
   apply_new_deletions();
   finish_deletion(*store_, deletions_->format_key(segment.end.next_index - 1), std::move(record));
+  // A gateway that has restored a missing file meanwhile may have read the log before this record.
+  for (const TransferStatus& file : files) {
+    if (file.is_missing && confirm_returned_file(*store_, file)) store_->remove_object(format_file_key(file));
+  }
 }
 
 LogPosition PublishedFiles::apply_new_deletions() const {

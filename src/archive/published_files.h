@@ -17,6 +17,9 @@ struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
 
+// Whether the path of a missing file holds its content, which is then durable. It reads the whole file.
+bool confirm_returned_file(ObjectStore& store, const TransferStatus& file);
+
 // Methods block and throw Error. The store decides which files exist, because users may delete them there.
 class PublishedFiles {
  public:
@@ -25,7 +28,8 @@ class PublishedFiles {
   PublishedFiles(Catalog& catalog, std::shared_ptr<ObjectStore> store)
       : catalog_(catalog), store_(std::move(store)) {}
 
-  void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
+  void mark_absent_files(std::span<TransferStatus> files) const;      // Sets is_deleted.
+  void mark_incomplete_files(std::span<TransferStatus> files) const;  // Also of those that are too short.
   // The matches that exist, or with query.is_deleted the others.
   FilePage list_files(CatalogQuery query) const;
   // One for each stream. Throws kNotFound if the newest push of a stream has vanished from the store.
@@ -39,8 +43,6 @@ class PublishedFiles {
   std::optional<TransferStatus> find_push(const RestorePath& path) const;
   // Visits the files that are absent although no deletion is recorded.
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
-  // The files of each stream that are absent, and newer than all that exist.
-  std::vector<TransferId> list_absent_newest_files(const CatalogQuery& query) const;
   // Visits the files that exist although their deletion is recorded, as after a restore from a plain copy.
   void visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const;
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
@@ -54,10 +56,10 @@ class PublishedFiles {
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
+  LogPosition apply_new_deletions() const;  // Only the former. Returns the end of the log.
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
-  LogPosition apply_new_deletions() const;                       // Returns the end of the log.
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;

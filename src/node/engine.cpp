@@ -137,6 +137,15 @@ class NodeEngine final : public Engine {
   bool is_store_rolled_back() const override {
     return archive_monitor_ && !archive_monitor_->get_failed_receipts().empty();
   }
+  std::map<std::string, std::uint64_t> list_log_ends() override {
+    return get_publication().get_publisher().list_log_ends();
+  }
+  void refresh_catalog(const std::string& node_name, std::function<void()> callback) override {
+    get_publication().refresh_catalog(agent_.context.cluster.get_node(node_name).id, std::move(callback));
+  }
+  void commit_changes(std::function<void()> callback) override {
+    agent_.ledger.commit_changes(std::move(callback));
+  }
   bool set_draining(bool is_draining) override {
     return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
@@ -296,6 +305,9 @@ class NodeEngine final : public Engine {
     return *role;
   }
   PushIntake& get_push_intake() { return get_role<OrbitalRole>("push", "an orbital node").get_push_intake(); }
+  PublicationDriver& get_publication() {
+    return get_role<GatewayRole>("ls", "an archive node").get_publication();
+  }
   TransferEndpoint& get_endpoint(std::string_view operation) {
     return get_role<TransferEndpoint>(operation, "an orbital node or an archive node");
   }

@@ -87,9 +87,14 @@ class Engine {
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;
+  // Archive nodes only. The next index in the publication log of each orbital node, by its name.
+  virtual std::map<std::string, std::uint64_t> list_log_ends() = 0;
+  // Archive nodes only. Calls back when the catalog has what other gateways have logged for that node so far.
+  virtual void refresh_catalog(const std::string& node_name, std::function<void()> callback) = 0;
   // Stations only: a draining station takes no new custody and hands over what it holds.
   // Returns whether the gateways have yet to record that it is drained.
   virtual bool set_draining(bool is_draining) = 0;
+  virtual void commit_changes(std::function<void()> callback) = 0;  // Calls back when they are durable.
   // Stops or resumes all transmissions on space links at once, and calls back when that is durable.
   virtual void set_inhibited(bool is_inhibited, std::function<void()> callback) = 0;
   // Call it after nodes were added to the ClusterConfig that the environment refers to.

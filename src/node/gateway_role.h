@@ -4,6 +4,7 @@
 #include "archive/outcome_reconciler.h"
 #include "archive/vanished_file_monitor.h"
 #include "node/node_role.h"
+#include "publication/gateway_store.h"
 #include "pull/demand_table.h"
 #include "pull/source/provisional_pulls.h"
 #include "pull/source/pull_source.h"
@@ -38,6 +39,7 @@ class GatewayRole final : public TransferEndpoint {
   }
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
+  PublicationDriver& get_publication() { return publication_; }
   std::vector<NodeSummary> list_summaries() const override;
   bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }
   bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }
@@ -50,7 +52,7 @@ class GatewayRole final : public TransferEndpoint {
            (publication_.may_release_pushes() || catalog_.find_status(id)->direction == Direction::kPull);
   }
   std::uint64_t get_credit_bytes(NodeId) const override {
-    return agent_.context.store.get_available_disk_bytes();
+    return compute_gateway_credit(agent_.context.store);
   }
   void complete_status(NodeId peer, PeerStatus& status) const override;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {

@@ -58,4 +58,10 @@ void check_store(ObjectStore& store, const std::string& gateway_name) {
                                              [&] { check_abort(store, key + "+abort/object"); }}));
 }
 
+void check_free_space(ObjectStore& store, const std::string& gateway_name) {
+  const std::string key = fmt::format("probes/{}+space", gateway_name);
+  store.create_record(key, Bytes(kMaximumFragmentBytes + kDirectIoAlignment));
+  store.remove_record(key);
+}
+
 }  // namespace obt

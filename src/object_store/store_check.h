@@ -8,4 +8,7 @@ namespace obt {
 // Performs each kind of request below probes/, and throws the error of the first that fails.
 void check_store(ObjectStore& store, const std::string& gateway_name);
 
+// Throws unless the store has space for a record of the largest fragment.
+void check_free_space(ObjectStore& store, const std::string& gateway_name);
+
 }  // namespace obt

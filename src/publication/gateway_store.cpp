@@ -74,6 +74,7 @@ class GatewayStore final : public CustodyStore {
   std::uint64_t get_available_disk_bytes() const override { return local_->get_available_disk_bytes(); }
   DiskIntegrity& get_integrity() override { return local_->get_integrity(); }
   SpillArea& get_spill_area() { return spill_; }
+  const SpillArea& get_spill_area() const { return spill_; }
 
  private:
   // Returns whether the payload has, or now gets, a reservation.
@@ -103,6 +104,18 @@ std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> l
                                                  ProblemRegistry& problems) {
   return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop,
                                         problems);
+}
+
+bool is_payload_spilled(const CustodyStore& store, const TransferId& id) {
+  const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
+  return gateway_store != nullptr && gateway_store->get_spill_area().has_payload(id);
+}
+
+std::uint64_t compute_gateway_credit(const CustodyStore& store) {
+  const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
+  const bool is_rejecting = gateway_store != nullptr && gateway_store->get_spill_area().is_rejecting_writes();
+  return std::min<std::uint64_t>(store.get_available_disk_bytes(),
+                                 is_rejecting ? kMaximumFragmentBytes : UINT64_MAX);
 }
 
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer) {

@@ -9,7 +9,9 @@ constexpr Duration kBatchInterval = 25ms;
 // Each running write takes a thread and three copies of its chunk.
 constexpr std::size_t kMaximumLocalWriteCount = 16;
 constexpr std::size_t kMaximumRemoteWriteCount = 64;
-constexpr Duration kRemovalRetryDelay = 2s;  // Writes fail at once meanwhile.
+constexpr Duration kRetryDelay = 2s;
+constexpr Duration kProbeDelay = 200ms;
+constexpr ProblemKind kSpillBlocked{"publication_blocked", Severity::kCritical};
 
 bool can_append_fragment(const SpillChunk& chunk, const Fragment& last, const Fragment& next) {
   return next.descriptor == chunk.descriptor && next.offset == chunk.get_range().end &&
@@ -47,15 +49,22 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
       removal_job_(loop, problems,
                    {.subject = key_ + " removal",
                     .action = "remove chunks below " + key_,
-                    .first_retry_delay = kRemovalRetryDelay},
-                   [this] { return prepare_removal(); }) {
+                    .first_retry_delay = kRetryDelay},
+                   [this] { return prepare_removal(); }),
+      probe_job_(
+          loop, problems,
+          {.problem_kind = kSpillBlocked,
+           .subject = key_,
+           .action = "store a file that does not fit on this archive node below " + key_,
+           .remedy = "Free space in the store, make it writable, or give this archive node more storage.",
+           .first_retry_delay = kProbeDelay},
+          [this] { return prepare_probe(); }) {
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
     add_payload(decode_stored_value<PayloadDescriptor>(value));
   });
   // The name of a new chunk must differ from those of earlier processes, also if the store is not mounted
   // now.
-  first_serial_number_ = next_serial_number_ =
-      std::max<std::int64_t>(loop.get_wall_time().time_since_epoch().count(), 1);
+  next_serial_number_ = std::max<std::int64_t>(loop.get_wall_time().time_since_epoch().count(), 1);
   const std::vector<std::string> names = list_chunk_names();
   may_have_unlisted_chunks_ = names.empty();
   add_listed_chunks(names);
@@ -72,12 +81,10 @@ std::vector<std::string> SpillArea::list_chunk_names() {
 }
 
 std::set<TransferId> SpillArea::add_listed_chunks(const std::vector<std::string>& names) {
-  const Range own_serial_numbers{first_serial_number_, next_serial_number_};
   std::set<TransferId> ids;
   for (const std::string& name : names) {
     const std::optional<SpillChunk> chunk = parse_chunk_name(name);
-    if (!chunk ||
-        (chunk->serial_number >= own_serial_numbers.begin && chunk->serial_number < own_serial_numbers.end))
+    if (!chunk || own_serial_numbers_.contains_range({chunk->serial_number, chunk->serial_number + 1}))
       continue;
     next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
     const auto entry = payloads_.find(chunk->descriptor.id);
@@ -132,6 +139,7 @@ void SpillArea::write_fragment(Fragment fragment, std::function<void(WriteOutcom
   if (position == queued_writes_.end()) {
     const SpillChunk chunk{
         .descriptor = descriptor, .offset = fragment.offset, .serial_number = next_serial_number_++};
+    own_serial_numbers_.add_range({chunk.serial_number, chunk.serial_number + 1});
     unfinished_serial_numbers_.insert(chunk.serial_number);
     position = queued_writes_.insert(
         position, std::make_shared<ChunkWrite>(ChunkWrite{payloads_.at(descriptor.id).storage, chunk}));
@@ -162,7 +170,10 @@ void SpillArea::start_writes() {
 void SpillArea::commit_write(const SharedWrite& write, const std::optional<Error>& error) {
   if (error) {
     spdlog::warn("fragments were not stored below {}: {}", key_, error->what());
-    is_store_unavailable_ = true;
+    if (!is_store_unavailable_.exchange(true)) {
+      failed_write_ = write;
+      probe_job_.schedule_attempt(kProbeDelay);
+    }
     remove_chunks({write->chunk});  // The write may have taken effect.
   }
   local_store_.request_commit([this, write] { finish_write(*write); });  // For the payload's record.
@@ -247,10 +258,17 @@ JobAttempt SpillArea::prepare_removal() {
     jobs.emplace_back([this, chunk] { object_store_.remove_record(chunk.format_key(key_)); });
   return {[this, jobs = std::move(jobs)] { object_store_.run_jobs(jobs); },
           [this, chunk_count = std::ssize(obsolete_chunks_)] {
-            is_store_unavailable_ = false;
             obsolete_chunks_.erase(obsolete_chunks_.begin(), obsolete_chunks_.begin() + chunk_count);
-          },
-          [this](const Error&) { is_store_unavailable_ = true; }};
+          }};
+}
+
+// A smaller write, or a removal, succeeds also in a full store.
+JobAttempt SpillArea::prepare_probe() {
+  return {[write = failed_write_] { write->storage->write_chunk(write->chunk, write->fragments); },
+          [this] {
+            remove_chunks({std::exchange(failed_write_, nullptr)->chunk});
+            is_store_unavailable_ = false;
+          }};
 }
 
 }  // namespace obt

@@ -24,6 +24,7 @@ class SpillArea {
   bool has_payload(const TransferId& id) const { return payloads_.contains(id); }
   std::vector<PayloadDescriptor> list_payloads() const;
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }
+  bool is_rejecting_writes() const { return is_store_unavailable_; }
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback);
   // Calls back, possibly at once, when all earlier write_fragment() calls have called back.
   void wait_for_writes(std::function<void()> callback);
@@ -77,6 +78,7 @@ class SpillArea {
   void remove_chunks(const std::vector<SpillChunk>& chunks);  // Retries until it succeeds.
   JobAttempt prepare_listing();
   JobAttempt prepare_removal();
+  JobAttempt prepare_probe();
 
   EventLoop& loop_;
   CustodyStore& local_store_;
@@ -86,7 +88,7 @@ class SpillArea {
   // Of chunks that this disk does not know. They count again once their payload is received again.
   std::set<TransferId> orphaned_ids_;
   bool may_have_unlisted_chunks_ = false;  // The store may have been unmounted at the start.
-  std::uint64_t first_serial_number_ = 0;  // Of this process.
+  IntervalSet own_serial_numbers_;         // Of this process.
   DiskIntegrity::ScrubObserver listing_observer_;
   std::vector<SharedWrite> queued_writes_;
   std::uint64_t next_serial_number_ = 0;
@@ -94,12 +96,15 @@ class SpillArea {
   std::deque<Waiter> waiters_;
   std::uint64_t pending_bytes_ = 0;
   std::vector<SpillChunk> obsolete_chunks_;
-  // From a failed write until a removal succeeds, writes fail at once, so that they do not delay commits.
+  // From a failed write until probe_job_ has repeated it, writes fail at once, so that they do not delay
+  // commits.
+  SharedWrite failed_write_;
   std::atomic<bool> is_store_unavailable_ = false;
   StagingQueue write_queue_;
   Timer write_timer_{loop_, [this] { start_writes(); }};
   RetriedJob listing_job_;
   RetriedJob removal_job_;
+  RetriedJob probe_job_;
 };
 
 }  // namespace obt

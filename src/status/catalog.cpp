@@ -34,12 +34,29 @@ void Catalog::complete_status(TransferStatus& status) const {
     status.path = format_visible_path(initial_cluster_, status);
 }
 
-void Catalog::set_status(TransferStatus status) {
+Catalog::UncommittedChange& Catalog::record_uncommitted_change(const TransferId& id) {
+  const auto [change, is_new] = uncommitted_changes_.try_emplace(id);
+  if (is_new) change->second.committed_status = find_unlocked_status(id);
+  return change->second;
+}
+
+void Catalog::set_status(TransferStatus status, bool is_tentative) {
   if (has_final_status(status.id)) return;
   // A refusal comes from its orbital node, which must not name another.
   if (status.node_name.empty() || status.state == TransferState::kRefused)
     status.node_name = infer_node_name(cluster_, {.orbital_node = status.orbital_node});
   const auto lock = acquire_lock();
+  if (is_final(status.state)) {
+    record_uncommitted_change(status.id).serial = recent_statuses_.get_last_serial() + 1;
+  } else if (is_tentative) {
+    ++record_uncommitted_change(status.id).commit_count;
+    store_.request_commit([this, id = status.id] {
+      const auto commit_lock = acquire_lock();
+      UncommittedChange& change = uncommitted_changes_.at(id);
+      if (--change.commit_count == 0 && change.serial <= durable_serial_) uncommitted_changes_.erase(id);
+      event_condition_.notify_all();
+    });
+  }
   erase_pending_status(status.id);
   if (has_outcome(status.state)) {
     for (auto [waiter, end] = waiters_.equal_range(status.id); waiter != end; ++waiter)

@@ -31,7 +31,8 @@ class Catalog {
           CatalogOptions options = {});
 
   // For the loop's thread only. They do not block.
-  void set_status(TransferStatus status);    // Ignored if the transfer is final. A final status is an event.
+  // Ignored if the transfer is final. A final status is an event. A tentative one awaits the next commit.
+  void set_status(TransferStatus status, bool is_tentative = false);
   void amend_status(TransferStatus status);  // Replaces a final status, without another event.
   void erase_status(const TransferId& id);   // Ignored if the transfer is final.
   // Calls back, possibly at once, when the final statuses of `ids` are in memory, however old they are.
@@ -59,7 +60,14 @@ class Catalog {
                       CatalogQuery query = {}) const;  // `visitor` may call the catalog.
   CatalogPage list_statuses(const CatalogQuery& query) const;
   // Waits briefly until the final statuses so far are durable, and thus covered by events, streams and files.
-  void wait_until_durable() const;
+  // Returns whether they are.
+  bool wait_until_durable() const;
+  // Waits briefly for the commit of `statuses`. Those that a power loss could still undo are then replaced by
+  // their last committed status, or removed if they have none.
+  void remove_uncommitted_changes(std::vector<TransferStatus>& statuses) const;
+  // Throws kUnavailable if the database was rebuilt since, because it may have answered from a part of its
+  // rows.
+  void check_rebuild_count(std::uint64_t expected_count) const;
   // Returns once the transfer is final or failed; at once, with nullopt, if it is unknown.
   std::optional<TransferStatus> wait_for_outcome(const TransferId& id, Duration timeout) const;
   // Returns durable events only. Throws kInvalidArgument for a cursor that follows other events than here.
@@ -76,6 +84,13 @@ class Catalog {
   void apply_change(const CatalogChange& change);  // For what the archive's records can repeat.
 
  private:
+  struct UncommittedChange {
+    std::optional<TransferStatus> committed_status;
+    std::size_t commit_count = 0;  // Of tentative statuses.
+    std::uint64_t serial = 0;      // Of the final status.
+  };
+
+  UncommittedChange& record_uncommitted_change(const TransferId& id);
   std::unique_lock<std::mutex> acquire_lock() const;
   void complete_status(TransferStatus& status) const;
   std::optional<TransferStatus> find_unlocked_status(const TransferId& id) const;
@@ -117,6 +132,7 @@ class Catalog {
   mutable std::multimap<TransferId, std::condition_variable*> waiters_;
   std::map<TransferId, TransferStatus> pending_statuses_;
   std::unordered_map<std::string, TransferId> pending_ids_by_idempotency_key_;
+  std::map<TransferId, UncommittedChange> uncommitted_changes_;
   RecentStatuses recent_statuses_{store_};
   mutable std::unordered_map<TransferId, TransferStatus> cached_statuses_;  // Loaded from the database.
   mutable std::unordered_map<std::string, TransferId> cached_ids_by_idempotency_key_;

@@ -6,11 +6,13 @@
 #include <endian.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <ranges>
 
 #include "core/split_mix.h"
 #include "object_store/record_format.h"
+#include "status/catalog_file.h"
 
 namespace obt {
 namespace {
@@ -55,8 +57,12 @@ auto translate_errors(const Path& path, const auto& operation) {
   } catch (const SQLite::Exception& error) {
     const int code = error.getErrorCode();
     // SQLITE_ERROR and SQLITE_CONSTRAINT mean a damaged schema or index, because the statements are fixed.
-    const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
-                            code == SQLITE_CONSTRAINT || error.getExtendedErrorCode() == SQLITE_IOERR_READ;
+    // A damaged header can declare the file read-only.
+    const bool is_corrupt =
+        code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+        code == SQLITE_CONSTRAINT || error.getExtendedErrorCode() == SQLITE_IOERR_READ ||
+        error.getExtendedErrorCode() == SQLITE_IOERR_SHORT_READ ||
+        (error.getExtendedErrorCode() == SQLITE_READONLY && access(path.c_str(), W_OK) == 0);
     throw Error(is_corrupt ? ErrorCode::kMalformedData : ErrorCode::kIo, "catalog {}: {}", path.string(),
                 error.what());
   }
@@ -66,7 +72,10 @@ TransferStatus decode_row(const SQLite::Statement& row) {
   const SQLite::Column blob = row.getColumn(0);
   const ByteView record(static_cast<const std::uint8_t*>(blob.getBlob()), blob.getBytes());
   auto status = decode_record<TransferStatus>("of the catalog", record);
-  status.is_deleted = row.getColumn(1).getInt() != 0;
+  if (status.is_deleted != (row.getColumn(1).getInt() != 0)) {
+    throw Error(ErrorCode::kMalformedData,
+                "is_deleted of transfer {} differs from its category in the catalog", to_string(status.id));
+  }
   return status;
 }
 
@@ -83,12 +92,13 @@ class CatalogDatabase::Connection {
   // Resets the statement when it goes out of scope.
   using Rows = std::unique_ptr<SQLite::Statement, void (*)(SQLite::Statement*)>;
 
-  explicit Connection(const Path& path)
+  Connection(const Path& path, const char* vfs_name)
       : database(path.empty() ? ":memory:" : path.c_str(),
                  SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX | SQLite::OPEN_URI,
-                 kBusyTimeoutMs) {}
+                 kBusyTimeoutMs, vfs_name) {}
 
   void create_schema() {
+    reserve_page_checksums(database);
     // Cursors are assigned here. Rows that a power loss undid could return in another order.
     database.exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -16000");
     const int version = database.execAndGet("PRAGMA user_version");
@@ -280,7 +290,8 @@ CatalogDatabase::CatalogDatabase(Path path) : path_(std::move(path)) {
   // error.
   if (!path_.native().starts_with("file:")) mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
   translate_errors(path_, [&] {
-    writer_ = std::make_unique<Connection>(path_);
+    vfs_name_ = prepare_catalog_file(path_);
+    writer_ = std::make_unique<Connection>(path_, vfs_name_);
     writer_->create_schema();
   });
 }
@@ -300,7 +311,7 @@ auto CatalogDatabase::run_reader(const Reader& reader) {
       return reader(*writer_);
     }
     std::unique_lock lock(pool_mutex_);
-    if (idle_readers_.empty()) idle_readers_.push_back(std::make_unique<Connection>(path_));
+    if (idle_readers_.empty()) idle_readers_.push_back(std::make_unique<Connection>(path_, vfs_name_));
     std::unique_ptr<Connection> connection = std::move(idle_readers_.back());
     idle_readers_.pop_back();
     lock.unlock();

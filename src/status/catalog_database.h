@@ -53,6 +53,7 @@ class CatalogDatabase {
   auto run_reader(const Reader& reader);
 
   const Path path_;
+  const char* vfs_name_ = nullptr;
   std::mutex writer_mutex_;
   std::unique_ptr<Connection> writer_;
   std::mutex pool_mutex_;

@@ -104,6 +104,9 @@ void Catalog::commit_records() {
     const auto lock = acquire_lock();
     is_committing_ = false;
     durable_serial_ = serial;
+    std::erase_if(uncommitted_changes_, [&](const auto& item) {
+      return item.second.commit_count == 0 && item.second.serial <= serial;
+    });
     event_condition_.notify_all();
     write_timer_.arm_after(kWriteDelay);
     commit_records();
@@ -164,7 +167,7 @@ void Catalog::write_records(CatalogDatabase& database) const {
 void Catalog::apply_change(const CatalogChange& change) {
   const std::uint64_t rebuild_count = rebuild_count_;
   run_on_database([&](CatalogDatabase& database) {
-    if (rebuild_count != rebuild_count_) throw Error(ErrorCode::kUnavailable, "the catalog was rebuilt");
+    check_rebuild_count(rebuild_count);
     write_records(database);  // They have idempotency keys, which the archive's records lack.
     const std::scoped_lock write_lock(write_mutex_);
     database.apply_change(change);
@@ -254,11 +257,35 @@ std::vector<CatalogEvent> Catalog::wait_for_events(std::uint64_t after_cursor, s
   return wait_for_events(after_cursor, limit, 0s);
 }
 
-void Catalog::wait_until_durable() const {
+bool Catalog::wait_until_durable() const {
   auto lock = acquire_lock();
-  event_condition_.wait_for(lock, kCommitTimeout, [&, serial = recent_statuses_.get_last_serial()] {
+  return event_condition_.wait_for(lock, kCommitTimeout, [&, serial = recent_statuses_.get_last_serial()] {
     return durable_serial_ >= serial;
   });
+}
+
+void Catalog::remove_uncommitted_changes(std::vector<TransferStatus>& statuses) const {
+  auto lock = acquire_lock();
+  if (uncommitted_changes_.empty()) return;
+  std::set<TransferId> ids;
+  for (const TransferStatus& status : statuses) {
+    if (uncommitted_changes_.contains(status.id)) ids.insert(status.id);
+  }
+  event_condition_.wait_for(lock, kCommitTimeout, [&] {
+    std::erase_if(ids, [this](const TransferId& id) { return !uncommitted_changes_.contains(id); });
+    return ids.empty();
+  });
+  std::erase_if(statuses, [&](const TransferStatus& status) {
+    return ids.contains(status.id) && !uncommitted_changes_.at(status.id).committed_status;
+  });
+  for (TransferStatus& status : statuses) {
+    if (ids.contains(status.id)) status = *uncommitted_changes_.at(status.id).committed_status;
+  }
+}
+
+void Catalog::check_rebuild_count(std::uint64_t expected_count) const {
+  if (rebuild_count_ != expected_count)
+    throw Error(ErrorCode::kUnavailable, "the catalog was damaged, and is being rebuilt");
 }
 
 void Catalog::run_on_current_database(const std::function<void(CatalogDatabase&)>& operation,

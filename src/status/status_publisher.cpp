@@ -220,8 +220,9 @@ void StatusPublisher::publish_status(const TransferId& id) {
     deadline_timer_.arm_after(0s);
   }
   track_failure(status);
+  const bool is_tentative = entry->is_tentative;
   update_observers.notify_observers(status);
-  catalog_.set_status(std::move(status));
+  catalog_.set_status(std::move(status), is_tentative);
 }
 
 void StatusPublisher::publish_updates() {

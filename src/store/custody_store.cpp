@@ -238,7 +238,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
     if (commit.advances_position) position_ = journal_.get_sequence();
     index_.finish_commit();
     std::erase_if(initial_tables_, [](const auto& table) { return table.second.is_visited; });
-    if (next_commit_interval_ || journal_.has_unsynced_seal()) schedule_commit(kRecordCommitInterval);
+    if (next_commit_interval_) schedule_commit(kRecordCommitInterval);
     for (const FragmentWrite& write : commit.writes) {
       const bool is_held = write.payload->durable_ranges.contains_range(write.range);
       write.callback(is_held ? WriteOutcome::kDurable : WriteOutcome::kFailed);

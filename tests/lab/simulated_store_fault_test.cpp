@@ -147,5 +147,29 @@ TEST_P(SimulatedStoreFaultTest, GatewayThatStartsWithoutItsStoreFindsItsSpilledP
   expect_all_visible();
 }
 
+// Row 2 waits for row 1, which is at the partitioned gs-2. Each gateway spills it while the other is down.
+TEST_P(SimulatedStoreFaultTest, SpillsOfTwoGatewaysAreOneCopy) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  for (const NodeId gateway : {kArchive, NodeId{kArchive + 1}})
+    scenario.nodes[gateway - 1].storage_bytes = 150'000;
+  add_pass(kOtherStation, 1s, 3s);
+  add_pass(kStation, 5s, 9s);
+  add_pass(kStation, 80s, 110s);
+  add_push(5 * kBytesPerSecond);
+  add_push(300'000, 4s);
+  scenario.transfers[1].priority = 5;
+  scenario.events = {{0s, kPartition, kOtherStation, 75s},
+                     {12s, kKill, kArchive, 10s},
+                     {25s, kKill, kArchive + 1, 10s},
+                     {45s, kWipe, kStation, 1s}};
+  std::uint64_t station_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() >= 60s && context.get_time() < 70s)
+      station_bytes = nodes.at(kStation).get_engine().get_snapshot().nodes.front().used_bytes;
+  };
+  expect_all_visible();
+  EXPECT_GE(station_bytes, 300'000);
+}
+
 }  // namespace
 }  // namespace obt

@@ -17,7 +17,10 @@ class SyncRecorder {
     recording_vfs_.xOpen = open_file;
     sqlite3_vfs_register(&recording_vfs_, /*makeDflt=*/1);
   }
-  ~SyncRecorder() { sqlite3_vfs_unregister(&recording_vfs_); }
+  ~SyncRecorder() {
+    sqlite3_vfs_unregister(&recording_vfs_);
+    sqlite3_vfs_register(sqlite3_vfs_find("unix"), /*makeDflt=*/1);
+  }
 
  private:
   struct OpenFile {

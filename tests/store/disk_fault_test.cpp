@@ -129,18 +129,15 @@ TEST(DiskFaultTest, ParityRepairsTheLastCommitAfterAPowerLoss) {
 }
 
 TEST(DiskFaultTest, RepairsTheLastOfManyCommitsAfterAPowerLoss) {
-  // The commit's own seal sync, the correction of one byte, and the later empty commit.
-  for (const auto& [commit_count, delay, flip_count] :
-       {std::tuple{100, 0ms, 5}, {300, 0ms, 1}, {300, 50ms, 5}}) {
+  for (const int commit_count : {100, 300}) {
     SimulatedFileSystem disk;
     {
       StoreProcess process(disk);
       for (int seed = 1; seed <= commit_count; ++seed) process.ingest_payload(generate_payload(seed, 100));
-      process.scheduler.run_for(delay);
     }
     disk.simulate_power_loss(PowerLossMode::kDropAll);
     const StoredExtent last = list_stored_extents(disk, "/data").back();
-    for (int index = 0; index < flip_count; ++index) disk.flip_bit(last.path, last.file_offset + index);
+    for (int index = 0; index < 5; ++index) disk.flip_bit(last.path, last.file_offset + index);
     EXPECT_TRUE(StoreProcess(disk).can_read(generate_payload(commit_count, 100), Range{0, 100}));
   }
 }

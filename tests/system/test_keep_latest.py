@@ -1,6 +1,7 @@
 """--keep-latest of push and watch."""
 
 import os
+import time
 
 from command_support import (
     FUTURE_CONTACT,
@@ -82,21 +83,17 @@ def test_push_that_is_not_accepted_abandons_nothing(start_cluster, tmp_path):
     assert list_states(cluster)[:2] == ["queued", "queued"]
 
 
-def test_failed_upload_to_a_full_disk_spares_the_newest_push(set_disk_capacity, start_cluster, tmp_path):
+def test_full_disk_refuses_an_upload_and_abandons_nothing(set_disk_capacity, start_cluster, tmp_path):
     cluster = start_cluster(contacts=FUTURE_CONTACT)
     set_disk_capacity(cluster, "sat-01", 2_600_000)
     wait_until(lambda: get_storage(cluster)["capacity_bytes"] <= 2_600_000)
     for step in (1, 2):
         push_step(cluster, tmp_path, step)
-    push_step(cluster, tmp_path, 3, "--keep-latest", 1, size_bytes=2_000_000, expected_status=3)
+    # Abandoning the oldest push would make room, but the upload might then fail.
+    push_step(cluster, tmp_path, 3, "--keep-latest", 1, expected_status=3)
     assert list_states(cluster) == ["queued", "queued", "refused"]
-    interrupt_upload(cluster, lambda: list_states(cluster)[0] == "abandoned")
-    wait_until(lambda: get_storage(cluster)["used_bytes"] < 1_500_000)
-    assert list_states(cluster) == ["abandoned", "queued", "refused"]
-    wait_until(
-        lambda: push_step(cluster, tmp_path, 4, "--keep-latest", 1, expected_status=None)["state"] == "queued"
-    )
-    assert list_states(cluster).count("queued") == 1
+    push_step(cluster, tmp_path, 4, "--keep-latest", 1, size_bytes=100_000)
+    assert list_states(cluster) == ["abandoned", "abandoned", "refused", "queued"]
 
 
 def test_stale_pushes_free_their_space_after_a_restart(start_cluster, tmp_path):
@@ -135,6 +132,25 @@ def test_missed_pass_does_not_start_every_push(start_cluster, tmp_path):
                 != "refused"
             )
         )
+
+
+def test_pushes_that_were_sent_without_an_uplink_stay(start_cluster, tmp_path):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,3600,10,0,0,10,1"], plan=["sat-01,gs-01,0,3600,10,10"])
+    push_step(cluster, tmp_path, 1, size_bytes=1000)
+    second = push_step(cluster, tmp_path, 2, size_bytes=20_000_000)
+
+    wait_until(
+        lambda: any(
+            transfer["id"] == second["id"] and transfer["custody_bytes"] > 0
+            for transfer in list_transfers(cluster, "gs-01")
+        )
+    )
+    cluster.run_command("sat-01", "inhibit")
+    time.sleep(2)  # Until nothing is in flight.
+    push_step(cluster, tmp_path, 3, "--keep-latest", 1, size_bytes=1000)
+    assert not {"superseded", "abandonment_requested"} & {
+        transfer["reason_code"] for transfer in list_transfers(cluster, "sat-01")
+    }
 
 
 def test_watch_keeps_the_latest_checkpoint(start_cluster, tmp_path):

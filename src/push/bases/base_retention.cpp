@@ -97,11 +97,9 @@ StreamRetention compute_pulled_retention(ObjectStore& store, const Catalog& cata
   return retention;
 }
 
-}  // namespace
-
-StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, const std::string& owner_name,
-                                  const std::string& stream, WallTime now) {
-  if (stream == kPulledBaseStream) return compute_pulled_retention(store, catalog, owner_name);
+StreamRetention compute_pushed_retention(ObjectStore& store, const Catalog& catalog,
+                                         const std::string& owner_name, const std::string& stream,
+                                         WallTime now) {
   const CatalogQuery query{.node_name = owner_name,
                            .direction = Direction::kPush,
                            .stream = stream,
@@ -138,6 +136,18 @@ StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, co
           {base, files.empty() ? std::nullopt : find_logged_release(files.front(), base)});
     }
   }
+  return retention;
+}
+
+}  // namespace
+
+StreamRetention compute_retention(ObjectStore& store, const Catalog& catalog, const std::string& owner_name,
+                                  const std::string& stream, WallTime now) {
+  const std::uint64_t rebuild_count = catalog.get_rebuild_count();
+  StreamRetention retention = stream == kPulledBaseStream
+                                  ? compute_pulled_retention(store, catalog, owner_name)
+                                  : compute_pushed_retention(store, catalog, owner_name, stream, now);
+  catalog.check_rebuild_count(rebuild_count);
   return retention;
 }
 

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "archive/published_files.h"
 #include "publication/base_store.h"
 #include "status/status_text.h"
 
@@ -24,11 +25,14 @@ BaseFile describe_base(const TransferStatus& file) {
 TransferId derive_request_id(const TransferId& file_id) { return {0, file_id.nonce}; }
 
 // Returns false if the file remains missing.
-bool restore_file(ObjectStore& store, const Catalog& catalog, const TransferStatus& file) {
+bool restore_file(const std::shared_ptr<ObjectStore>& shared_store, Catalog& catalog,
+                  const TransferStatus& file) {
+  ObjectStore& store = *shared_store;
   if (store.find_absent_objects({format_file_key(file)}).empty()) return true;
   if (!BaseStore(store, "objects/" + file.node_name, file.stream).restore_visible_file(describe_base(file)))
     return false;
-  // An abandonment during the write has found no object to remove.
+  // An abandonment during the write has found no object to remove. Any gateway may have logged it.
+  PublishedFiles(catalog, shared_store).apply_new_deletions();
   if (catalog.read_status(file.id).value_or(file).is_deleted) {
     store.remove_object(format_file_key(file));
     return true;
@@ -40,12 +44,13 @@ bool restore_file(ObjectStore& store, const Catalog& catalog, const TransferStat
 }  // namespace
 
 CheckpointRestorer::CheckpointRestorer(const NodeContext& context, const PeerTable& peers,
-                                       MessageRouter& router, const Catalog& catalog, ObjectStore& store)
+                                       MessageRouter& router, Catalog& catalog,
+                                       std::shared_ptr<ObjectStore> store)
     : context_(context),
       peers_(peers),
       router_(router),
       catalog_(catalog),
-      store_(store),
+      store_(std::move(store)),
       job_(context.loop, context.problems,
            {.subject = "missing checkpoints",
             .action = "restore a missing checkpoint from its retained base",

@@ -13,7 +13,7 @@ namespace obt {
 class CheckpointRestorer {
  public:
   CheckpointRestorer(const NodeContext& context, const PeerTable& peers, MessageRouter& router,
-                     const Catalog& catalog, ObjectStore& store);
+                     Catalog& catalog, std::shared_ptr<ObjectStore> store);
 
   void send_requests(NodeId orbital_node);
   void handle_loss(NodeId orbital_node, const TransferId& request_id);
@@ -30,8 +30,8 @@ class CheckpointRestorer {
   const NodeContext& context_;
   const PeerTable& peers_;
   MessageRouter& router_;
-  const Catalog& catalog_;
-  ObjectStore& store_;
+  Catalog& catalog_;
+  const std::shared_ptr<ObjectStore> store_;
   std::map<NodeId, std::map<TransferId, Request>> requests_;
   RetriedJob job_;
 };

@@ -12,9 +12,9 @@ namespace obt {
 
 class GatewayBases {
  public:
-  GatewayBases(CustodyAgent& agent, const Catalog& catalog, ObjectStore& store, EncodingQueue& encoder,
-               StatusPublisher& statuses, FailureDetector& failures, DecommissionList& decommissions,
-               const BaseConfirmer::HistoryPredicate& is_history_known,
+  GatewayBases(CustodyAgent& agent, Catalog& catalog, const std::shared_ptr<ObjectStore>& store,
+               EncodingQueue& encoder, StatusPublisher& statuses, FailureDetector& failures,
+               DecommissionList& decommissions, const BaseConfirmer::HistoryPredicate& is_history_known,
                const std::function<bool()>& is_catalog_current);
 
   void handle_outcome(const PublicationOutcome& outcome);

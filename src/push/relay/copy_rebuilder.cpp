@@ -1,5 +1,7 @@
 #include "push/relay/copy_rebuilder.h"
 
+#include "publication/gateway_store.h"
+
 namespace obt {
 
 CopyRebuilder::CopyRebuilder(NodeContext& context, const PeerTable& peers, Ledger& ledger,
@@ -16,10 +18,13 @@ CopyRebuilder::CopyRebuilder(NodeContext& context, const PeerTable& peers, Ledge
 
 IntervalSet CopyRebuilder::get_single_copy_ranges(const CustodyEntry& entry) const {
   const Claim& source_claim = entry.get_progress(entry.orbital_node).claim;
+  // Another gateway may have spilled the payload too, and then both copies are in the same store.
+  const bool is_spilled = is_payload_spilled(context_.store, entry.id);
   return ledger_.get_held_ranges(entry) - entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
     IntervalSet copies = progress.claim.evicted;
     if (source_claim.version != 0) copies &= source_claim.ranges;
-    return topology_.is_live(peer) ? copies | progress.claim.ranges : copies;
+    const bool is_separate = !is_spilled || !context_.is_gateway(peer);
+    return topology_.is_live(peer) && is_separate ? copies | progress.claim.ranges : copies;
   });
 }
 

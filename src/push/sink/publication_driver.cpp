@@ -52,6 +52,13 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   });
 }
 
+// The publisher may skip old batches, which the indexer then reads.
+void PublicationDriver::refresh_catalog(NodeId orbital_node, std::function<void()> callback) {
+  publisher_->get_node(orbital_node).refresh_outcomes([this, callback = std::move(callback)] {
+    indexer_.index_logs(callback);
+  });
+}
+
 void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
   predecessor_abandonments_.edit(entry) = true;
   ledger_.raise_event(entry, EntryEvent::kRequestChanged);

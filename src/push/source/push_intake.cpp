@@ -7,7 +7,8 @@ constexpr Duration kStoragePollInterval = 20ms;
 // How long a push waits for storage: for a recount of the inbox, and during a pass for releases.
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
-constexpr Duration kRemovalTimeout = 30s;  // For the file system to free the payloads of abandoned pushes.
+// Storage for this many further pushes takes precedence over stale ones that were sent blind.
+constexpr std::uint64_t kReservedPushCount = 2;
 
 std::uint64_t compute_required_bytes(const Content& content) {
   if (content.size_bytes > kMaximumPayloadBytes)
@@ -69,12 +70,16 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
   auto [submission, manifest] = std::move(uploads_.extract(writer).mapped());
+  const std::uint64_t required_bytes =
+      subtract_saturating(storage_.get_used_bytes() - storage_.get_evictable_bytes() +
+                              kReservedPushCount * writer->get_content().payload_bytes,
+                          storage_.get_capacity_bytes());
   storage_.set_upload_bytes(manifest.id, 0);
   const std::optional<BaseFile> offered_base = std::exchange(*manifest.content, writer->get_content()).base;
   if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback))
     return bases_.release_transfer(manifest.id);
 
-  stale_pushes_.abandon_stale_pushes(submission);  // In the same commit as the new push.
+  stale_pushes_.abandon_stale_pushes(submission, required_bytes);  // In the same commit as the new push.
   bases_.commit_upload(manifest, writer->take_index(), offered_base, writer->get_saved_bytes());
   context_.counters.pushed_file_bytes += manifest.content->size_bytes;
   context_.counters.pushed_payload_bytes += manifest.content->payload_bytes;
@@ -116,24 +121,18 @@ void PushIntake::serve_storage_requests() {
 }
 
 // Stale pushes stay until the commit, so that a failed upload costs none of them. The upload may therefore
-// exceed storage_bytes by their size. Only a disk without that space makes it abandon some now, and wait for
-// their removal.
-bool PushIntake::claim_stale_storage(StorageRequest& request, std::uint64_t additional_bytes) {
+// exceed storage_bytes by their size. It is refused if the disk lacks that space.
+bool PushIntake::claim_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes) {
   const std::uint64_t stale_bytes = stale_pushes_.count_stale_bytes(request.submission);
   const std::uint64_t total_bytes =
       storage_.get_used_bytes() - storage_.get_evictable_bytes() + additional_bytes;
   if (stale_bytes == 0 || total_bytes > storage_.get_capacity_bytes() + stale_bytes) return false;
-  if (total_bytes <= storage_.get_disk_capacity_bytes())
-    return storage_.evict_until_free(storage_.get_obtainable_bytes());
-  if (!request.has_abandoned_pushes) {
-    request.has_abandoned_pushes = stale_pushes_.abandon_oldest_pushes(
-        request.submission, total_bytes - storage_.get_disk_capacity_bytes());
-  }
-  return false;
+  return total_bytes <= storage_.get_disk_capacity_bytes() &&
+         storage_.evict_until_free(storage_.get_obtainable_bytes());
 }
 
 // Returns false if the request is to wait.
-bool PushIntake::serve_storage_request(StorageRequest& request) {
+bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const Manifest& manifest = request.manifest;
   const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
@@ -146,9 +145,7 @@ bool PushIntake::serve_storage_request(StorageRequest& request) {
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
   const bool can_fit = size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
-  const Duration timeout = request.has_abandoned_pushes ? kRemovalTimeout
-                           : is_in_pass                 ? kStorageTimeoutInContact
-                                                        : kStorageTimeout;
+  const Duration timeout = is_in_pass ? kStorageTimeoutInContact : kStorageTimeout;
   if (can_fit && context_.get_time() - request.start_time < timeout) {
     return false;
   }

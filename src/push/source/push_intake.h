@@ -38,15 +38,14 @@ class PushIntake {
     std::function<void()> grant_callback;
     StatusCallback refusal_callback;
     Submission submission;
-    bool has_abandoned_pushes = false;
   };
 
   Writer start_upload(const Submission& submission, Manifest manifest);
   bool refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback);
   void request_storage(StorageRequest request);
   void serve_storage_requests();
-  bool serve_storage_request(StorageRequest& request);
-  bool claim_stale_storage(StorageRequest& request, std::uint64_t additional_bytes);
+  bool serve_storage_request(const StorageRequest& request);
+  bool claim_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes);
 
   NodeContext& context_;
   const PeerTable& peers_;

@@ -42,8 +42,8 @@ StalePushes::PushQueue& StalePushes::get_queue(const std::string& stream) {
   return queues_.at(stream);
 }
 
-// Blind sending usually means a missed pass, so it does not start a push. But the pass may have lacked only
-// its uplink, so the oldest push that was sent blind is kept until it is confirmed or refuted.
+// Blind sending means a missed pass, or one that lacked only its uplink. The oldest push that was sent blind
+// is always kept until it is confirmed or refuted, so that one can arrive without any uplink.
 std::vector<CustodyEntry*> StalePushes::list_stale_pushes(const Submission& submission) {
   if (submission.keep_latest == 0) return {};
   PushQueue& queue = get_queue(submission.stream);
@@ -67,21 +67,15 @@ std::uint64_t StalePushes::count_stale_bytes(const Submission& submission) {
   return size_bytes;
 }
 
-void StalePushes::abandon_stale_pushes(const Submission& submission) {
-  for (CustodyEntry* entry : list_stale_pushes(submission)) abandon_push_(*entry, submission.token_name);
-}
-
-bool StalePushes::abandon_oldest_pushes(const Submission& submission, std::uint64_t required_bytes) {
-  std::vector<CustodyEntry*> entries;
-  std::uint64_t freed_bytes = 0;
-  for (CustodyEntry* entry : list_stale_pushes(submission)) {
-    if (freed_bytes >= required_bytes || entry->id == get_queue(submission.stream).rbegin()->second) break;
-    freed_bytes += ledger_.get_held_ranges(*entry).count_bytes();
-    entries.push_back(entry);
+// During an outage every checkpoint is sent blind, so keeping them all would fill the node.
+void StalePushes::abandon_stale_pushes(const Submission& submission, std::uint64_t required_bytes) {
+  std::vector<CustodyEntry*> entries = list_stale_pushes(submission);
+  std::ranges::stable_partition(entries, [](const CustodyEntry* entry) { return !was_sent_blind(*entry); });
+  for (CustodyEntry* entry : entries) {
+    if (required_bytes == 0 && was_sent_blind(*entry)) return;
+    required_bytes = subtract_saturating(required_bytes, ledger_.get_held_ranges(*entry).count_bytes());
+    abandon_push_(*entry, submission.token_name);
   }
-  if (freed_bytes < required_bytes) return false;
-  for (CustodyEntry* entry : entries) abandon_push_(*entry, submission.token_name);
-  return true;
 }
 
 }  // namespace obt

@@ -17,10 +17,9 @@ class StalePushes {
 
   // The submission's own push is not registered yet, and counts as one of the newest keep_latest.
   std::uint64_t count_stale_bytes(const Submission& submission);
-  void abandon_stale_pushes(const Submission& submission);
-  // For an upload that may still fail, so it spares the stream's newest push. Abandons the oldest until that
-  // has freed required_bytes. If they do not suffice, it abandons none and returns false.
-  bool abandon_oldest_pushes(const Submission& submission, std::uint64_t required_bytes);
+  // Those that were sent blind may be partly on the ground. They go only if the others free less than
+  // required_bytes.
+  void abandon_stale_pushes(const Submission& submission, std::uint64_t required_bytes);
 
  private:
   using PushQueue = std::map<std::uint64_t, TransferId>;  // By submission index.

@@ -12,7 +12,6 @@ constexpr std::uint64_t kMinimumCompactionBytes = 512 * kKibibyte;
 // What each log counts toward compaction, so that logs with few records are deleted too.
 constexpr std::uint64_t kLogCompactionWeightBytes = 192 * kKibibyte;
 constexpr std::size_t kReserveFileBytes = kMebibyte;
-constexpr std::size_t kMaximumSealSyncsPerSecond = 200;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 1s;
 
@@ -99,21 +98,16 @@ JournalPosition Journal::append_blob(ByteView bytes) {
 
 void Journal::start_commit(std::function<void()> callback) {
   Bytes entries = std::exchange(next_entries_, {}).take_bytes();
-  if (entries.empty() && !has_unsynced_seal_) return callback();
+  if (entries.empty()) return callback();
   const auto commit = std::make_shared<Commit>(
       Commit{next_position_, sequence_, std::move(entries), std::exchange(next_blobs_, {})});
   log_reference_counts_.try_emplace(next_position_.log_number);
-  if (!commit->entries.empty()) {
-    commit->sequence = ++sequence_;
-    next_position_.offset += compute_frame_bytes(commit->entries.size(), commit->blobs.size());
-  }
+  commit->sequence = ++sequence_;
+  next_position_.offset += compute_frame_bytes(commit->entries.size(), commit->blobs.size());
   uncompacted_bytes_ += commit->entries.size();
 
   const bool should_compact = is_compaction_due();
-  const bool ends_log = should_compact || next_position_.offset >= kLogRotationBytes;
-  if (ends_log) rotate_log();
-  commit->syncs_seal = !commit->blobs.empty() && (ends_log || take_seal_sync());
-  has_unsynced_seal_ = !commit->blobs.empty() && !commit->syncs_seal;
+  if (should_compact || next_position_.offset >= kLogRotationBytes) rotate_log();
   commit->callback = [this, should_compact, callback = std::move(callback)] {
     committed_position_ = next_position_;
     if (should_compact) start_compaction();
@@ -141,13 +135,10 @@ void Journal::write_commit(const Commit& commit) {
     const auto file = file_cache_.open_file(files_.get_log_path(commit.position.log_number),
                                             OpenMode::kCreateIfMissing, CacheMode::kBuffered);
     if (commit.position.offset == 0) file_system_.sync_directory(files_.get_directory());
-    if (commit.entries.empty()) {
-      file->write_at(commit.position.offset, encode_seal(commit.position, commit.sequence).get_view());
-    } else {
-      write_sealed_frame(*file, commit.position, commit.sequence,
-                         encode_frame(commit.position, commit.sequence, commit.entries, commit.blobs));
-    }
-    if (commit.syncs_seal || commit.entries.empty()) file->sync_data();
+    write_sealed_frame(*file, commit.position, commit.sequence,
+                       encode_frame(commit.position, commit.sequence, commit.entries, commit.blobs));
+    // Without its seal, a frame with damaged blobs would count as torn, and its pushes vanish silently.
+    if (!commit.blobs.empty()) file->sync_data();
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kStorageExhausted) {
       has_reserve_file_ = false;
@@ -167,15 +158,6 @@ void Journal::create_reserve_file() {
   } catch (const Error&) {
     file_system_.remove_path(reserve_path_);  // A quota can be exhausted while the disk has space.
   }
-}
-
-// Above the limit, commits follow each other so closely that each soon seals its predecessor.
-bool Journal::take_seal_sync() {
-  if (loop_.get_time() >= seal_period_end_) {
-    seal_period_end_ = loop_.get_time() + 1s;
-    seal_sync_count_ = 0;
-  }
-  return ++seal_sync_count_ <= kMaximumSealSyncsPerSecond;
 }
 
 void Journal::rotate_log() {

@@ -30,8 +30,6 @@ class Journal {
   // Commits what was appended, retrying until it succeeds. Only one commit may run at a time. With nothing to
   // commit, it calls back from within the call.
   void start_commit(std::function<void()> callback);
-  // Whether the last commit has blobs that only the next commit, even an empty one, seals durably.
-  bool has_unsynced_seal() const { return has_unsynced_seal_; }
 
   // A log stays on disk, for its blobs, while it has references.
   void retain_log(std::uint64_t number) { ++log_reference_counts_[number]; }
@@ -45,9 +43,8 @@ class Journal {
   struct Commit {
     JournalPosition position;
     std::uint64_t sequence = 0;
-    Bytes entries;  // Without entries, it only syncs the previous commit's seal.
+    Bytes entries;
     Bytes blobs;
-    bool syncs_seal = false;
     std::function<void()> callback;
   };
 
@@ -55,7 +52,6 @@ class Journal {
   void submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay);
   void write_commit(const Commit& commit);
   void create_reserve_file();
-  bool take_seal_sync();
   void rotate_log();
   bool is_compaction_due() const;
   void start_compaction();
@@ -78,9 +74,6 @@ class Journal {
   std::uint64_t snapshot_bytes_ = 0;
   std::uint64_t uncompacted_bytes_ = 0;
   bool is_compacting_ = false;
-  bool has_unsynced_seal_ = false;
-  MonotonicTime seal_period_end_;
-  std::size_t seal_sync_count_ = 0;
   bool has_reserve_file_ = false;  // Used by the running commit's worker only.
 };
 

@@ -1,0 +1,139 @@
+"""What a gateway calls visible, latest or committed while its store, its links or its disk are faulty."""
+
+import re
+import resource
+import subprocess
+import time
+import urllib.request
+
+import pytest
+from archive_cluster import archive_cluster as cluster  # noqa: F401
+from archive_cluster import remove_path
+from command_support import list_transfers, push_path, write_random_file
+from lab_support import find_free_port, start_obt, wait_until
+from test_store_restore import create_backup, restore_backup, wait_for_state
+
+# ruff: noqa: F811
+
+on_directory_store = pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+
+
+def restart_with_failable_writes(cluster, node):
+    """The node inherits Python's ignored SIGXFSZ, so a write beyond RLIMIT_FSIZE fails as on a full disk."""
+    cluster.kill_nodes(node)
+    cluster.processes[node] = cluster.start_command(node, "serve", stdout=None, restore_signals=False)
+    wait_until(lambda: cluster.is_serving(node))
+
+
+def set_file_size_limit(cluster, node, size_bytes):
+    resource.prlimit(cluster.processes[node].pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
+
+
+@on_directory_store
+@pytest.mark.parametrize("content", ["step", "step\0\0"], ids=["short", "preallocated"])
+def test_incomplete_copy_of_a_missing_file_stays_failed(cluster, content):
+    cluster.publish_file("step-1")
+    create_backup(cluster)
+    transfers = [cluster.publish_file(name) for name in ("step-2", "step-3")]
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    for transfer in transfers:
+        wait_for_state(cluster, transfer, "failed")
+    for key, text in (("00000002/step-2", content), ("00000003/step-3", "step-3")):
+        path = cluster.store / "objects/sat-01/s" / key
+        path.parent.mkdir()
+        path.write_text(text)
+    wait_until(lambda: cluster.get_status(transfers[1])["state"] == "visible")  # One check covers both.
+    assert cluster.get_status(transfers[0])["state"] == "failed"
+    assert cluster.list_files() == {1: "step-1", 3: "step-3"}
+
+
+def test_older_file_that_a_restored_store_lacks_is_failed(cluster):
+    transfers = [cluster.publish_file(name) for name in "abc"]
+    create_backup(cluster)
+    remove_path(cluster.directory / "backup/store/objects/sat-01/s/00000002")
+    cluster.publish_file("d")
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfers[1], "failed")
+    assert cluster.list_files() == {1: "a", 3: "c"}
+
+
+def test_gateway_without_links_finds_the_latest_file_in_the_store(cluster):
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    cluster.start_nodes("sat-01", "gs-01", "archive-1")
+    cluster.publish_file("step-1")
+    isolated_file = cluster.directory / "isolated.toml"
+    isolated_file.write_text(
+        re.sub(
+            'listen = ".*"',
+            lambda _: f'listen = "127.0.0.1:{find_free_port()}"',
+            cluster.cluster_file.read_text(),
+        )
+    )
+    cluster.processes["archive-2"] = start_obt(
+        "serve", "--cluster", isolated_file, "--node", "archive-2", stdout=None
+    )
+    wait_until(lambda: cluster.is_serving("archive-2"))
+    assert cluster.list_files(node="archive-2") == {1: "step-1"}
+    cluster.publish_file("step-2")
+    assert cluster.list_files(node="archive-2") == {1: "step-1", 2: "step-2"}
+    cluster.publish_file("step-3")
+    assert cluster.run_json("archive-2", "rm", "sat-01/s/latest")["files"][0]["name"] == "step-3"
+
+
+@on_directory_store
+def test_failing_spill_is_reported_and_limits_resends(cluster, tmp_path):
+    cluster.kill_nodes("archive-1")
+    with cluster.cluster_file.open("a") as file:
+        file.write('storage_bytes = "5MB"\n')
+    cluster.start_nodes("archive-1")
+    (cluster.store / "spill").write_text("no directory")
+    transfer = push_path(cluster, write_random_file(tmp_path / "checkpoint", 30_000_000))
+    wait_until(lambda: "publication_blocked" in cluster.list_problem_kinds())
+
+    def get_received_bytes():
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        metrics = opener.open(f"http://{cluster.nodes['archive-1']['api']}/metrics").read().decode()
+        return float(re.search(r'^obt_link_received_bytes_total\{peer="gs-01"\} (\S+)', metrics, re.M)[1])
+
+    start_time, initial_bytes = time.monotonic(), get_received_bytes()
+    time.sleep(3)
+    assert (get_received_bytes() - initial_bytes) / (time.monotonic() - start_time) < 30e6
+    (cluster.store / "spill").unlink()
+    cluster.wait_for_file(transfer)
+    wait_until(lambda: "publication_blocked" not in cluster.list_problem_kinds())
+
+
+@on_directory_store
+def test_status_shows_no_change_before_its_commit(cluster):
+    cluster.kill_nodes("gs-01")
+    restart_with_failable_writes(cluster, "sat-01")
+    cluster.run_command("sat-01", "inhibit")
+    transfer = cluster.submit_file("a")
+    set_file_size_limit(cluster, "sat-01", 0)
+    commands = [
+        cluster.start_command("sat-01", "abandon", transfer["id"]),
+        cluster.start_command("sat-01", "pull", "shard", "--stream", "s"),
+    ]
+    # The counts are not held back, so they show when the node has applied both commands.
+    wait_until(lambda: sum(cluster.run_json("sat-01", "status")["counts"].values()) == 2)
+    wait_until(lambda: cluster.run_json("sat-01", "status")["counts"]["abandoned"] == 1)
+    assert cluster.get_status(transfer, "sat-01")["state"] == "queued"
+    assert [item["state"] for item in list_transfers(cluster, "sat-01")] == ["queued"]
+    set_file_size_limit(cluster, "sat-01", resource.RLIM_INFINITY)
+    for command in commands:
+        command.communicate(timeout=60)
+    assert [item["state"] for item in list_transfers(cluster, "sat-01")] == ["abandoned", "queued"]
+
+
+@on_directory_store
+def test_drain_returns_only_after_its_commit(cluster):
+    restart_with_failable_writes(cluster, "gs-01")
+    set_file_size_limit(cluster, "gs-01", 0)
+    command = cluster.start_command("gs-01", "drain")
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.communicate(timeout=3)
+    set_file_size_limit(cluster, "gs-01", resource.RLIM_INFINITY)
+    command.communicate(timeout=60)
+    assert command.returncode == 0
