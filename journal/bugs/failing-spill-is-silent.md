@@ -14,4 +14,4 @@ the serial numbers that it has issued.
 
 **Cost.** While spilling fails, other files reach that gateway more slowly.
 
-**Test.** `test_failing_spill_is_reported_and_limits_resends`.
+**Test.** `test_failing_spill_is_reported_and_limits_resends` and the history `orphaned_chunks_ignored_after_clock_step`.

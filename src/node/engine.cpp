@@ -203,7 +203,7 @@ class NodeEngine final : public Engine {
       receipt_issuer_.emplace(agent_.context, agent_.peers, agent_.router, *archive_monitor_);
       const auto restore_spill = [this] {
         if (archive_monitor_->is_store_identified())
-          restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_scrub_result, this));
+          restore_spilled_payloads(*store_, std::bind_front(&NodeEngine::handle_restored_spill, this));
       };
       archive_monitor_->obstacle_observers.add_observer(restore_spill);
       restore_spill();
@@ -287,6 +287,12 @@ class NodeEngine final : public Engine {
     if (entry == nullptr) return;
     agent_.ledger.record_release(*entry, lost_ranges, TraceEventType::kDiscarded);
     if (lost_ranges.empty()) agent_.ledger.raise_event(*entry, EntryEvent::kRangesStored);
+  }
+
+  void handle_restored_spill(const TransferId& id, const IntervalSet& recovered_ranges) {
+    if (const CustodyEntry* entry = agent_.ledger.find_entry(id))
+      agent_.ledger.record_trace(TraceEventType::kStored, *entry, kNoNode, recovered_ranges);
+    handle_scrub_result(id, {});
   }
 
   Error make_role_error(std::string_view operation, std::string_view required_role) const {

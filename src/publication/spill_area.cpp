@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manifest/hash_chain.h"
+
 namespace obt {
 namespace {
 
@@ -32,6 +34,22 @@ IntervalSet find_lost_segments(SpilledPayload& storage, Range range) {
     }
   }
   return segments.empty() ? IntervalSet(range) : segments;
+}
+
+// Blocks. Returns the parts of `ranges` that the store has intact.
+IntervalSet find_intact_ranges(SpilledPayload& storage, const IntervalSet& ranges) {
+  IntervalSet intact_ranges;
+  for (const SpillChunk& chunk : storage.list_chunks({0, kMaximumPayloadBytes})) {
+    for (const Range range : ranges& chunk.get_range()) {
+      try {
+        Fragment fragment = storage.read_fragment(range);
+        if (verify_fragment(fragment)) intact_ranges.add_range(range);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kMalformedData) throw;
+      }
+    }
+  }
+  return intact_ranges;
 }
 
 }  // namespace
@@ -105,13 +123,37 @@ void SpillArea::restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& ob
 }
 
 JobAttempt SpillArea::prepare_listing() {
-  if (!std::exchange(may_have_unlisted_chunks_, false)) return {};
+  if (!std::exchange(may_have_unlisted_chunks_, false)) return prepare_recovery();
   const auto names = std::make_shared<std::vector<std::string>>();
   return {[this, names] { *names = list_chunk_names(); },
           [this, names] {
             for (const TransferId& id : add_listed_chunks(*names)) listing_observer_(id, {});
+            listing_job_.schedule_attempt();
           },
           [this](const Error&) { may_have_unlisted_chunks_ = true; }};
+}
+
+// A restore of the store can bring back chunks that were missing, and they may be the last copies.
+JobAttempt SpillArea::prepare_recovery() {
+  const auto candidates =
+      std::make_shared<std::vector<std::pair<std::shared_ptr<SpilledPayload>, IntervalSet>>>();
+  for (auto& [id, payload] : payloads_) {
+    payload.lost_ranges -= payload.durable_ranges;
+    if (!payload.lost_ranges.empty()) candidates->emplace_back(payload.storage, payload.lost_ranges);
+  }
+  if (candidates->empty()) return {};
+  return {[candidates] {
+            for (auto& [storage, ranges] : *candidates) ranges = find_intact_ranges(*storage, ranges);
+          },
+          [this, candidates] {
+            for (const auto& [storage, ranges] : *candidates) {
+              Payload* payload = find_payload(*storage);
+              if (payload == nullptr || ranges.empty()) continue;
+              const IntervalSet recovered_ranges = (ranges & payload->lost_ranges) - payload->durable_ranges;
+              payload->durable_ranges |= recovered_ranges;
+              listing_observer_(storage->get_descriptor().id, recovered_ranges);
+            }
+          }};
 }
 
 std::vector<PayloadDescriptor> SpillArea::list_payloads() const {
@@ -234,6 +276,7 @@ void SpillArea::read_fragment(const TransferId& id, Range range,
                         return callback(std::nullopt);
                       if (error) spdlog::warn("payload read failed: {}", error->what());
                       payload->durable_ranges -= *lost_ranges;
+                      payload->lost_ranges |= *lost_ranges;
                       callback(std::move(*fragment));
                     });
 }

@@ -18,7 +18,9 @@ class SpillArea {
   SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& local_store, ObjectStore& object_store,
             const std::string& gateway_name);
 
-  // Lists the chunks again if start-up found none, as on a bare mount point. Retries until it succeeds.
+  // Lists the chunks again if start-up found none, as on a bare mount point, and reads the lost ranges again.
+  // Retries until it succeeds. `observer` receives each payload that grew, and those of its new ranges that
+  // had been reported as lost.
   void restore_unlisted_payloads(const DiskIntegrity::ScrubObserver& observer);
 
   bool has_payload(const TransferId& id) const { return payloads_.contains(id); }
@@ -38,6 +40,7 @@ class SpillArea {
                      std::function<void(std::optional<Fragment>)> callback);
   void release_ranges(const TransferId& id, const IntervalSet& ranges) {
     payloads_.at(id).durable_ranges -= ranges;
+    payloads_.at(id).lost_ranges -= ranges;
   }
   void remove_payload(const TransferId& id);
 
@@ -45,6 +48,7 @@ class SpillArea {
   struct Payload {
     std::shared_ptr<SpilledPayload> storage;
     IntervalSet durable_ranges;
+    IntervalSet lost_ranges;  // Their chunks were missing or damaged at a read.
 
     void add_chunk(const SpillChunk& chunk) {
       storage->add_chunk(chunk);
@@ -76,6 +80,7 @@ class SpillArea {
   void finish_write(ChunkWrite& write);
   void notify_waiters();
   void remove_chunks(const std::vector<SpillChunk>& chunks);  // Retries until it succeeds.
+  JobAttempt prepare_recovery();
   JobAttempt prepare_listing();
   JobAttempt prepare_removal();
   JobAttempt prepare_probe();
