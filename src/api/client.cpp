@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "api/parameters.h"
+#include "content/containers/input_stream.h"
 #include "plan/plan_file.h"
 #include "security/key_files.h"
 
@@ -31,6 +32,23 @@ std::string find_ca_bundle(const ClusterConfig& cluster, const NodeConfig& node)
   return "";
 }
 
+// Throws the error that the response reports.
+std::string take_response_body(HttpResult result, std::string_view path) {
+  if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
+  const Json document = Json::parse(result.body, nullptr, false);
+  if (!document.contains("error")) {
+    throw Error(
+        to_error_code(result.status) == ErrorCode::kUnavailable ? ErrorCode::kUnavailable : ErrorCode::kIo,
+        "unexpected HTTP status {} for {}", result.status, path);
+  }
+  throw Error(to_error_code(result.status), "{}", document["error"].get<std::string>());
+}
+
+// `text` must outlive the result.
+HttpCall create_text_post(HttpTarget target, const std::string& text) {
+  return {"POST", std::move(target), create_memory_source(as_bytes(text)), text.size()};
+}
+
 }  // namespace
 
 std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig& node) {
@@ -48,15 +66,7 @@ void ApiClient::set_cancellation_check(std::function<bool()> is_cancelled) {
 }
 
 std::string ApiClient::perform_call(const HttpCall& call) {
-  HttpResult result = http_.perform_call(call);
-  if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
-  const Json document = Json::parse(result.body, nullptr, false);
-  if (!document.contains("error")) {
-    throw Error(
-        to_error_code(result.status) == ErrorCode::kUnavailable ? ErrorCode::kUnavailable : ErrorCode::kIo,
-        "unexpected HTTP status {} for {}", result.status, call.target.path);
-  }
-  throw Error(to_error_code(result.status), "{}", document["error"].get<std::string>());
+  return take_response_body(http_.perform_call(call), call.target.path);
 }
 
 void ApiClient::stream_response(const std::string& path, const QueryParameters& query, const ByteSink& sink) {
@@ -91,8 +101,12 @@ Json ApiClient::pull_shard(const Submission& submission, const std::string& orbi
   return post_json("/v1/pulls", query);
 }
 
-Json ApiClient::submit_batch(const std::vector<QueryParameters>& items) {
-  return post_text("/v1/batches", Json(items).dump()).at("transfers");
+void ApiClient::submit_batch(const std::vector<QueryParameters>& items, Json& transfers) {
+  const std::string path = "/v1/batches";
+  HttpResult result = http_.perform_call(create_text_post({path}, Json(items).dump()));
+  Json document = Json::parse(result.body, nullptr, /*allow_exceptions=*/result.status == 200);
+  if (document.contains("transfers")) std::ranges::move(document["transfers"], std::back_inserter(transfers));
+  take_response_body(std::move(result), path);
 }
 
 QueryParameters ApiClient::format_batch_push(const Submission& submission, ByteView content) {
@@ -129,17 +143,8 @@ Json ApiClient::set_priority(const std::string& id, std::int32_t priority) {
 Json ApiClient::verify_content(const std::string& id) { return post_json(get_transfer_path(id) + "/verify"); }
 
 Json ApiClient::load_plan(const std::vector<Contact>& contacts) {
-  return post_text("/v1/plan", format_plan_rows(to_plan_rows(contacts, cluster_)), {{"allow_empty", "true"}});
-}
-
-Json ApiClient::post_text(const std::string& path, const std::string& text, const QueryParameters& query) {
-  std::size_t offset = 0;
-  const ByteSource source = [&](MutableByteView buffer) {
-    const std::size_t size = text.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), offset);
-    offset += size;
-    return size;
-  };
-  return Json::parse(perform_call({"POST", {path, query}, source, text.size()}));
+  const std::string text = format_plan_rows(to_plan_rows(contacts, cluster_));
+  return Json::parse(perform_call(create_text_post({"/v1/plan", {{"allow_empty", "true"}}}, text)));
 }
 
 ContactPlan ApiClient::get_plan() {

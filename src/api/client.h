@@ -26,8 +26,9 @@ class ApiClient {
   Json push_file(const Submission& submission, const ByteSource& source);
   // orbital_node_name is needed only when an archive node orders the shard.
   Json pull_shard(const Submission& submission, const std::string& orbital_node_name = {});
-  // `items` come from the next two functions. Returns their transfers in order, up to the first refusal.
-  Json submit_batch(const std::vector<QueryParameters>& items);
+  // `items` come from the next two functions. Appends their transfers in order, up to the first refusal. If
+  // it throws, it appends those that the node has listed as accepted.
+  void submit_batch(const std::vector<QueryParameters>& items, Json& transfers);
   static QueryParameters format_batch_push(const Submission& submission, ByteView content);
   static QueryParameters format_batch_pull(const Submission& submission,
                                            const std::string& orbital_node_name);
@@ -50,7 +51,6 @@ class ApiClient {
 
  private:
   std::string perform_call(const HttpCall& call);  // Returns the response body.
-  Json post_text(const std::string& path, const std::string& text, const QueryParameters& query = {});
 
   const ClusterConfig& cluster_;
   HttpClient http_;

@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <utility>
+
 #include "object_store/s3/curl_handle.h"
 
 namespace obt {
@@ -14,18 +16,25 @@ constexpr long kKeepAliveSeconds = 5;
 // A larger body is sent only after the server's "100 Continue", so that a refusal costs no upload.
 constexpr std::uint64_t kMaximumEagerBodyBytes = kMebibyte;
 constexpr long kContinueTimeoutMs = 60'000;
+constexpr long kMaximumIdleSeconds = 30;  // A node closes a connection that has been idle for 60 s.
+constexpr int kProbesPerTimeout = 3;
 
 struct CallState {
   CURL* handle;
   const HttpCall& call;
   const std::function<bool()>& is_cancelled;
+  const HttpEndpoint& endpoint;
+  Duration server_timeout;
   std::string response_body;
   std::exception_ptr exception;  // An exception must not propagate through libcurl.
   std::array<char, CURL_ERROR_SIZE> error_text{};
   MonotonicTime activity_time = std::chrono::steady_clock::now();
   std::uint64_t skipped_bytes = 0;
-
-  bool is_stalled() const { return std::chrono::steady_clock::now() - activity_time > call.stall_timeout; }
+  bool is_stalled = false;
+  bool is_request_sent = false;
+  bool is_repetition_refused = false;
+  std::uint64_t sent_body_bytes = 0;
+  bool is_body_sent = false;
 };
 
 unsigned get_response_status(CURL* handle) {
@@ -36,7 +45,11 @@ unsigned get_response_status(CURL* handle) {
 
 std::size_t read_request_body(char* data, std::size_t, std::size_t size, CallState* state) {
   try {
-    return state->call.source({reinterpret_cast<std::uint8_t*>(data), size});
+    const std::size_t count = state->call.source({reinterpret_cast<std::uint8_t*>(data), size});
+    state->sent_body_bytes += count;
+    state->is_body_sent = count == 0 || state->sent_body_bytes == state->call.body_bytes;
+    state->activity_time = std::chrono::steady_clock::now();
+    return count;
   } catch (...) {
     state->exception = std::current_exception();
     return CURL_READFUNC_ABORT;
@@ -51,7 +64,7 @@ std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallS
           get_response_status(state->handle) == kPartialContent ? 0 : state->call.response_offset;
       const std::size_t skipped_bytes = std::min<std::uint64_t>(size, repeated_bytes - state->skipped_bytes);
       state->skipped_bytes += skipped_bytes;
-      state->call.sink(as_bytes({data, size}).subspan(skipped_bytes));
+      if (skipped_bytes < size) state->call.sink(as_bytes({data, size}).subspan(skipped_bytes));
     } else {
       state->response_body.append(data, size);
     }
@@ -63,8 +76,37 @@ std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallS
   }
 }
 
+bool probe_server(const CallState& state) {
+  HttpClient client(state.endpoint, state.server_timeout);
+  client.set_cancellation_check(state.is_cancelled);
+  try {
+    client.perform_call({.target = {"/health"}, .stall_timeout = state.server_timeout / kProbesPerTimeout});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// The kernel of a frozen server still acknowledges data and keep-alive probes. So a call without a timeout of
+// its own lasts only while the server answers requests on another connection.
+bool detect_stall(CallState& state) {
+  const auto get_idle_time = [&] { return std::chrono::steady_clock::now() - state.activity_time; };
+  if (state.call.stall_timeout) return get_idle_time() > *state.call.stall_timeout;
+  if (get_idle_time() < state.server_timeout / kProbesPerTimeout) return false;
+  if (probe_server(state)) state.activity_time = std::chrono::steady_clock::now();
+  return get_idle_time() > state.server_timeout;
+}
+
 int check_cancellation(CallState* state, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
-  return state->is_stalled() || state->is_cancelled() ? 1 : 0;
+  state->is_stalled = state->is_stalled || detect_stall(*state);
+  return state->is_stalled || state->is_cancelled() ? 1 : 0;
+}
+
+// libcurl repeats a request if a reused connection closes without a response, although it may have taken
+// effect.
+int refuse_repetition(CallState* state, char*, char*, int, int) {
+  state->is_repetition_refused = std::exchange(state->is_request_sent, true) && state->call.method != "GET";
+  return state->is_repetition_refused ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 
 void set_callbacks(CallState& state) {
@@ -75,11 +117,16 @@ void set_callbacks(CallState& state) {
   curl_easy_setopt(state.handle, CURLOPT_XFERINFOFUNCTION, check_cancellation);
   curl_easy_setopt(state.handle, CURLOPT_XFERINFODATA, &state);
   curl_easy_setopt(state.handle, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(state.handle, CURLOPT_PREREQFUNCTION, refuse_repetition);
+  curl_easy_setopt(state.handle, CURLOPT_PREREQDATA, &state);
 }
 
-// Keep-alive probes are sent only while no data awaits acknowledgment.
-int limit_retransmission_time(const int* timeout_ms, curl_socket_t socket, curlsocktype /*type*/) {
+int configure_socket(const int* timeout_ms, curl_socket_t socket, curlsocktype /*type*/) {
+  // Keep-alive probes are sent only while no data awaits acknowledgment.
   setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms, sizeof *timeout_ms);
+  // Closing resets the connection, so that a node discards a cancelled request that it has not read yet.
+  const linger option{.l_onoff = 1};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
   return CURL_SOCKOPT_OK;
 }
 
@@ -88,7 +135,7 @@ void detect_dead_server(CURL* handle, const int* upload_timeout_ms) {
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
-  curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, limit_retransmission_time);
+  curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, configure_socket);
   curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, upload_timeout_ms);
 }
 
@@ -109,10 +156,15 @@ Error make_call_error(const HttpEndpoint& endpoint, const CallState& state, CURL
             "api_ca.pem of `obt keygen`",
             endpoint.name, endpoint.url, detail};
   }
-  std::string cause = curl_easy_strerror(state.is_stalled() ? CURLE_OPERATION_TIMEDOUT : result);
+  std::string cause = state.is_repetition_refused
+                          ? "the connection closed"
+                          : curl_easy_strerror(state.is_stalled ? CURLE_OPERATION_TIMEDOUT : result);
   if (result != CURLE_ABORTED_BY_CALLBACK && !detail.empty()) cause += fmt::format(" ({})", detail);
   if (result == CURLE_SSL_CONNECT_ERROR)
     cause += ". The node may lack its certificate from `obt keygen`, or run a version without TLS";
+  const bool has_body = state.call.source && state.call.body_bytes != 0;
+  if (state.call.method != "GET" && state.is_request_sent && (!has_body || state.is_body_sent))
+    cause += ". The request may have taken effect";
   return {ErrorCode::kUnavailable, "no complete response from {} at {}: {}", endpoint.name, endpoint.url,
           cause};
 }
@@ -126,7 +178,7 @@ HttpClient::HttpClient(HttpEndpoint endpoint, Duration upload_timeout)
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
   CURL* handle = handle_.get();
-  CallState state{handle, call, is_cancelled_};
+  CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_ms_ * 1ms};
   const CurlHeaderList headers(
       curl_slist_append(nullptr, ("Authorization: Bearer " + endpoint_.token).c_str()), curl_slist_free_all);
   curl_easy_reset(handle);  // Keeps the connection.
@@ -143,6 +195,7 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, state.error_text.data());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaximumIdleSeconds);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   if (call.response_offset > 0)
     curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", call.response_offset).c_str());

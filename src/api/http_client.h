@@ -11,10 +11,10 @@ struct HttpCall {
   HttpTarget target;
   // The request body, if any. An exception from it aborts the upload and propagates to the caller.
   ByteSource source;
-  std::optional<std::uint64_t> body_bytes;   // nullopt: `source` is sent in chunks.
-  ByteSink sink;                             // If set, it receives the body of a successful response.
-  std::uint64_t response_offset = 0;         // Requests the response body from this offset on.
-  Duration stall_timeout = Duration::max();  // The longest wait for the next bytes of the response.
+  std::optional<std::uint64_t> body_bytes;  // nullopt: `source` is sent in chunks.
+  ByteSink sink;                            // If set, it receives the body of a successful response.
+  std::uint64_t response_offset = 0;        // Requests the response body from this offset on.
+  std::optional<Duration> stall_timeout;    // The longest wait for the next bytes of the response.
 };
 
 struct HttpResult {
@@ -31,7 +31,8 @@ struct HttpEndpoint {
 
 class HttpClient {
  public:
-  // A call fails once the server has taken no byte of its request for upload_timeout.
+  // A call fails once the server has taken no byte of its request, or answered no request at all, for
+  // upload_timeout.
   HttpClient(HttpEndpoint endpoint, Duration upload_timeout);
 
   void set_cancellation_check(std::function<bool()> is_cancelled) { is_cancelled_ = std::move(is_cancelled); }

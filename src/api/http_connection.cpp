@@ -99,6 +99,8 @@ class Exchange {
   void read_header() {
     beast::error_code error;
     http::read_header(stream_, buffer_, parser_, error);
+    // The client has reported a failure, perhaps while this process was stopped.
+    if (stream_.is_reset()) error = boost::asio::error::connection_reset;
     if (!error) return;
     if (error.category() != make_error_code(http::error::end_of_stream).category() ||
         error == http::error::end_of_stream || error == http::error::partial_message) {
@@ -137,6 +139,7 @@ class Exchange {
     beast::error_code error;
     const std::size_t count =
         remaining_bytes_ ? read_sized_body(bytes, error) : read_chunked_body(bytes, error);
+    if (is_body_read() && stream_.is_reset()) error = boost::asio::error::connection_reset;
     if (error && error != http::error::need_buffer) {
       throw Error(ErrorCode::kUnavailable, "the request body is incomplete: {}", error.message());
     }

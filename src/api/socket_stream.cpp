@@ -49,6 +49,11 @@ bool SocketStream::is_connected() const {
   return poll(&descriptor, 1, 0) <= 0;
 }
 
+bool SocketStream::is_reset() const {
+  pollfd descriptor{.fd = socket_};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
 void SocketStream::close_output() {
   if (tls_) {
     // SSL_shutdown() returns 0 once it has sent close_notify. The client's own is not awaited.

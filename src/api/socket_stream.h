@@ -28,6 +28,7 @@ class SocketStream {
   void set_read_timeout(std::optional<Duration> timeout);
   void set_reset_on_close(bool should_reset) const;
   bool is_connected() const;
+  bool is_reset() const;  // Unlike a client that has only closed its output, it awaits no response.
   void close_output();
   // Closing with unread input would reset the connection before the client has read the response.
   void discard_input();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "cli/download.h"
 #include "cli/shard_progress.h"
 #include "cli/upload.h"
 #include "content/tar_packer.h"
@@ -18,10 +19,10 @@ constexpr std::size_t kPullsPerBatch = 1000;
 bool has_shard_content(const Path& path, const Json& shard) {
   PosixFileSystem file_system;
   const std::optional<FileStatus> status = file_system.get_status(path);
-  if (!status || status->is_directory || shard["is_directory"] == true ||
-      shard["size_bytes"] != status->size_bytes)
-    return false;
-  return shard["sha256"] == format_hex(compute_streamed_sha256([&](const ByteSink& sink) {
+  if (!status || shard["is_directory"] != status->is_directory) return false;
+  if (status->is_directory) return shard["sha256"] == compute_directory_sha256(path);
+  return shard["size_bytes"] == status->size_bytes &&
+         shard["sha256"] == format_hex(compute_streamed_sha256([&](const ByteSink& sink) {
            BulkReader(file_system, path, CacheMode::kBuffered).read_to_end(sink);
          }));
 }
@@ -53,14 +54,12 @@ ExitStatus put_data_set(ClientSession& session, const Path& directory, std::stri
   return ExitStatus::kSuccess;
 }
 
-Json pull_data_set(ClientSession& session, const Submission& submission, const Json& shards,
-                   const std::string& node_name) {
-  Json transfers = Json::array();
+void pull_data_set(ClientSession& session, const Submission& submission, const Json& shards,
+                   const std::string& node_name, Json& transfers) {
   ShardProgress progress(node_name + ": requested", shards.size());
-  while (transfers.size() < shards.size() && (transfers.empty() || transfers.back()["state"] != "refused")) {
+  for (std::size_t index = 0; index < shards.size();) {
     std::vector<QueryParameters> items;
-    for (std::size_t index = transfers.size(); index < shards.size() && items.size() < kPullsPerBatch;
-         ++index) {
+    for (; index < shards.size() && items.size() < kPullsPerBatch; ++index) {
       Submission item = submission;
       item.name = shards[index]["object"];
       item.prefix_bytes = submission.name.size();
@@ -68,10 +67,11 @@ Json pull_data_set(ClientSession& session, const Submission& submission, const J
         item.idempotency_key += '/' + format_hex(compute_sha256(as_bytes(item.name)));
       items.push_back(ApiClient::format_batch_pull(item, node_name));
     }
-    std::ranges::move(session.client.submit_batch(items), std::back_inserter(transfers));
+    const std::size_t expected_count = transfers.size() + items.size();
+    session.client.submit_batch(items, transfers);
+    if (transfers.size() < expected_count || transfers.back()["state"] == "refused") return;
     progress.add_shards(items.size());
   }
-  return transfers;
 }
 
 Json list_shards(ClientSession& session, const std::string& prefix) {

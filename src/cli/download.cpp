@@ -1,5 +1,6 @@
 #include "cli/download.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 
 #include "cli/standard_output.h"
 #include "cli/text_format.h"
+#include "content/tar_packer.h"
 #include "content/tar_unpacker.h"
 #include "core/parallel_jobs.h"
 #include "manifest/hash_chain.h"
@@ -140,20 +142,47 @@ void complete_file(ApiClient& client, const Json& transfer, DownloadDirectory& s
   if (transfer["is_directory"] != true) file->sync_data();
 }
 
-// NFS and FUSE lack RENAME_NOREPLACE, so this reserves the name with an empty entry, and replaces that.
-void move_download(FileSystem& file_system, const Path& staged_path, const Path& destination,
-                   RenameMode rename_mode) {
+// NFS and FUSE lack RENAME_NOREPLACE. There link() refuses an existing file, and rename() replaces no
+// directory that has entries.
+void move_download(const Path& staged_path, const Path& destination, RenameMode rename_mode) {
   if (rename_mode == RenameMode::kNoReplace) {
-    if (!std::filesystem::is_directory(staged_path)) {
-      file_system.open_file(destination, OpenMode::kCreateExclusive, CacheMode::kBuffered);
-    } else if (!file_system.create_directory(destination)) {
+    if (renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0 ||
+        link(staged_path.c_str(), destination.c_str()) == 0)
+      return;
+    if (std::filesystem::exists(std::filesystem::symlink_status(destination)))
       throw Error(ErrorCode::kAlreadyExists, "{} exists", destination.string());
-    }
   }
-  file_system.rename_path(staged_path, destination, RenameMode::kReplace);
+  PosixFileSystem().rename_path(staged_path, destination, RenameMode::kReplace);
+}
+
+// Returns the path of the verified file, or of the unpacked directory.
+Path stage_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
+  client.set_cancellation_check([&] { return staging.is_interrupted(); });
+  Path file_path = staging.get_path() / transfer["sha256"].get<std::string>();
+  complete_file(client, transfer, staging, file_path);
+  client.set_cancellation_check([] { return false; });
+  if (transfer["is_directory"] != true) return file_path;
+  PosixFileSystem file_system;
+  Path directory = staging.get_path() / "unpacked";
+  const std::vector<BlockingJob> jobs = begin_unpacking(file_system, file_path, directory);
+  run_parallel_jobs(
+      jobs.size(), [&](std::size_t index) { jobs[index](); }, kUnpackingThreadCount);
+  return directory;
 }
 
 }  // namespace
+
+std::string compute_directory_sha256(const Path& directory) {
+  PosixFileSystem file_system;
+  return format_hex(compute_streamed_sha256(
+      [&](const ByteSink& sink) { TarPacker(file_system, directory).write_archive(sink); }));
+}
+
+bool equals_download(ApiClient& client, const Json& transfer, const Path& directory) {
+  DownloadDirectory staging(std::filesystem::absolute(directory), transfer["sha256"]);
+  return compute_directory_sha256(stage_download(client, transfer, staging)) ==
+         compute_directory_sha256(directory);
+}
 
 void download_to_path(ApiClient& client, const Json& transfer, const Path& destination,
                       RenameMode rename_mode) {
@@ -161,18 +190,9 @@ void download_to_path(ApiClient& client, const Json& transfer, const Path& desti
   const Path directory = std::filesystem::absolute(destination).parent_path();
   std::filesystem::create_directories(directory);
   DownloadDirectory staging(directory / destination.filename(), transfer["sha256"]);
-  client.set_cancellation_check([&] { return staging.is_interrupted(); });
-  Path staged_path = staging.get_path() / transfer["sha256"].get<std::string>();
-  complete_file(client, transfer, staging, staged_path);
-  client.set_cancellation_check([] { return false; });
-  if (transfer["is_directory"] == true) {
-    const Path tar_path = std::exchange(staged_path, staging.get_path() / "unpacked");
-    const std::vector<BlockingJob> jobs = begin_unpacking(file_system, tar_path, staged_path);
-    run_parallel_jobs(
-        jobs.size(), [&](std::size_t index) { jobs[index](); }, kUnpackingThreadCount);
-  }
+  const Path staged_path = stage_download(client, transfer, staging);
   try {
-    move_download(file_system, staged_path, destination, rename_mode);
+    move_download(staged_path, destination, rename_mode);
   } catch (const Error& error) {
     staging.keep_contents();
     throw Error(error.get_code(), "{}; the verified download is kept as {}", error.what(),

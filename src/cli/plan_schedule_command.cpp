@@ -123,10 +123,13 @@ class ScheduleCommand {
     };
     provider_.remove_rejected_passes(current_plan_);
     for (Pass& contact : current_plan_) {
+      const Pass booked_contact = contact;
       for (const TimeInterval& period : problem_.stations[contact.station].unavailable_periods) {
         if (contact.start <= fleet_.time && period.overlaps({contact.start, contact.end}))
           contact = clip_pass(contact, contact.start, period.start);
       }
+      if (booked_contact.end > std::max(contact.end, fleet_.time))
+        interrupted_contacts_.push_back(clip_pass(booked_contact, contact.end, booked_contact.end));
     }
     std::erase_if(current_plan_, [](const Pass& contact) { return contact.rows.empty(); });
     Bookings bookings{current_plan_, provider_.add_booked_offers(current_plan_), fleet_.time,
@@ -288,7 +291,9 @@ class ScheduleCommand {
   }
 
   // Returns the text for the summary, which has the list unless that goes to a file.
-  std::string report_changes(const PlanChanges& changes, Json& details) const {
+  std::string report_changes(PlanChanges changes, Json& details) const {
+    changes.cancelled.insert(changes.cancelled.begin(), interrupted_contacts_.begin(),
+                             interrupted_contacts_.end());
     details["changes"] = describe_changes(changes, names_, provider_);
     std::string list = format_csv_records(
         provider_.has_offers() ? "action,node,station,start,end,contact_id" : "action,node,station,start,end",
@@ -306,6 +311,7 @@ class ScheduleCommand {
   WallTime visibility_start_;
   FleetMeasurements fleet_;
   std::vector<Pass> current_plan_;
+  std::vector<Pass> interrupted_contacts_;  // The parts of running contacts that --unavailable cancels.
   std::vector<Pass> frozen_contacts_;
   std::map<std::uint32_t, std::vector<PullDeadline>> pull_deadlines_;  // By node.
   std::vector<Pass> unlimited_plan_;                                   // Empty without pull_deadlines_.

@@ -35,23 +35,33 @@ ExitStatus fetch_data_set(ClientSession& session, const std::string& prefix, con
   const Json shards = list_shards(session, prefix);
   if (shards.empty()) throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", prefix);
   std::atomic<std::size_t> fetched_count = 0;
+  std::atomic<std::size_t> conflict_count = 0;
   run_shard_jobs(session, "Fetched", shards.size(), [&](ApiClient& client, std::size_t index) {
     const Json& shard = shards[index];
     const std::string relative_path = shard["object"].get<std::string>().substr(prefix.size());
     validate_object_name(relative_path);
     const Path path = directory / relative_path;
     if (has_shard_content(path, shard)) return;
-    check_destination(path, shard, should_replace);
+    if (shard["is_directory"] == true && std::filesystem::is_directory(path) &&
+        equals_download(client, shard, path))
+      return;
+    try {
+      check_destination(path, shard, should_replace);
+    } catch (const Error& error) {
+      fmt::print(stderr, "obt: {}\n", error.what());
+      ++conflict_count;
+      return;
+    }
     download_to_path(client, shard, path, should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
     ++fetched_count;
   });
-  const std::size_t unchanged_count = shards.size() - fetched_count;
+  const std::size_t unchanged_count = shards.size() - fetched_count - conflict_count;
   session.print_result({{"destination", directory},
                         {"fetched_count", fetched_count.load()},
                         {"unchanged_count", unchanged_count}},
                        fmt::format("{}: {} fetched, {} unchanged\n", directory.string(), fetched_count.load(),
                                    unchanged_count));
-  return ExitStatus::kSuccess;
+  return conflict_count == 0 ? ExitStatus::kSuccess : ExitStatus::kError;
 }
 
 ExitStatus run_shards(ClientSession& session, const ShardsOptions& options) {

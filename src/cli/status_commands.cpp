@@ -105,6 +105,10 @@ bool is_failed_pull(const Json& transfer) {
 
 ExitStatus run_wait(ClientSession& session, const WaitOptions& options) {
   const MonotonicTime deadline = parse_wait_deadline(options.timeout);
+  if (!wait_for_node(session, deadline)) {
+    fmt::print(stderr, "obt: timeout: node {} has not answered\n", session.node.name);
+    return ExitStatus::kTimeout;
+  }
   const MonotonicTime lookup_deadline =
       std::min(deadline, std::chrono::steady_clock::now() + kShardLookupTimeout);
   const std::string id = resolve_argument(session, options.id);

@@ -3,7 +3,7 @@
 namespace obt {
 namespace {
 
-WallTime parse_deadline(std::string_view text) {
+WallTime parse_deadline_at(std::string_view text, WallTime now) {
   constexpr std::size_t kUnixTimeDigitCount = 10;
   constexpr double kMaximumUnixTime = 7e9;  // In 2191.
   const std::string_view integer_part = text.substr(0, text.find('.'));
@@ -12,8 +12,27 @@ WallTime parse_deadline(std::string_view text) {
     return WallTime(std::chrono::round<std::chrono::milliseconds>(from_seconds(parse_number(text))));
   }
   if (text.find_first_of(":-/T", 1) != text.npos) return parse_time(text);
-  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()) +
-         parse_duration(text);
+  return now + parse_duration(text);
+}
+
+// Reads YYYYMMDD and YYYYMMDDHH as the start of that day.
+std::optional<WallTime> match_compact_date(std::string_view text) {
+  if ((text.size() != 8 && text.size() != 10) || text.find_first_not_of("0123456789") != text.npos)
+    return std::nullopt;
+  const std::string date = fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6, 2));
+  return is_date(date) ? std::optional(parse_date_or_time(date)) : std::nullopt;
+}
+
+WallTime parse_deadline(std::string_view text) {
+  text = trim_whitespace(text);
+  const WallTime now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  const WallTime deadline = parse_deadline_at(text, now);
+  const std::optional<WallTime> date = match_compact_date(text);
+  if (date && (text.size() == 8 || std::chrono::abs(*date - now) < std::chrono::abs(deadline - now))) {
+    throw Error(ErrorCode::kInvalidArgument, "'{}' could be a date or a number of seconds: write {} or {}",
+                text, format_time(*date), format_time(deadline));
+  }
+  return deadline;
 }
 
 }  // namespace

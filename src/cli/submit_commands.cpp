@@ -63,13 +63,39 @@ ExitStatus finish_submission(ClientSession& session, Json& transfer,
   return get_exit_status(transfer, ExitStatus::kTimeout);
 }
 
+// Accepted transfers are printed whatever fails afterwards, so that the caller does not submit them again.
+ExitStatus run_after_acceptance(const std::function<ExitStatus()>& operation) {
+  try {
+    return operation();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "obt: {}\n", error.what());
+    return ExitStatus::kError;
+  }
+}
+
+// The node can refuse a pull only once the archive has told it the size. In a contact that is one round trip.
+void wait_for_admission(ApiClient& client, Json& transfer) {
+  for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
+    using enum ReasonCode;
+    const bool is_out_of_contact =
+        std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable, kPeerIncompatible,
+                 kTransmitterInhibited}
+            .contains(parse_reason_code(transfer["reason_code"].get<std::string>()));
+    if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
+    transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
+  }
+}
+
 ExitStatus report_submission(ClientSession& session, Json transfer,
-                             std::optional<MonotonicTime> wait_deadline) {
+                             std::optional<MonotonicTime> wait_deadline, bool awaits_admission = false) {
   if (wait_deadline && !session.use_json && !transfer.contains("final_time")) {
     fmt::print(stderr, "Accepted as {}. Interrupting the wait does not stop it.\n",
                transfer["id"].get<std::string>());
   }
-  const ExitStatus status = finish_submission(session, transfer, wait_deadline);
+  const ExitStatus status = run_after_acceptance([&] {
+    if (awaits_admission) wait_for_admission(session.client, transfer);
+    return finish_submission(session, transfer, wait_deadline);
+  });
   session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   return status;
 }
@@ -101,50 +127,50 @@ std::set<NodeId> parse_destinations(const ClusterConfig& cluster, const std::str
   return destinations;
 }
 
+ExitStatus finish_ground_requests(ClientSession& session, Json& transfers,
+                                  std::optional<MonotonicTime> wait_deadline, bool is_data_set) {
+  ExitStatus status = ExitStatus::kSuccess;
+  std::set<std::string> blocked_nodes;  // A failed pull blocks the later ones of its stream.
+  std::optional<ShardProgress> progress;
+  if (wait_deadline && is_data_set) progress.emplace("Finished", transfers.size());
+  if (wait_deadline)
+    wait_deadline = std::max<MonotonicTime>(*wait_deadline, std::chrono::steady_clock::now());
+  for (Json& transfer : transfers) {
+    const auto deadline = blocked_nodes.contains(transfer["node"]) ? std::nullopt : wait_deadline;
+    status = std::max(status, deadline && is_wait_over(*deadline)
+                                  ? get_exit_status(transfer, ExitStatus::kTimeout)
+                                  : finish_submission(session, transfer, deadline, !progress));
+    if (progress && is_final_or_failed(transfer)) progress->add_shards(1);
+    if (transfer["state"] == "failed") blocked_nodes.insert(transfer["node"]);
+  }
+  return status;
+}
+
 ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
   Submission submission = options.create_submission();
+  const std::set<NodeId> destinations = parse_destinations(session.cluster, options.destinations);
   const Json shards = options.name.ends_with('/') ? list_shards(session, options.name) : Json();
   if (shards.is_array() && shards.empty())
     throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", options.name);
   Json transfers = Json::array();
-  for (const NodeId id : parse_destinations(session.cluster, options.destinations)) {
-    const std::string& name = session.cluster.get_node(id).name;
-    if (!options.idempotency_key.empty()) submission.idempotency_key = options.idempotency_key + '/' + name;
-    if (shards.is_null()) {
-      transfers.push_back(session.client.pull_shard(submission, name));
-    } else {
-      std::ranges::move(pull_data_set(session, submission, shards, name), std::back_inserter(transfers));
+  const ExitStatus status = run_after_acceptance([&] {
+    for (const NodeId id : destinations) {
+      const std::string& name = session.cluster.get_node(id).name;
+      if (!options.idempotency_key.empty()) submission.idempotency_key = options.idempotency_key + '/' + name;
+      if (shards.is_null()) {
+        transfers.push_back(session.client.pull_shard(submission, name));
+      } else {
+        pull_data_set(session, submission, shards, name, transfers);
+      }
     }
+    return finish_ground_requests(session, transfers, wait_deadline, shards.is_array());
+  });
+  if (!transfers.empty()) {
+    session.print_result({{"transfers", transfers}},
+                         format_transfer_table(transfers, std::chrono::system_clock::now()));
   }
-  ExitStatus status = ExitStatus::kSuccess;
-  std::set<std::string> blocked_nodes;  // A failed pull blocks the later ones of its stream.
-  std::optional<ShardProgress> progress;
-  if (wait_deadline && shards.is_array()) progress.emplace("Finished", transfers.size());
-  for (Json& transfer : transfers) {
-    const bool is_blocked = blocked_nodes.contains(transfer["node"]);
-    status = std::max(
-        status, finish_submission(session, transfer, is_blocked ? std::nullopt : wait_deadline, !progress));
-    if (progress && is_final_or_failed(transfer)) progress->add_shards(1);
-    if (transfer["state"] == "failed") blocked_nodes.insert(transfer["node"]);
-  }
-  session.print_result({{"transfers", transfers}},
-                       format_transfer_table(transfers, std::chrono::system_clock::now()));
   return status;
-}
-
-// The node can refuse a pull only once the archive has told it the size. In a contact that is one round trip.
-Json wait_for_admission(ApiClient& client, Json transfer) {
-  for (Duration elapsed = 0s; elapsed < kAdmissionTimeout; elapsed += kAdmissionPollInterval) {
-    using enum ReasonCode;
-    const bool is_out_of_contact =
-        std::set{kWaitingForContact, kPlanExhausted, kArchiveUnreachable, kPeerIncompatible,
-                 kTransmitterInhibited}
-            .contains(parse_reason_code(transfer["reason_code"].get<std::string>()));
-    if (is_final_or_failed(transfer) || is_out_of_contact || !transfer["size_bytes"].is_null()) break;
-    transfer = client.get_transfer(transfer["id"], kAdmissionPollInterval);
-  }
-  return transfer;
 }
 
 ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
@@ -154,10 +180,8 @@ ExitStatus run_pull(ClientSession& session, const SubmitOptions& options) {
     throw UsageError("only an archive node knows the shards below a prefix; run this there, with --to NODES");
   const auto wait_deadline = options.get_wait_deadline();
   const Submission submission = options.create_submission();
-  Json transfer = session.client.pull_shard(submission);
-  if (!wait_deadline && submission.if_infeasible == InfeasiblePolicy::kRefuse)
-    transfer = wait_for_admission(session.client, std::move(transfer));
-  return report_submission(session, std::move(transfer), wait_deadline);
+  return report_submission(session, session.client.pull_shard(submission), wait_deadline,
+                           !wait_deadline && submission.if_infeasible == InfeasiblePolicy::kRefuse);
 }
 
 ExitStatus run_put(ClientSession& session, const SubmitOptions& options) {

@@ -15,8 +15,14 @@ constexpr Duration kProgressInterval = 250ms;
 constexpr Duration kLongPollTimeout = 20s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kFinalResponseTimeout = 2s;
+constexpr Duration kRestartTimeout = 90s;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
+
+// An upload may have outlasted the deadline.
+void cancel_requests_after(ApiClient& client, MonotonicTime deadline) {
+  client.set_cancellation_check(std::bind_front(is_wait_over, std::max(deadline, get_time())));
+}
 
 class ProgressBar {
  public:
@@ -56,27 +62,44 @@ ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status) {
                                                                            : pending_status;
 }
 
+bool wait_for_node(ClientSession& session, MonotonicTime deadline) {
+  const MonotonicTime end_time = deadline == MonotonicTime::max() ? get_time() + kRestartTimeout : deadline;
+  cancel_requests_after(session.client, end_time);
+  for (bool is_first = true;; is_first = false) {
+    try {
+      session.client.get_json("/health");
+      return true;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) return true;  // The next request reports it.
+      if (get_time() >= end_time && end_time != deadline) throw;
+      if (is_first) fmt::print(stderr, "obt: {}; retrying\n", error.what());
+      if (get_time() >= end_time) return false;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+bool is_wait_over(MonotonicTime deadline) { return get_time() - kFinalResponseTimeout > deadline; }
+
 Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline,
                        bool shows_progress) {
   const ProgressBar progress_bar(shows_progress);
   const Duration poll_timeout = progress_bar.is_enabled() ? kProgressInterval : kLongPollTimeout;
-  session.client.set_cancellation_check([deadline] { return get_time() - kFinalResponseTimeout > deadline; });
+  cancel_requests_after(session.client, deadline);
   Json transfer;
-  bool has_node_answered = false;
+  Duration timeout = 0s;  // The first response is the result if the node then stops.
   do {
     try {
       transfer = session.client.get_transfer(
-          id, std::clamp<Duration>(deadline - get_time(), 0s, has_node_answered ? poll_timeout : 0s));
+          id, std::clamp<Duration>(deadline - get_time(), 0s, std::exchange(timeout, poll_timeout)));
       progress_bar.draw_line(format_progress_line(transfer));
     } catch (const Error& error) {
-      const bool is_restarting = error.get_code() == ErrorCode::kUnavailable && has_node_answered;
       const bool is_still_in_orbit =
           error.get_code() == ErrorCode::kNotFound && session.node.role == Role::kArchive;
-      if (!is_restarting && !is_still_in_orbit) throw;
+      if (error.get_code() != ErrorCode::kUnavailable && !is_still_in_orbit) throw;
       progress_bar.draw_line(error.what());
       std::this_thread::sleep_for(kRetryInterval);
     }
-    has_node_answered = true;
   } while (!is_final_or_failed(transfer) && get_time() < deadline);
   return transfer;
 }

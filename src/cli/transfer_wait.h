@@ -8,8 +8,13 @@ namespace obt {
 // The end of a wait for the value of --timeout; never if it is empty.
 MonotonicTime parse_wait_deadline(const std::string& timeout);
 
+bool is_wait_over(MonotonicTime deadline);  // Whether the time for final responses has passed too.
+
+// Waits for a node that is restarting. Returns false at `deadline`. Without one, it throws after a timeout.
+bool wait_for_node(ClientSession& session, MonotonicTime deadline);
+
 // Returns the transfer once it is final or failed, or at `deadline`. Keeps waiting while the node restarts.
-// An archive node may not have heard of the transfer yet; then the result at the deadline is null.
+// The result is null if the node has not answered, or is an archive node that has not heard of the transfer.
 Json wait_for_transfer(ClientSession& session, const std::string& id, MonotonicTime deadline,
                        bool shows_progress = true);
 

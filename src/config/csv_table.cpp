@@ -2,6 +2,7 @@
 
 #include <csv.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -9,6 +10,8 @@
 
 namespace obt {
 namespace {
+
+constexpr std::size_t kMaximumRecordBytes = 256 * kKibibyte;  // Each field takes 32 bytes of memory or more.
 
 // Assembles records from lines. A quoted field may span several lines.
 class RecordParser {
@@ -22,7 +25,15 @@ class RecordParser {
   ~RecordParser() { csv_free(&parser_); }
 
   void parse_line(std::string_view line) {
-    if (is_complete_) fields_.clear();
+    if (is_complete_) {
+      fields_.clear();
+      record_bytes_ = 0;
+    }
+    record_bytes_ += line.size() + 1;
+    if (record_bytes_ > kMaximumRecordBytes) {
+      throw Error(ErrorCode::kInvalidArgument, "the row exceeds the limit of {} bytes{}", kMaximumRecordBytes,
+                  is_complete_ ? "" : ", because a quoted field above it is not closed");
+    }
     is_complete_ = false;
     csv_parse(&parser_, line.data(), line.size(), append_field, finish_record, this);
     csv_parse(&parser_, "\n", 1, append_field, finish_record, this);
@@ -43,6 +54,7 @@ class RecordParser {
 
   csv_parser parser_{};
   std::vector<std::string> fields_;
+  std::size_t record_bytes_ = 0;
   bool is_complete_ = true;
 };
 
@@ -133,7 +145,7 @@ class TableReader {
   void handle_line(std::string_view line, std::size_t line_number) {
     if (!parser_) return detect_header(line);
     if (parser_->is_complete()) {
-      if (line.starts_with('#')) return reject_formula_error(line.substr(0, line.find(header_.separator)));
+      if (line.starts_with('#')) return check_comment(line, line_number);
       record_line_number_ = line_number;
     }
     parser_->parse_line(line);
@@ -159,6 +171,15 @@ class TableReader {
   }
 
  private:
+  void check_comment(std::string_view line, std::size_t line_number) const {
+    const std::string_view first_field = line.substr(0, line.find(header_.separator));
+    reject_formula_error(first_field);
+    if (first_field.size() > 1 && first_field.size() < line.size() &&
+        first_field.find_first_not_of("0123456789", 1) == first_field.npos)
+      spdlog::warn("line {} is skipped as a comment; if {} is a value, put it in quotes", line_number,
+                   first_field);
+  }
+
   void detect_header(std::string_view line) {
     for (const char separator : {',', ';', '\t', '|'}) {
       header_ = {separator, split_csv_line(line, separator)};

@@ -8,11 +8,13 @@
 #include <sstream>
 
 #include "core/error.h"
+#include "core/units.h"
 
 namespace obt {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::size_t kMaximumLineBytes = 16 * kMebibyte;
 
 std::string convert_from_utf16(std::string input, const Path& path) {
   std::string output(input.size() * 2, '\0');
@@ -43,21 +45,24 @@ std::unique_ptr<std::istream> open_text_file(const Path& path) {
 
 void split_lines(const TextSource& source,
                  const std::function<void(std::string_view, std::size_t)>& handle_line) {
-  const std::unique_ptr<std::istream> stream =
-      source.text ? std::make_unique<std::istringstream>(std::string(*source.text))
-                  : open_text_file(source.path);
+  const std::unique_ptr<std::istream> stream = source.text ? nullptr : open_text_file(source.path);
   std::size_t line_number = 0;
+  const auto split_at_carriage_returns = [&](std::string_view remaining) {
+    if (remaining.starts_with(kByteOrderMark)) remaining.remove_prefix(kByteOrderMark.size());
+    do {
+      const std::string_view line = remaining.substr(0, remaining.find('\r'));
+      handle_line(line, ++line_number);
+      remaining.remove_prefix(std::min(line.size() + 1, remaining.size()));
+    } while (!remaining.empty());
+  };
   try {
-    for (std::string text; std::getline(*stream, text);) {
-      std::string_view remaining = text;
-      if (remaining.starts_with(kByteOrderMark)) remaining.remove_prefix(kByteOrderMark.size());
-      do {
-        const std::string_view line = remaining.substr(0, remaining.find('\r'));
-        handle_line(line, ++line_number);
-        remaining.remove_prefix(std::min(line.size() + 1, remaining.size()));
-      } while (!remaining.empty());
+    for (std::string_view remaining = source.text.value_or(""); !remaining.empty();) {
+      const std::string_view text = remaining.substr(0, remaining.find('\n'));
+      split_at_carriage_returns(text);
+      remaining.remove_prefix(std::min(text.size() + 1, remaining.size()));
     }
-    if (stream->bad()) throw Error(ErrorCode::kIo, "read failed: {}", std::strerror(errno));
+    for (std::string text; stream && std::getline(*stream, text);) split_at_carriage_returns(text);
+    if (stream && stream->bad()) throw Error(ErrorCode::kIo, "read failed: {}", std::strerror(errno));
   } catch (const Error& error) {
     throw Error(error.get_code(), "{}:{}: {}", source.path.string(), line_number, error.what());
   }
@@ -75,6 +80,8 @@ std::string replace_no_break_spaces(std::string text) {
 void read_text_lines(const TextSource& source,
                      const std::function<void(std::string_view, std::size_t)>& handle_line) {
   split_lines(source, [&](std::string_view line, std::size_t line_number) {
+    if (line.size() > kMaximumLineBytes)
+      throw Error(ErrorCode::kInvalidArgument, "the line exceeds the limit of {} bytes", kMaximumLineBytes);
     handle_line(replace_no_break_spaces(std::string(line)), line_number);
   });
 }

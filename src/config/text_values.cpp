@@ -23,6 +23,7 @@ constexpr int kMinimumYear = 1970;
 constexpr int kMaximumYear = 2200;
 constexpr double kMaximumDurationSeconds = 50 * 365 * 86400.0;
 constexpr double kMaximumByteSize = 9e18;
+constexpr Duration kMaximumUtcOffset = 14h;
 
 constexpr std::array kUnambiguousDateFormats = {"%FT",       "%F ",       "%Y/%m/%d-",  "%d %b %Y ",
                                                 "%Y/%m/%d ", "%d-%b-%Y ", "%b %d, %Y ", "%d.%m.%Y ",
@@ -122,14 +123,26 @@ std::set<date::sys_days> match_date(std::string_view text) {
   return readings;
 }
 
+// date::from_stream() takes any digits after the minutes for an offset. In a URL, a space stands for '+'.
+bool ends_with_utc_offset(std::string_view text) {
+  constexpr std::array kPatterns = {"00:00", "0000", "00", "0:00", "0"};
+  const std::size_t sign_index = text.find_last_of("+- ");
+  if (sign_index == text.npos) return false;
+  const std::string_view offset = text.substr(sign_index + 1);
+  return std::ranges::any_of(kPatterns, std::bind_front(matches_pattern, offset)) &&
+         (offset.size() > 2 ? offset[offset.size() - 2] < '6' : text[sign_index] != ' ');
+}
+
 // Returns the time since midnight UTC, which an offset can make negative.
 std::optional<Duration> match_time_of_day(std::string_view text) {
   if (has_oversized_integer(text)) return std::nullopt;
   FormatMatcher matcher(text);
   for (const char* zone_format : kZoneFormats) {
+    if (std::string_view(zone_format).find('%') != text.npos && !ends_with_utc_offset(text)) continue;
     for (const std::string clock_format : kClockFormats) {
       const std::optional<TimeFields> fields = matcher.match_format(clock_format + zone_format);
-      if (fields && fields->values.tod.in_conventional_range() && std::chrono::abs(fields->utc_offset) <= 24h)
+      if (fields && fields->values.tod.in_conventional_range() &&
+          std::chrono::abs(fields->utc_offset) <= kMaximumUtcOffset)
         return fields->values.tod.to_duration() - fields->utc_offset;
     }
   }
@@ -262,10 +275,13 @@ Duration parse_duration(std::string_view text) {
       consume_number(unit) && trim_whitespace(unit.substr(0, unit.find_first_of("0123456789"))) == "M")
     throw Error(ErrorCode::kInvalidArgument,
                 "'{}' could mean minutes or months: write min, or days such as 30d", text);
-  const bool ends_with_unit =
-      !remaining.empty() && std::isalpha(static_cast<unsigned char>(remaining.back()));
   std::optional<double> seconds = consume_quantity(remaining, units);
-  while (seconds && ends_with_unit && !remaining.empty()) {
+  // Each of several terms needs a unit, or "8.1.2027 12h" would be a duration.
+  const auto has_unit_before = [whole_text = trim_whitespace(text)](std::size_t suffix_size) {
+    const std::string_view prefix = trim_whitespace(whole_text.substr(0, whole_text.size() - suffix_size));
+    return std::isalpha(static_cast<unsigned char>(prefix.back())) != 0;
+  };
+  while (seconds && !remaining.empty() && has_unit_before(remaining.size()) && has_unit_before(0)) {
     const std::optional<double> term = consume_quantity(remaining, units);
     seconds = term ? std::optional(*seconds + *term) : std::nullopt;
   }

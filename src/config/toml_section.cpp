@@ -4,14 +4,44 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "config/text_file.h"
 
 namespace obt {
+namespace {
+
+// toml++ limits the nesting of values, but recurses without limit over the components of dotted keys. A key
+// cannot span lines, so this bounds the depth without parsing the text.
+void check_dot_count(const Path& path, std::string_view text) {
+  constexpr std::size_t kUncountedDotsPerLine = 32;
+  constexpr std::size_t kMaximumDotCount = 4096;
+  std::size_t line_number = 1;
+  std::size_t line_dot_count = 0;
+  std::size_t dot_count = 0;
+  char previous_character = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      line_dot_count = 0;
+    }
+    const bool is_separator = std::exchange(previous_character, character) != '.' && character == '.';
+    if (is_separator && ++line_dot_count > kUncountedDotsPerLine && ++dot_count > kMaximumDotCount) {
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          "{}:{}: the file has over {} dots beyond the first {} of each line: shorten its keys or lines",
+          path.string(), line_number, kMaximumDotCount, kUncountedDotsPerLine);
+    }
+  }
+}
+
+}  // namespace
 
 toml::table parse_toml_file(const Path& path) {
+  const std::string text = read_text_file(path);
+  check_dot_count(path, text);
   try {
-    return toml::parse(read_text_file(path), path.string());
+    return toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
     throw Error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(), error.source().begin.line,
                 error.description());

@@ -5,11 +5,27 @@
 namespace obt {
 namespace {
 
+// A plan's first and last contacts lie within the period that was planned. That is taken to be whole days if
+// one of the plan's own gaps would complete them, and otherwise to include one more gap of the mean length.
 Duration compute_period(const ContactPlan& plan) {
   if (plan.get_contacts().empty()) return 24h;
-  const Duration span =
-      std::ranges::max(plan.get_contacts(), {}, &Contact::end).end - plan.get_contacts().front().start;
-  return std::max<Duration>({24h, span, std::chrono::round<std::chrono::days>(span)});
+  const WallTime start = plan.get_contacts().front().start;
+  WallTime end = start;
+  Duration longest_gap = 0s;
+  Duration total_gap = 0s;
+  int gap_count = 0;
+  for (const Contact& contact : plan.get_contacts()) {
+    if (contact.start > end) {
+      longest_gap = std::max(longest_gap, contact.start - end);
+      total_gap += contact.start - end;
+      ++gap_count;
+    }
+    end = std::max(end, contact.end);
+  }
+  const Duration span = end - start;
+  const Duration whole_days = std::chrono::ceil<std::chrono::days>(span);
+  return span <= 24h || span + longest_gap >= whole_days ? whole_days
+                                                         : span + total_gap / std::max(gap_count, 1);
 }
 
 // Returns the file bytes that each orbital node can move in `period`, in the direction `rate`.

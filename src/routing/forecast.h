@@ -29,7 +29,7 @@ struct NodeForecast {
 };
 
 struct Forecast {
-  Duration period{};  // The plan's span, or the nearest whole number of days (at least 1) if that is longer.
+  Duration period{};  // The plan's span and one more gap between contacts; at least a day.
   std::vector<NodeForecast> nodes;
 };
 

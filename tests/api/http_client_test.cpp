@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
+#include <thread>
+
 #include "platform/file_descriptor.h"
 
 namespace obt {
@@ -38,6 +40,37 @@ TEST(HttpClientTest, UploadTimesOutWhenTheServerStopsReading) {
               testing::Throws<Error>(testing::Property(&Error::get_code, ErrorCode::kUnavailable)));
   EXPECT_GE(get_elapsed_time(), kUploadTimeout);
   EXPECT_FALSE(is_cancelled);
+}
+
+TEST(HttpClientTest, RequestThatFitsTheSocketBufferTimesOutOnAFrozenServer) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
+  HttpClient client({"node sat-01", "http://" + start_listening(listener.get()), "token"}, 1s);
+  bool is_cancelled = false;
+  client.set_cancellation_check([&, deadline = std::chrono::steady_clock::now() + 60s] {
+    return is_cancelled = std::chrono::steady_clock::now() > deadline;
+  });
+  EXPECT_THROW(client.perform_call({"POST", {"/"}}), Error);
+  EXPECT_FALSE(is_cancelled);
+}
+
+TEST(HttpClientTest, SlowRequestLastsWhileTheServerAnswersOthers) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
+  HttpClient client({"node sat-01", "http://" + start_listening(listener.get()), "token"}, 6s);
+  const std::jthread server([&] {
+    const auto send_response = [](int connection) {
+      std::array<char, 1024> request{};
+      constexpr std::string_view kResponse = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+      recv(connection, request.data(), request.size(), 0);
+      send(connection, kResponse.data(), kResponse.size(), MSG_NOSIGNAL);
+      close(connection);
+    };
+    const int slow_connection = accept(listener.get(), nullptr, nullptr);
+    for (int probe_count = 0; probe_count < 4; ++probe_count)
+      send_response(accept(listener.get(), nullptr, nullptr));
+    send_response(slow_connection);
+  });
+  EXPECT_NO_THROW(client.perform_call({"POST", {"/"}}));
+  shutdown(listener.get(), SHUT_RDWR);
 }
 
 }  // namespace

@@ -83,5 +83,12 @@ TEST(ClusterConfigTest, ReportsLineAndCause) {
   }
 }
 
+TEST(ClusterConfigTest, RejectsAKeyWithTooManyComponents) {
+  std::string text;
+  for (int index = 0; index < 200'000; ++index) text += "a.";
+  EXPECT_THAT([&] { load_text(text + "a = 1\n" + kCluster); },
+              throws_error_with(":1: the file has over 4096 dots"));
+}
+
 }  // namespace
 }  // namespace obt

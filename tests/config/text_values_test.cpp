@@ -39,7 +39,8 @@ TEST(TextValuesTest, PreservesFractionalSeconds) {
 TEST(TextValuesTest, RejectsInvalidAndAmbiguousTimes) {
   for (const char* text : {"", "12", "2027-02-30T00:00:00Z", "2027-01-08T25:00:00Z", "9999-01-01T00:00:00Z",
                            "2027-01-08T12:00:00 EST", "18/1/27 12:00", "2027-01-08T12:00:00Z$",
-                           "2027/01/08-12:1-:00", "2027-01-08T12:00:99999999999Z"}) {
+                           "2027/01/08-12:1-:00", "2027-01-08T12:00:99999999999Z", "2027-01-08T12:0105",
+                           "2027-01-08 12:01 05", "2027-01-08 12:01 2027", "2027-01-08T12:01+05:75"}) {
     EXPECT_THROW(parse_time(text), Error) << text;
   }
   EXPECT_THAT([] { parse_time("1/8/2027 12:01"); }, throws_error_with("ambiguous"));
@@ -51,7 +52,7 @@ TEST(TextValuesTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("1.5 H"), 90min);
   EXPECT_EQ(parse_duration("1 day 3 Hours"), 27h);
   EXPECT_EQ(parse_duration("1d2h30m"), 26h + 30min);
-  for (const char* text : {"", "-1", "1h30", "nan", "1e30", "5 months", "1M", "h"}) {
+  for (const char* text : {"", "-1", "1h30", "nan", "1e30", "5 months", "1M", "h", "1 30m", "8.1.2027 12h"}) {
     EXPECT_THROW(parse_duration(text), Error) << text;
   }
 }

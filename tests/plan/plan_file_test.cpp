@@ -74,5 +74,12 @@ TEST(PlanFileTest, WarnsOfOverlapsIdleNodesAndExpiry) {
                                    HasSubstr("expired")));
 }
 
+TEST(PlanFileTest, RejectsAnOversizedRow) {
+  EXPECT_THAT([] { normalize_plan(std::string(kMebibyte, ',')); },
+              throws_error_with(":1: the row exceeds the limit"));
+  EXPECT_THAT([] { normalize_plan(kHeader + '"' + std::string(kMebibyte, '\n')); },
+              throws_error_with("exceeds the limit"));
+}
+
 }  // namespace
 }  // namespace obt

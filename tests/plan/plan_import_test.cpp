@@ -143,5 +143,46 @@ TEST_F(PlanImportTest, RejectsAFileOfAnotherKind) {
   }
 }
 
+TEST_F(PlanImportTest, AppliesTheConfidenceOfAnIonChange) {
+  options.roles = {{"2", Role::kStation}};
+  const std::string text = "a contact +0 +9 1 2 125000\nc contact +0 1 2 250000 ";
+  EXPECT_THAT(import_text("ion", text + "0"), ElementsAre());
+  EXPECT_THAT(warnings, Contains(HasSubstr(":2: skipped")));
+  EXPECT_THAT(import_text("ion", text + "0.5"), ElementsAre("1 2 0 9 2 0"));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("confidence is 0.5")));
+}
+
+TEST_F(PlanImportTest, NamesEachSkippedContact) {
+  import_text("ion", "a contact +0 +9 1 1 1000\na contact +0 +9 1 2 0\nd contact +5 1 2");
+  for (const char* text : {":1: skipped", ":2: skipped", ":3: skipped"})
+    EXPECT_THAT(warnings, Contains(HasSubstr(text)));
+  import_text("stk", "Start Time (EpSec),Stop Time (EpSec)\n5,5");
+  EXPECT_THAT(warnings, Contains(HasSubstr("its duration is 0")));
+}
+
+TEST_F(PlanImportTest, StkSectionNamesOnlyItsOwnTable) {
+  options.roles = {{"N7", Role::kOrbital}};
+  const std::string table = "Start Time (EpSec),Stop Time (EpSec)\n1,9\n";
+  EXPECT_THAT(
+      import_text("stk", "N7-To-Kiruna\n" + table + "N7 to Oslo\n" + table + "N7-To-Troll:\n" + table),
+      ElementsAre("N7 Kiruna 1 9 600 10", "node station 1 9 600 10", "N7 Troll 1 9 600 10"));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("table 2 does not name its pair")));
+}
+
+TEST_F(PlanImportTest, IgnoresTheScenarioInAnStkPath) {
+  for (const char* scenario : {"SatelliteLinks", "Satellite", "My Target Study"}) {
+    const std::string text = fmt::format(
+        "From Object,To Object,Start Time (EpSec),Stop Time "
+        "(EpSec)\n{0}{1}/Facility/Kiruna,{0}{1}/Satellite/N7,1,9",
+        "/Application/STK/Scenario/", scenario);
+    EXPECT_THAT(import_text("stk", text), ElementsAre("N7 Kiruna 1 9 600 10"));
+  }
+}
+
+TEST_F(PlanImportTest, RejectsDeeplyNestedJson) {
+  expect_error("aws", R"([{"tags": )" + std::string(200'000, '[') + std::string(200'000, ']') + "}]",
+               "nested");
+}
+
 }  // namespace
 }  // namespace obt

@@ -32,5 +32,17 @@ TEST(ForecastTest, LimitsCapacityByBackhaul) {
   EXPECT_NEAR(forecast.days_until_full.value(), 9.2, 0.1);
 }
 
+TEST(ForecastTest, DailyRateDoesNotDependOnTheLengthOfThePlan) {
+  const ClusterConfig cluster{.nodes = {{.id = 1}, {.id = 2, .role = Role::kStation}}};
+  for (const auto& [interval, length] : {std::pair(1h, 24h), {1h, 30h}, {1h, 37h}, {1h, 61h}, {24h, 48h}}) {
+    std::vector<Contact> contacts;
+    for (WallTime start; start < WallTime(length); start += interval)
+      contacts.push_back({1, 2, start, start + 7min});
+    EXPECT_NEAR(compute_forecast(cluster, {0, contacts}, {{1, {}}}, 0).nodes.at(0).passes_per_day,
+                24.0 / interval.count(), 0.01)
+        << length.count();
+  }
+}
+
 }  // namespace
 }  // namespace obt

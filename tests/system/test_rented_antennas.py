@@ -117,3 +117,18 @@ def test_three_days_of_offers_rejections_and_an_outage(start_cluster, tmp_path, 
     assert len(provider.list_contacts("FAILED_TO_SCHEDULE")) > 5
     assert provider.list_contacts("CANCELLED")
     cluster.run_command("archive-1", "plan", "load", "offers.csv", expected_status=1)
+
+
+def test_replan_cancels_the_remainder_of_a_running_contact(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,900,300,20,0,10,1"])
+    monkeypatch.chdir(tmp_path)
+    now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
+    outage_start, outage_end, pass_end = (now + minutes * HOUR / 60 for minutes in (5, 600, 609))
+    (tmp_path / "stations.csv").write_text("station,antenna_count,setup_s\ngs-01,1,0\n")
+    (tmp_path / "unavailable.csv").write_text(f"station,start,end\ngs-01,{outage_start},{outage_end}\n")
+    (tmp_path / "passes.csv").write_text(
+        f"node,station,start,end,downlink_mbps,uplink_mbps\nsat-01,gs-01,{outage_end},{pass_end},300,20\n"
+    )
+    tables = ("--stations", "stations.csv", "--unavailable", "unavailable.csv")
+    changes = cluster.run_json("archive-1", "plan", "schedule", "passes.csv", *tables)["changes"]
+    assert [parse_time(row["start"]) for row in changes if row["action"] == "cancel"] == [outage_start]

@@ -16,11 +16,13 @@ using enum Readiness;
 constexpr Duration kLateFileTime = 2s;
 
 bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) {
-  const Json index = read_json_file(tree.get_path(index_file));
+  const nlohmann::json index = read_json_file(tree.get_path(index_file));
   if (!index.is_object()) return false;
-  return !index.contains("weight_map") || std::ranges::all_of(index["weight_map"], [&](const Json& shard) {
-    return shard.is_string() && tree.files.contains(index_file.parent_path() / shard.get<std::string>());
-  });
+  return !index.contains("weight_map") ||
+         std::ranges::all_of(index["weight_map"], [&](const nlohmann::json& shard) {
+           return shard.is_string() &&
+                  tree.files.contains(index_file.parent_path() / shard.get<std::string>());
+         });
 }
 
 // Python writes NaN into trainer_state.json, which is not JSON, so only its braces are counted.

@@ -66,10 +66,10 @@ bool has_all_tensors(const Path& path, std::uint64_t size_bytes) {
   constexpr std::uint64_t kMaximumHeaderBytes = 100'000'000;  // The format's limit.
   if (header_bytes > std::min(size_bytes, kMaximumHeaderBytes)) return false;
   const std::uint64_t data_offset = kSafetensorsLengthBytes + header_bytes;
-  const Json header =
-      Json::parse(read_file_range(path, {kSafetensorsLengthBytes, data_offset}), nullptr, false);
-  const Json::json_pointer end_offset("/data_offsets/1");
-  return header.is_object() && std::ranges::all_of(header, [&](const Json& tensor) {
+  const auto header =
+      nlohmann::json::parse(read_file_range(path, {kSafetensorsLengthBytes, data_offset}), nullptr, false);
+  const nlohmann::json::json_pointer end_offset("/data_offsets/1");
+  return header.is_object() && std::ranges::all_of(header, [&](const nlohmann::json& tensor) {
            return !tensor.contains(end_offset) || tensor[end_offset] <= size_bytes - data_offset;
          });
 }
@@ -122,6 +122,9 @@ std::string read_file_range(const Path& path, Range range) {
   return text;
 }
 
-Json read_json_file(const Path& path) { return Json::parse(std::ifstream(path), nullptr, false); }
+// An ordered object takes quadratic time to parse, and an index can have 100,000 keys.
+nlohmann::json read_json_file(const Path& path) {
+  return nlohmann::json::parse(std::ifstream(path), nullptr, false);
+}
 
 }  // namespace obt

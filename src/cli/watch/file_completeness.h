@@ -17,6 +17,6 @@ bool has_unwritten_range(const Path& path);  // Its writer set its size first.
 std::map<std::string, std::uint64_t> read_job_parameters(const Path& path);
 
 std::string read_file_range(const Path& path, Range range);  // Short or empty if the file is.
-Json read_json_file(const Path& path);  // A discarded value if the file is missing or incomplete.
+nlohmann::json read_json_file(const Path& path);  // A discarded value if the file is missing or incomplete.
 
 }  // namespace obt

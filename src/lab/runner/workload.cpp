@@ -127,7 +127,9 @@ Json Workload::submit_batch(ApiClient& client, const std::vector<std::size_t>& r
     ContentGenerator(scenario_, index).fill_bytes(0, content);
     items.push_back(ApiClient::format_batch_push(submission, content));
   }
-  return client.submit_batch(items);
+  Json transfers = Json::array();
+  client.submit_batch(items, transfers);
+  return transfers;
 }
 
 Json Workload::submit_row(ApiClient& client, std::size_t row_index) const {

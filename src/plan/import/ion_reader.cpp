@@ -56,11 +56,15 @@ class IonReader {
     if (words[2] == "-1" || words[2] == "0" || words[3] == "0" || confidence <= 0) {
       return builder_.add_warning(position_ + ": skipped a registration or hypothetical contact");
     }
+    warn_of_low_confidence(confidence);
+    contacts_.push_back({words[4], words[5], parse_ion_time(words[2]), parse_ion_time(words[3]),
+                         parse_bytes_per_second(words[6]), position_});
+  }
+
+  void warn_of_low_confidence(double confidence) {
     if (confidence < 1)
       builder_.add_warning(
           fmt::format("{}: imported at its full rate, although its confidence is {}", position_, confidence));
-    contacts_.push_back({words[4], words[5], parse_ion_time(words[2]), parse_ion_time(words[3]),
-                         parse_bytes_per_second(words[6]), position_});
   }
 
   // Matches the contacts that the words START FROM TO of a `c` or `d` command select.
@@ -74,16 +78,25 @@ class IonReader {
   }
 
   void change_contact(const Words& words) {
-    check_word_count(words, 6, "c contact START FROM TO RATE");
-    const auto contact = std::ranges::find_if(contacts_, create_selector(words));
-    if (contact == contacts_.end())
+    check_word_count(words, 6, "c contact START FROM TO RATE [CONFIDENCE]");
+    const auto is_selected = create_selector(words);
+    if (std::ranges::none_of(contacts_, is_selected))
       return builder_.add_warning(position_ + ": skipped a change that matches no contact");
-    contact->rate = parse_bytes_per_second(words[5]);
+    const double confidence = words.size() > 6 ? parse_number(words[6]) : 1;
+    if (confidence <= 0) {
+      std::erase_if(contacts_, is_selected);
+      return builder_.add_warning(position_ + ": skipped a contact that this line makes hypothetical");
+    }
+    warn_of_low_confidence(confidence);
+    for (OneWayContact& contact : contacts_) {
+      if (is_selected(contact)) contact.rate = parse_bytes_per_second(words[5]);
+    }
   }
 
   void delete_contacts(const Words& words) {
     check_word_count(words, 5, "d contact START FROM TO");
-    std::erase_if(contacts_, create_selector(words));
+    if (std::erase_if(contacts_, create_selector(words)) == 0)
+      builder_.add_warning(position_ + ": skipped a deletion that matches no contact");
   }
 
   const Path& path_;

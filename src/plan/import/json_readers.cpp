@@ -15,6 +15,15 @@ using nlohmann::json;
 // An HDTN file does not say whether its times are relative. No plan starts 30 years after it is loaded.
 constexpr double kMinimumUnixSeconds = 1e9;
 
+// Copying and printing a value are recursive.
+void check_nesting_depth(const json& value, int depth = 0) {
+  constexpr int kMaximumDepth = 100;
+  if (!value.is_structured()) return;
+  if (depth == kMaximumDepth)
+    throw Error(ErrorCode::kInvalidArgument, "values are nested more than {} levels deep", kMaximumDepth);
+  for (const json& element : value) check_nesting_depth(element, depth + 1);
+}
+
 // Calls `handle_record` for each element of the array `key` of each document in the file, and returns the
 // last document. `position` identifies the record; an error is rethrown with it.
 json read_json_records(
@@ -27,6 +36,7 @@ json read_json_records(
     do {
       position = path.string();
       stream >> document;
+      check_nesting_depth(document);
       if (document.is_array()) document = {{key, std::move(document)}};  // As `--query KEY` prints it.
       if (!document.contains(key) || !document[key].is_array()) {
         throw Error(ErrorCode::kInvalidArgument, "expected an object with the array \"{}\"", key);

@@ -15,7 +15,12 @@ std::map<NamePair, PairContacts> group_by_pair(PlanBuilder& builder,
     if (contact.end <= contact.start) {
       builder.add_warning(
           fmt::format("{}: skipped, because its end is before or at its start", contact.position));
-    } else if (contact.from != contact.to) {
+    } else if (contact.from == contact.to) {
+      builder.add_warning(
+          fmt::format("{}: skipped, because it connects {} to itself", contact.position, contact.from));
+    } else if (contact.rate == BitRate{}) {
+      builder.add_warning(fmt::format("{}: skipped, because its rate is 0", contact.position));
+    } else {
       pairs[std::minmax(contact.from, contact.to)].push_back(&contact);
     }
   }

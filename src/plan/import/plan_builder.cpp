@@ -67,7 +67,10 @@ void PlanBuilder::add_row(PlanRow row) {
 
 void PlanBuilder::add_pass(const std::string& node, const std::string& station, WallTime start, WallTime end,
                            std::optional<Offer> offer) {
-  if (start == end) return;  // A pass that the edge of a report's interval clipped away.
+  if (start == end) {  // The edge of a report's interval may have clipped it.
+    return add_warning(fmt::format("skipped the pass of {} over {} at {}, because its duration is 0", node,
+                                   station, format_time(start)));
+  }
   if (end < start) throw make_interval_error(format_time(start), format_time(end));
   add_row({node, station, start, end, get_default_downlink(), get_default_uplink(), 0, std::move(offer)});
 }

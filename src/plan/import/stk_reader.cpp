@@ -23,11 +23,17 @@ StkObject parse_object(std::string_view text) {
       {"satellite", Role::kOrbital}, {"facility", Role::kStation},      {"place", Role::kStation},
       {"target", Role::kStation},    {"groundvehicle", Role::kStation}, {"ship", Role::kStation}};
   std::vector<std::string> words;
-  boost::split(words, text, boost::is_any_of(" /"), boost::token_compress_on);
-  for (std::size_t index = 0; index + 1 < words.size(); ++index) {
+  boost::split(words, text, boost::is_any_of(" /"));
+  // A full path starts with /Application/STK/Scenario/NAME, and that name may be any text.
+  constexpr std::string_view kScenarioClass = "scenario/";
+  const std::size_t scenario_offset = ('/' + to_lower_case(text)).find('/' + std::string(kScenarioClass));
+  const std::size_t start_offset =
+      scenario_offset == text.npos ? 0 : text.find('/', scenario_offset + kScenarioClass.size());
+  for (std::size_t index = 0, end_offset = 0; index + 1 < words.size(); ++index) {
+    const std::size_t offset = std::exchange(end_offset, end_offset + words[index].size() + 1);
     const auto role = roles.find(to_lower_case(words[index]));
-    if (role == roles.end()) continue;
-    const std::string_view path = text.substr(text.find(words[index]) + words[index].size() + 1);
+    if (role == roles.end() || offset < start_offset) continue;
+    const std::string_view path = text.substr(end_offset);
     return {std::string(trim_whitespace(path.substr(0, path.find('/')))), role->second};
   }
   const std::string prefix = to_lower_case(words.front());
@@ -50,16 +56,19 @@ class StkReader {
       if (row->from_object || row->to_object) return add_chain_row(*row);
       const bool is_new_table =
           std::exchange(resolved_header_count_, table_.get_header_count()) != table_.get_header_count();
-      if (is_new_table && section_.empty()) select_unnamed_pair();
+      if (is_new_table && section_header_count_ != table_.get_header_count()) select_unnamed_pair();
       if (node_.empty()) select_section_pair();
       return builder_.add_pass(node_, station_, row->start, row->end);
     }
     const std::string lower_case_line = to_lower_case(line);
     if (lower_case_line.find(kPairSeparator) == std::string::npos) return;
+    line = trim_report_line(line);
+    if (line.ends_with(':')) line.remove_suffix(1);
     if (line.find(':') != std::string_view::npos) {
       title_ = lower_case_line;
     } else {
-      section_ = trim_report_line(line);
+      section_ = line;
+      section_header_count_ = table_.get_header_count() + 1;
       node_.clear();
     }
   }
@@ -112,13 +121,13 @@ class StkReader {
     const std::string suffix = ++unnamed_pair_count_ == 1 ? "" : fmt::format("-{}", unnamed_pair_count_);
     node_ = "node" + suffix;
     station_ = "station" + suffix;
-    if (suffix.empty()) {
+    if (suffix.empty() && section_.empty()) {
       node_ = builder_.find_default_name(Role::kOrbital).value_or(node_);
       station_ = builder_.find_default_name(Role::kStation).value_or(station_);
     }
     builder_.add_warning(fmt::format(
         "table {} does not name its pair, so it is imported as '{}' and '{}'; --map OLD=NEW renames them",
-        unnamed_pair_count_, builder_.map_name(node_), builder_.map_name(station_)));
+        table_.get_header_count(), builder_.map_name(node_), builder_.map_name(station_)));
   }
 
   PlanBuilder& builder_;
@@ -129,6 +138,7 @@ class StkReader {
   std::string station_;
   std::set<std::pair<std::string, std::string>> chain_pairs_;
   std::size_t resolved_header_count_ = 0;
+  std::size_t section_header_count_ = 0;  // A section names only the table that follows it.
   std::size_t unnamed_pair_count_ = 0;
 };
 
