@@ -43,8 +43,8 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
   probe_timer_.arm_after(kProbeInterval);
 }
 
-Receipt ArchiveMonitor::get_receipt(Direction direction, NodeId orbital_node) const {
-  const Receipt start{format_log_key(direction, context_.get_name(orbital_node)), {.epoch = get_epoch()}};
+Receipt ArchiveMonitor::get_receipt(const std::string& log_key) const {
+  const Receipt start{log_key, {.epoch = get_epoch()}};
   const std::optional<Receipt> receipt = registry_.find_receipt(start.log);
   return receipt && receipt->is_newer_than(start) ? *receipt : start;
 }

@@ -25,7 +25,7 @@ class ArchiveMonitor {
   // Not empty while the store is rolled back. The gateway then neither writes nor releases.
   const std::vector<Receipt>& get_failed_receipts() const { return memory_.failed_receipts; }
   std::uint64_t get_epoch() const { return registry_.get_epoch()->number; }
-  Receipt get_receipt(Direction direction, NodeId orbital_node) const;  // Of that log, in this epoch.
+  Receipt get_receipt(const std::string& log_key) const;  // In this epoch.
   LogRegistry& get_registry() const { return registry_; }
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);

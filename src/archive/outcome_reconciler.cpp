@@ -92,9 +92,9 @@ void OutcomeReconciler::send_query(NodeId node, bool are_statuses_requested) {
   if (state.progress.epoch != monitor_.get_epoch()) state.progress = {.epoch = monitor_.get_epoch()};
   state.deletion_count = catalog_.get_deletion_count();
   state.nonce = context_.random.draw_value<std::uint32_t>();
-  router_.send_message(node,
-                       OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested,
-                                    monitor_.get_receipt(Direction::kPush, node), state.has_deleted_files});
+  router_.send_message(node, OutcomeQuery{*state.nonce, state.progress.cursor, are_statuses_requested,
+                                          monitor_.get_receipt(publisher_.get_node(node).get_log_key()),
+                                          state.has_deleted_files});
 }
 
 void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeList& received_list) {
@@ -112,19 +112,24 @@ void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeLi
   state.is_comparing = true;
   if (list.statuses.empty()) return start_comparison(node, list);
   // An outcome counts as lost only once the catalog has the whole log, as the store has it now.
-  publisher_.get_node(node).refresh_outcomes(
-      [this, node, list] { indexer_.index_logs([this, node, list] { start_comparison(node, list); }); });
+  // A pending status hides the outcome in the log of a former name, until that is loaded.
+  const auto load_statuses = [this, node, list] {
+    catalog_.load_statuses(list.ids, [this, node, list] { start_comparison(node, list); });
+  };
+  publisher_.get_node(node).refresh_outcomes([this, load_statuses] { indexer_.index_logs(load_statuses); });
 }
 
 void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
-  CatalogQuery page_query{.node_name = context_.get_name(node),
-                          .direction = Direction::kPush,
-                          .states = {TransferState::kFailed},
-                          .before = nodes_[node].page_end_id};
+  CatalogQuery page_query{
+      .node_name = publisher_.get_node(node).has_former_name() ? "" : context_.get_name(node),
+      .direction = Direction::kPush,
+      .states = {TransferState::kFailed},
+      .before = nodes_[node].page_end_id};
   // Only a restore gives a published file another outcome.
   if (monitor_.get_epoch() > 0)
     page_query.states.insert({TransferState::kRecovered, TransferState::kAbandoned});
-  const auto comparison = std::make_shared<Comparison>(Comparison{node, list, std::move(page_query)});
+  const auto comparison =
+      std::make_shared<Comparison>(Comparison{node, context_.get_name(node), list, std::move(page_query)});
   context_.loop.submit_work(
       WorkLane::kRequest,
       [this, comparison] {
@@ -142,8 +147,7 @@ void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
   std::map<TransferId, std::string> former_names;  // Of a node that was renamed.
   for (const TransferId& id : comparison.list.ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
-    if (status && status->state == TransferState::kVisible &&
-        status->node_name != comparison.page_query.node_name)
+    if (status && status->state == TransferState::kVisible && status->node_name != comparison.node_name)
       former_names[id] = status->node_name;
     if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
   }
@@ -175,6 +179,7 @@ void OutcomeReconciler::compose_notice(Comparison& comparison) const {
     if (status && get_reported_state(*status) == TransferState::kAbandoned) notice.deleted_ids.push_back(id);
   }
   for (const TransferStatus& file : list_next_page(catalog_, comparison.page_query)) {
+    if (file.node_name != comparison.node_name && file.orbital_node != comparison.node) continue;
     (get_reported_state(file) == TransferState::kRecovered ? notice.recovered_ids : notice.missing_ids)
         .push_back(file.id);
   }
@@ -205,7 +210,8 @@ void OutcomeReconciler::handle_comparison(const std::shared_ptr<Comparison>& com
 }
 
 void OutcomeReconciler::advance_cursor(const Comparison& comparison) {
-  const auto& [node, list, page_query, unknown_ids, restatements, notice, has_deleted_files] = comparison;
+  const auto& [node, node_name, list, page_query, unknown_ids, restatements, notice, has_deleted_files] =
+      comparison;
   NodeState& state = nodes_[node];
   if (state.progress.epoch != monitor_.get_epoch()) return;
   if (notice != FileNotice()) router_.send_message(node, notice);

@@ -36,6 +36,7 @@ class OutcomeReconciler {
   };
   struct Comparison {
     NodeId node = kNoNode;
+    std::string node_name;
     OutcomeList list;
     CatalogQuery page_query;
     // The results.

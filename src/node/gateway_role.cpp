@@ -69,7 +69,11 @@ void GatewayRole::connect_pushes() {
       [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
   statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
     if (!publication_.may_release_pushes()) return std::nullopt;
-    return archive_monitor_.get_receipt(status.direction, status.orbital_node);
+    const NodeId node = status.orbital_node;
+    return archive_monitor_.get_receipt(
+        status.direction == Direction::kPull && agent_.context.is_orbital(node)
+            ? pulls_.get_log_key(node)
+            : format_log_key(status.direction, agent_.context.get_name(node)));
   };
   sources_.report_observers.add_observer([this](NodeId node) {
     // A restated outcome passes every chain before the head, so the running one must be linked first.

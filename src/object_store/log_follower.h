@@ -12,6 +12,11 @@ class LogClient {
   virtual ~LogClient() = default;
   // What to append if no other gateway has appended since the last apply_records().
   virtual std::optional<Record> propose_record() = 0;
+  // Runs on a worker thread, before the first read and while `position` is 0. It may block and throw. If it
+  // returns another key than `key`, the follower reads that log instead, from index 0.
+  virtual std::string locate_log(const std::string& key, const LogPosition& /*position*/) const {
+    return key;
+  }
   // Runs on a worker thread, before the proposal is appended. It may block and throw.
   virtual void complete_record(Record& /*record*/) const {}
   // After segment.is_restarted, the records repeat from index 0, without those that the store has lost.
@@ -25,13 +30,14 @@ template <typename Record>
 class LogFollower {
  public:
   LogFollower(EventLoop& loop, ObjectStore& store, std::string key, LogClient<Record>& client)
-      : loop_(loop), log_(store, std::move(key)), client_(client) {
+      : loop_(loop), store_(store), log_(std::in_place, store, std::move(key)), client_(client) {
     schedule_read();
   }
 
   void set_position(const LogPosition& position) { position_ = position; }  // Before the loop runs.
+  void set_key(std::string key) { log_.emplace(store_, std::move(key)); }   // Before the loop runs.
   const LogPosition& get_position() const { return position_; }
-  const RecordLog& get_log() const { return log_; }
+  const RecordLog& get_log() const { return *log_; }
   bool is_idle() const { return !is_busy_ && !operation_timer_.is_armed(); }
   bool has_reached_end() const { return has_reached_end_; }  // At least once.
   bool is_at_end() const { return is_at_end_; }              // As of the last read.
@@ -53,6 +59,7 @@ class LogFollower {
     std::optional<Record> proposal;
     LogSegment<Record> segment;
     bool has_started_append = false;
+    std::optional<std::string> new_key;
   };
 
   void start_operation() {
@@ -66,11 +73,20 @@ class LogFollower {
   }
 
   void run_operation(const LogPosition& position, Operation& operation) const {
-    operation.segment = log_.template read_records<Record>(position);
+    const LogRegistry* registry = store_.find_log_registry();
+    const bool is_restarting = registry != nullptr && position.epoch < registry->get_epoch()->number;
+    if (!has_reached_end_ || position.next_index == 0 || is_restarting) {
+      std::string key = client_.locate_log(log_->get_key(), is_restarting ? LogPosition() : position);
+      if (key != log_->get_key()) {
+        operation.new_key = std::move(key);
+        return;
+      }
+    }
+    operation.segment = log_->template read_records<Record>(position);
     if (!operation.proposal || !operation.segment.is_at_end || operation.segment.end != position) return;
     client_.complete_record(*operation.proposal);
     operation.has_started_append = true;
-    operation.segment = log_.append_record(position, *operation.proposal);
+    operation.segment = log_->append_record(position, *operation.proposal);
   }
 
   void finish_operation(const Operation& operation, const std::optional<Error>& error) {
@@ -78,6 +94,10 @@ class LogFollower {
     if (error) {
       retry_delay_ = std::clamp(2 * retry_delay_, kMinimumRetryDelay, kMaximumRetryDelay);
       client_.handle_store_error(*error, operation.has_started_append ? operation.proposal : std::nullopt);
+    } else if (operation.new_key) {
+      set_key(*operation.new_key);
+      position_ = {.epoch = position_.epoch};
+      is_at_end_ = false;
     } else {
       retry_delay_ = 0s;
       position_ = segment.end;
@@ -92,7 +112,8 @@ class LogFollower {
   }
 
   EventLoop& loop_;
-  const RecordLog log_;
+  ObjectStore& store_;
+  std::optional<RecordLog> log_;  // Never empty. Its address stays when its key changes.
   LogClient<Record>& client_;
   LogPosition position_;
   bool is_busy_ = false;

@@ -176,9 +176,20 @@ void BaseStore::restore_retained_base(const BaseFile& base, BaseDamage& damage) 
   const CopyState state = probe_copy(store_, retained, base, damage);
   if (state == CopyState::kIntact || state == CopyState::kUnreadable) return;
   if (state == CopyState::kCorrupt) remove_corrupt_base(retained);
-  const ObjectDescriptor visible = describe_visible_file(base);
-  if (probe_copy(store_, visible, base, damage) == CopyState::kIntact)
-    record_damage(damage, visible.key, copy_object(store_, visible, retained, base.size_bytes));
+  const auto restore_from = [&](const ObjectDescriptor& source) {
+    if (probe_copy(store_, source, base, damage) != CopyState::kIntact) return false;
+    const CopyCheck check = copy_object(store_, source, retained, base.size_bytes);
+    record_damage(damage, source.key, check);
+    return check.state == CopyState::kIntact;
+  };
+  if (restore_from(describe_visible_file(base))) return;
+  // The node may have pushed the base under a former name. The key contains its SHA-256.
+  for (const std::string& name : list_base_owners(store_)) {
+    const BaseStore other(store_, "objects/" + name, stream_);
+    if (other.visible_prefix_ != visible_prefix_ &&
+        restore_from(other.describe_retained_base(base.sequence, base.sha256)))
+      return;
+  }
 }
 
 // The size in a delta's manifest may be wrong, so only the hash of the whole object proves corruption.

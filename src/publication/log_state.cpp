@@ -3,7 +3,7 @@
 namespace obt {
 namespace {
 
-enum class RecordKind { kPosition, kCursor, kAbandonment, kChains, kMaximum = kChains };
+enum class RecordKind { kPosition, kCursor, kAbandonment, kChains, kAssignment, kMaximum = kAssignment };
 
 // A key of RecordTable::kPublisher.
 struct RecordKey {
@@ -43,6 +43,9 @@ void restore_value(SnapshotRecord& state, const RecordKey& key, ByteView value) 
     case RecordKind::kAbandonment:
       state.streams[key.stream].abandonments.push_back(decode_stored_value<Manifest>(value));
       break;
+    case RecordKind::kAssignment:
+      state.assignment = decode_stored_value<LogAssignment>(value);
+      break;
     case RecordKind::kChains:
       state.chains = decode_stored_value<ChainOrder>(value);
   }
@@ -73,6 +76,10 @@ void LogStateWriter::put_position(const LogPosition& position, std::uint64_t reo
   put_value(store_, {RecordKind::kPosition, node_name_}, StoredPosition{position, reopened_epoch});
 }
 
+void LogStateWriter::put_assignment(const LogAssignment& assignment) {
+  put_value(store_, {RecordKind::kAssignment, node_name_}, assignment);
+}
+
 void LogStateWriter::put_chains(const ChainOrder& chains) {
   put_value(store_, {RecordKind::kChains, node_name_}, chains);
 }
@@ -93,6 +100,7 @@ void LogStateWriter::erase_abandonment(const Manifest& manifest) {
 void LogStateWriter::put_snapshot(const SnapshotRecord& snapshot) {
   put_position(snapshot.position, snapshot.reopened_epoch);
   put_chains(snapshot.chains);
+  put_assignment(snapshot.assignment);
   for (const auto& [name, stream] : snapshot.streams) {
     put_cursor(name, stream.cursor);
     for (const Manifest& manifest : stream.abandonments) put_abandonment(manifest);

@@ -14,6 +14,7 @@ class LogStateWriter {
       : store_(store), node_name_(std::move(node_name)) {}
 
   void put_position(const LogPosition& position, std::uint64_t reopened_epoch);
+  void put_assignment(const LogAssignment& assignment);
   void put_chains(const ChainOrder& chains);
   void put_cursor(const std::string& stream, const StreamCursor& cursor);
   // For an abandoned transfer that has no sequence number yet.

@@ -4,6 +4,9 @@
 
 #include <ranges>
 
+#include "config/removed_node.h"
+#include "publication/log_assignment.h"
+
 namespace obt {
 namespace {
 
@@ -36,6 +39,7 @@ NodePublisher::NodePublisher(PublisherContext& context, const NodeConfig& orbita
     : context_(context),
       node_{orbital_node.id, orbital_node.name, {context.environment.store, orbital_node.name}},
       log_(context.object_store, orbital_node.name, context.environment.self),
+      is_assignable_(!context.is_inbox && !is_removed_node(orbital_node)),
       chain_publisher_(node_.chains, cursors_, node_.id, context.client, [this] { request_update(); }),
       update_timer_(context.environment.loop, [this] { update_node(); }),
       poll_timer_(context.environment.loop, [this] { poll_log(); }) {
@@ -54,6 +58,7 @@ void NodePublisher::restore_state(const SnapshotRecord& snapshot) {
   position_ = snapshot.position;
   reopened_epoch_ = snapshot.reopened_epoch;
   node_.chains = snapshot.chains;
+  set_assignment(snapshot.assignment);
   for (const auto& [name, stream] : snapshot.streams) cursors_[name] = stream.cursor;
 }
 
@@ -103,7 +108,8 @@ void NodePublisher::add_lineage(const Lineage& lineage, LineageSource source) {
 
 std::optional<ChainSummary> NodePublisher::exchange_lineage(const Lineage& lineage) {
   add_lineage(lineage, LineageSource::kReport);
-  if (is_caught_up_) return chain_publisher_.compose_summary(lineage);
+  if (is_caught_up_ && is_assigned()) return chain_publisher_.compose_summary(lineage);
+  has_new_lineage_ = !is_assigned();
   request_update();
   return std::nullopt;
 }
@@ -147,7 +153,7 @@ void NodePublisher::set_disk_history(const ClosedChains& closed, const Lineage& 
 bool NodePublisher::is_closed() const {
   if (context_.is_inbox) return false;
   const std::shared_ptr<const Epoch> epoch = context_.object_store.find_log_registry()->get_epoch();
-  return reopened_epoch_ < epoch->number && epoch->logs.contains(log_.get_key());
+  return reopened_epoch_ < epoch->number && (epoch->logs.contains(log_.get_key()) || has_former_name());
 }
 
 void NodePublisher::enqueue_stream(const std::string& name) {
@@ -164,18 +170,69 @@ void NodePublisher::update_node() {
     for (auto& callback : std::exchange(restatement_callbacks_, {}))
       context_.defer_callback(std::move(callback));
   }
-  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_;
+  if (is_caught_up_ && !is_log_busy_ && needs_assignment()) return start_assignment();
+  const bool may_propose = is_caught_up_ && !is_log_busy_ && !takeover_time_ && is_assigned();
   std::optional<ChainUpdate> chain_update = may_propose ? propose_chain_update() : std::nullopt;
   // Staging needs sequence numbers, which a closed log may lack until it reserves those of the stored files.
-  CandidatesByStream candidates = is_caught_up_ && !is_closed() ? advance_streams() : CandidatesByStream();
+  CandidatesByStream candidates =
+      is_caught_up_ && is_assigned() && !is_closed() ? advance_streams() : CandidatesByStream();
   schedule_poll();
   if (is_log_busy_) return;
   IntentRecord intent =
       may_propose && is_caught_up_ ? create_intent(candidates, std::move(chain_update)) : IntentRecord();
+  if (!intent.is_empty()) intent.assignment = claim_;
   if (is_caught_up_ && intent.is_empty())
     context_.record_error(log_error_, std::nullopt, node_.id, std::nullopt);
   if (!intent.is_empty() || !is_caught_up_ || takeover_time_ || !refresh_callbacks_.empty())
     start_batch_job(std::move(intent));
+}
+
+bool NodePublisher::is_assigned() const { return !is_assignable_ || claim_ || assignment_.node == node_.id; }
+
+bool NodePublisher::needs_assignment() const {
+  return !is_assigned() && !is_assignment_deferred_ &&
+         (has_new_lineage_ || !restatements_.empty() || is_closed() ||
+          std::ranges::any_of(std::views::values(streams_), &StreamPublisher::has_undecided_transfers));
+}
+
+// Gateways with different names for the node would move it back and forth, so only its owner moves it.
+void NodePublisher::start_assignment() {
+  const AssignmentRequest request{node_.id, node_.name, context_.environment.self,
+                                  context_.client.is_owner(node_.id) || !restatements_.empty(),
+                                  context_.single_node_logs};
+  const auto result = std::make_shared<AssignmentResult>();
+  submit_log_job([this, request, result] { *result = assign_log(context_.object_store, request); },
+                 [this, result] {
+                   claim_ = result->claim;
+                   is_assignment_deferred_ = result->is_deferred;
+                   if (!claim_) is_caught_up_ = false;
+                   if (claim_) context_.client.handle_chain_decisions(node_.id);
+                 });
+}
+
+void NodePublisher::apply_assignment(const CommitRecord& commit) {
+  const std::optional<LogAssignmentChange> change = find_assignment_change(assignment_, commit);
+  if (!is_assignable_ || !change) return;
+  SnapshotRecord state = create_snapshot();
+  apply_assignment_change(state, commit);
+  if (!change->order) {
+    set_assignment(state.assignment);
+    return node_.writer.put_assignment(assignment_);
+  }
+  for (auto& [name, stream] : streams_) {
+    for (const Manifest& manifest : stream.list_abandonments()) stream.remove_manifest(manifest.id);
+  }
+  replace_state(state);
+}
+
+void NodePublisher::set_assignment(const LogAssignment& assignment) {
+  assignment_ = assignment;
+  const bool has_node = assignment.node == node_.id;
+  has_new_lineage_ &= !has_node;
+  claim_.reset();
+  if (has_node && assignment.generation == 0) claim_ = {node_.id, node_.id};
+  context_.single_node_logs.erase(node_.name);
+  if (has_node && assignment.former_nodes.empty()) context_.single_node_logs.insert(node_.name);
 }
 
 std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
@@ -310,8 +367,9 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
   for (const CommitRecord& commit : segment.records) {
     ++position_.next_index;
     reopened_epoch_ = std::max(reopened_epoch_, commit.reopened_epoch);
+    apply_assignment(commit);
     if (commit.chain_update) apply_chain_update(*commit.chain_update);
-    has_chain_update |= commit.chain_update.has_value();
+    has_chain_update |= commit.chain_update || commit.assignment;
     for (const Decision& decision : commit.decisions) apply_decision(decision);
     for (const TransferId& id : commit.lost_ids) {
       if (context_.pending_streams.contains(id)) context_.pending_streams.at(id)->handle_lost_object(id);
@@ -362,14 +420,21 @@ void NodePublisher::apply_decision(const Decision& decision) {
   if (outcome) context_.client.handle_outcome(*outcome);
 }
 
-// It is not retried, because a reader can use an earlier snapshot or none.
-void NodePublisher::write_snapshot() {
-  SnapshotRecord snapshot{.position = position_, .chains = node_.chains, .reopened_epoch = reopened_epoch_};
+SnapshotRecord NodePublisher::create_snapshot() const {
+  SnapshotRecord snapshot{.position = position_,
+                          .chains = node_.chains,
+                          .reopened_epoch = reopened_epoch_,
+                          .assignment = assignment_};
   for (const auto& [name, cursor] : cursors_) snapshot.streams[name].cursor = cursor;
   for (const auto& [name, stream] : streams_)
     snapshot.streams[name].abandonments = stream.list_abandonments();
+  return snapshot;
+}
+
+// It is not retried, because a reader can use an earlier snapshot or none.
+void NodePublisher::write_snapshot() {
   context_.environment.loop.submit_work(
-      WorkLane::kRequest, [this, snapshot = std::move(snapshot)] { log_.write_snapshot(snapshot); },
+      WorkLane::kRequest, [this, snapshot = create_snapshot()] { log_.write_snapshot(snapshot); },
       [](const std::optional<Error>& error) {
         if (error) spdlog::warn("cannot write a snapshot of the publication log: {}", error->what());
       });
@@ -428,12 +493,15 @@ void NodePublisher::suspend_log(Duration duration) {
 }
 
 void NodePublisher::schedule_poll() {
-  if (context_.is_inbox || (streams_.empty() && !chain_publisher_.is_waiting() && !is_closed())) return;
+  if (context_.is_inbox ||
+      (streams_.empty() && !chain_publisher_.is_waiting() && !is_closed() && !is_assignment_deferred_))
+    return;
   const bool is_blocked = !blocked_streams_.empty() && context_.client.is_owner(node_.id);
   poll_timer_.arm_after(is_blocked ? kBlockedPollInterval : kPendingPollInterval);
 }
 
 void NodePublisher::poll_log() {
+  if (std::exchange(is_assignment_deferred_, false)) request_update();
   if (context_.environment.cluster.list_nodes(Role::kArchive).size() > 1) refresh_outcomes([] {});
 }
 

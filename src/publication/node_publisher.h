@@ -28,6 +28,7 @@ class NodePublisher {
 
   // An epoch closes the log: it may lack outcomes, so it decides no push until its node has reported them.
   bool is_closed() const;
+  bool has_former_name() const { return assignment_.generation > 1; }
   const std::string& get_log_key() const { return log_.get_key(); }
   std::uint64_t get_log_end() const { return position_.next_index; }
   const ChainOrder& get_chains() const { return node_.chains; }
@@ -45,6 +46,11 @@ class NodePublisher {
   void request_update() { update_timer_.arm_after(0s); }
   void enqueue_stream(const std::string& name);
   void update_node();
+  bool is_assigned() const;  // Whether this log may decide for the node.
+  bool needs_assignment() const;
+  void start_assignment();
+  void apply_assignment(const CommitRecord& commit);
+  void set_assignment(const LogAssignment& assignment);
   std::optional<ChainUpdate> propose_chain_update();
   CandidatesByStream advance_streams();
   void advance_stream(const std::string& name, CandidatesByStream& candidates);
@@ -56,6 +62,7 @@ class NodePublisher {
   void handle_segment(const BatchSegment& segment);
   void apply_chain_update(const ChainUpdate& update);
   void apply_decision(const Decision& decision);
+  SnapshotRecord create_snapshot() const;
   void write_snapshot();
   void start_snapshot_search();
   void wait_for_open_batch();
@@ -70,6 +77,11 @@ class NodePublisher {
   NodeLogState node_;
   PublicationLog log_;
   LogPosition position_;
+  LogAssignment assignment_;
+  std::optional<LogAssignmentChange> claim_;  // For the next batch.
+  const bool is_assignable_;             // An inbox has one log, and a removed node's log orders nothing.
+  bool has_new_lineage_ = false;         // Since the log was last assigned.
+  bool is_assignment_deferred_ = false;  // Until the next poll.
   std::uint64_t reopened_epoch_ = 0;
   std::uint64_t reported_epoch_ = 0;  // The argument of reopen_log().
   std::uint64_t trimmed_index_ = 0;

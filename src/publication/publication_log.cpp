@@ -29,7 +29,9 @@ std::uint64_t bisect_indices(std::uint64_t begin, std::uint64_t end,
 std::optional<Bytes> rebuild_commit(ObjectStore& store, const std::string& intent_key) {
   const auto intent = load_intact_record<IntentRecord>(store, intent_key);
   if (!intent) return std::nullopt;
-  CommitRecord commit{.chain_update = intent->chain_update, .reopened_epoch = intent->reopened_epoch};
+  CommitRecord commit{.chain_update = intent->chain_update,
+                      .reopened_epoch = intent->reopened_epoch,
+                      .assignment = intent->assignment};
   std::map<std::string, ObjectDescriptor> last_objects;
   for (const auto& [decision, object] : intent->proposals) {
     commit.decisions.push_back(decision);
@@ -73,6 +75,24 @@ Decision to_decision(const PublicationOutcome& outcome) {
           outcome.is_order_unproven, outcome.is_missing};
 }
 
+void advance_cursor(StreamCursor& cursor, const ChainOrder& chains, const Decision& decision) {
+  const StreamEntry entry = StreamEntry::from_manifest(decision.manifest);
+  if (decision.kind == DecisionKind::kSkip) {
+    cursor.skip_to(chains, entry);
+  } else if (decision.kind == DecisionKind::kReserve) {
+    // The file of a former name may have a lower sequence number than those of this name.
+    const bool is_ahead =
+        chains.find_ordinal(entry.position.chain) && !cursor.has_passed(chains, entry.position);
+    if (entry.position && (decision.sequence > cursor.last_sequence || is_ahead))
+      cursor.move_to(chains, entry, std::max(decision.sequence, cursor.last_sequence));
+    cursor.reserve_sequences(decision.sequence);
+  } else if (chains.has_verdict(entry.position.chain, ChainVerdict::kExclude)) {
+    cursor.reserve_sequences(decision.sequence);  // A restated outcome must not move the cursor back.
+  } else if (decision.sequence > cursor.last_sequence - cursor.reserved_count) {
+    cursor.move_to(chains, entry, decision.sequence);
+  }
+}
+
 bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count) {
   return next_index % (kSnapshotInterval * std::bit_ceil(stream_count / kStreamsPerSnapshotInterval)) == 0;
 }
@@ -99,7 +119,7 @@ PublicationLog::PublicationLog(ObjectStore& store, const std::string& node_name,
 BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover takeover) const {
   BatchSegment segment{commits_.read_records<CommitRecord>(position)};
   if (segment.snapshot_index) segment.snapshot = read_snapshot(*segment.snapshot_index, segment.end.epoch);
-  if (!segment.is_at_end) return segment;
+  if (!segment.is_at_end || takeover == Takeover::kNone) return segment;
   const auto intent =
       load_record<IntentRecord>(store_, commits_.format_key(segment.end.next_index, kIntentSuffix));
   const bool is_next_batch = segment.end == position;
@@ -224,7 +244,9 @@ CommitRecord PublicationLog::expose_objects(const IntentRecord& intent, StagingO
     jobs.emplace_back([&] { stream.decided_count = expose_stream(stream.proposals, origin); });
   store_.run_jobs(jobs);
 
-  CommitRecord commit{.chain_update = intent.chain_update, .reopened_epoch = intent.reopened_epoch};
+  CommitRecord commit{.chain_update = intent.chain_update,
+                      .reopened_epoch = intent.reopened_epoch,
+                      .assignment = intent.assignment};
   for (const auto& [proposals, decided_count] : std::views::values(streams)) {
     for (const Proposal* proposal : std::span(proposals).first(decided_count))
       commit.decisions.push_back(proposal->decision);

@@ -35,6 +35,11 @@ struct Decision {
   bool is_order_unproven = false;
   bool is_missing = false;
 
+  bool is_early_abandonment() const { return kind == DecisionKind::kAbandon && sequence == 0; }
+  bool ends_transfer() const {
+    return kind != DecisionKind::kSkip && kind != DecisionKind::kReserve && !is_early_abandonment();
+  }
+
   OBT_FIELDS(manifest, kind, sequence, time, is_order_unproven, is_missing)
   OBT_VERSION_1_FIELDS(manifest, kind, sequence, time)
 };
@@ -54,14 +59,57 @@ struct ChainUpdate {
   OBT_FIELDS(decisions, survey, chain_ends)
 };
 
+struct StreamSnapshot {
+  StreamCursor cursor;
+  std::vector<Manifest> abandonments;  // Those without a sequence number.
+
+  OBT_FIELDS(cursor, abandonments)
+};
+
+// How far the pushes of one node id are decided. It moves between logs when the node is renamed.
+struct NodeOrder {
+  std::map<std::string, StreamSnapshot> streams;
+  ChainOrder chains;
+  std::uint64_t generation = 0;  // 1 in the node's first log, and higher after each move.
+
+  OBT_FIELDS(streams, chains, generation)
+};
+
+// Assigns the log to `node`. With next_name, it states instead that `node` moves to the log of that name.
+struct LogAssignmentChange {
+  NodeId node = kNoNode;
+  NodeId previous_node = kNoNode;  // For a reader whose state is from release 0.3.0 or earlier.
+  std::optional<NodeOrder> order;  // From the node's previous log.
+  std::string next_name;
+
+  OBT_FIELDS(node, previous_node, order, next_name)
+};
+
+struct FormerNode {
+  NodeOrder order;  // Empty if the node has only tried to move here.
+  std::string next_name;
+
+  OBT_FIELDS(order, next_name)
+};
+
+// A log belongs to a name, and decides the pushes of one node id at a time. See log_assignment.h.
+struct LogAssignment {
+  NodeId node = kNoNode;
+  std::uint64_t generation = 0;  // 0 if `node` is inferred from the decisions.
+  std::map<NodeId, FormerNode> former_nodes;
+
+  OBT_FIELDS(node, generation, former_nodes)
+};
+
 struct IntentRecord {
   NodeId author = kNoNode;
   std::vector<Proposal> proposals;
   std::optional<ChainUpdate> chain_update;
   std::uint64_t reopened_epoch = 0;  // With this batch, the log has what the node knew when that epoch began.
+  std::optional<LogAssignmentChange> assignment;  // It precedes the rest of the batch.
 
   bool is_empty() const { return proposals.empty() && !chain_update && reopened_epoch == 0; }
-  OBT_FIELDS(author, proposals, chain_update, reopened_epoch)
+  OBT_FIELDS(author, proposals, chain_update, reopened_epoch, assignment)
   OBT_VERSION_1_FIELDS(author, kRetiredField<TransferId>, proposals)
 };
 
@@ -70,16 +118,10 @@ struct CommitRecord {
   std::vector<TransferId> lost_ids;  // Their staged objects could not be exposed.
   std::optional<ChainUpdate> chain_update;
   std::uint64_t reopened_epoch = 0;
+  std::optional<LogAssignmentChange> assignment;
 
-  OBT_FIELDS(decisions, lost_ids, chain_update, reopened_epoch)
+  OBT_FIELDS(decisions, lost_ids, chain_update, reopened_epoch, assignment)
   OBT_VERSION_1_FIELDS(kRetiredField<TransferId>, decisions, lost_ids)
-};
-
-struct StreamSnapshot {
-  StreamCursor cursor;
-  std::vector<Manifest> abandonments;  // Those without a sequence number.
-
-  OBT_FIELDS(cursor, abandonments)
 };
 
 struct SnapshotRecord {
@@ -87,8 +129,9 @@ struct SnapshotRecord {
   std::map<std::string, StreamSnapshot> streams;
   ChainOrder chains;
   std::uint64_t reopened_epoch = 0;
+  LogAssignment assignment;
 
-  OBT_FIELDS(position, streams, chains, reopened_epoch)
+  OBT_FIELDS(position, streams, chains, reopened_epoch, assignment)
   OBT_VERSION_1_FIELDS(position, streams)
 };
 
@@ -98,6 +141,7 @@ std::string format_decided_key(const std::string& node_name, const Manifest& man
 std::optional<PublicationOutcome> to_outcome(const Decision& decision, const std::string& node_name,
                                              const ObjectStore& store);
 Decision to_decision(const PublicationOutcome& outcome);
+void advance_cursor(StreamCursor& cursor, const ChainOrder& chains, const Decision& decision);
 // Snapshots become rarer as they grow, so that their cost for each batch is bounded.
 bool is_snapshot_due(std::uint64_t next_index, std::size_t stream_count);
 
@@ -112,7 +156,7 @@ struct BatchSegment : LogSegment<CommitRecord> {
   std::optional<SnapshotRecord> snapshot;  // The one that snapshot_index names.
 };
 
-enum class Takeover { kOwnBatch, kAnyBatch };
+enum class Takeover { kNone, kOwnBatch, kAnyBatch };
 
 // Methods block, are thread-safe and throw Error.
 class PublicationLog {

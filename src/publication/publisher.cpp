@@ -1,5 +1,7 @@
 #include "publication/publisher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "object_store/directory/directory_store.h"
@@ -18,6 +20,20 @@ std::shared_ptr<ObjectStore> open_inbox_store(const PublisherEnvironment& enviro
   return create_directory_store(options, environment.file_system, environment.random);
 }
 
+// An inbox's log keeps its name when the node is renamed. Blocks.
+std::string find_inbox_log_name(ObjectStore& store, const std::map<std::string, SnapshotRecord>& states,
+                                const std::string& node_name) {
+  if (!states.empty()) return states.contains(node_name) ? node_name : states.begin()->first;
+  try {
+    for (const std::string& name : store.list_children(kPublicationLogsKey)) {
+      if (is_log_key(format_log_key(Direction::kPush, name))) return name;
+    }
+  } catch (const Error& error) {
+    spdlog::warn("cannot list the inbox's log: {}", error.what());  // The node must start nevertheless.
+  }
+  return node_name;
+}
+
 }  // namespace
 
 Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& client,
@@ -29,7 +45,8 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
   std::map<std::string, SnapshotRecord> states = load_log_states(environment.store, environment.cluster);
   for (const NodeId id :
        archive_store ? environment.cluster.list_nodes(Role::kOrbital) : std::vector{environment.self}) {
-    const NodeConfig& config = environment.cluster.get_node(id);
+    NodeConfig config = environment.cluster.get_node(id);
+    if (context_->is_inbox) config.name = find_inbox_log_name(*object_store_, states, config.name);
     nodes_[id] = std::make_unique<NodePublisher>(*context_, config, states[config.name]);
     ++unread_log_count_;
     // Cleanup waits for the logs, because an interrupted batch needs the objects that it names.

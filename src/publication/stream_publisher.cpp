@@ -115,7 +115,9 @@ void StreamPublisher::remove_manifest(const TransferId& id) {
   if (logged_abandonments_.erase(id) > 0) node_.writer.erase_abandonment(entry.mapped().manifest);
   for (std::set<TransferId>* ids : {&abandonment_requests_, &released_ids_, &recoverable_ids_})
     ids->erase(id);
-  context_.pending_streams.erase(id);
+  // After a rename, the logs of both names may hold the same abandonment.
+  if (context_.pending_streams.contains(id) && context_.pending_streams.at(id) == this)
+    context_.pending_streams.erase(id);
   order_.remove_transfer(id);
   request_update_();
 }
@@ -353,23 +355,13 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
 std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision& decision) {
   const Manifest& manifest = decision.manifest;
   const bool was_reported = logged_abandonments_.contains(manifest.id);
-  if (decision.kind == DecisionKind::kSkip) {
-    cursor_.skip_to(node_.chains, StreamEntry::from_manifest(manifest));
-  } else if (decision.kind == DecisionKind::kReserve) {
-    if (manifest.position && decision.sequence > cursor_.last_sequence)
-      cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
-    cursor_.reserve_sequences(decision.sequence);
-  } else if (decision.kind == DecisionKind::kAbandon && decision.sequence == 0) {
+  if (decision.is_early_abandonment()) {
     node_.writer.put_abandonment(manifest);
     restore_abandonment(manifest);
-  } else {
-    if (transfers_.contains(manifest.id)) remove_manifest(manifest.id);
-    if (node_.chains.has_verdict(manifest.position.chain, ChainVerdict::kExclude)) {
-      cursor_.reserve_sequences(decision.sequence);  // A restated outcome must not move the cursor back.
-    } else if (decision.sequence > cursor_.last_sequence - cursor_.reserved_count) {
-      cursor_.move_to(node_.chains, StreamEntry::from_manifest(manifest), decision.sequence);
-    }
+  } else if (decision.ends_transfer() && transfers_.contains(manifest.id)) {
+    remove_manifest(manifest.id);
   }
+  advance_cursor(cursor_, node_.chains, decision);
   node_.writer.put_cursor(manifest.stream, cursor_);
   request_update_();
   std::optional<PublicationOutcome> outcome =

@@ -55,6 +55,7 @@ class StreamPublisher {
   }
   NodeId get_node() const { return node_.id; }
   bool has_pending_transfers() const { return !transfers_.empty(); }
+  bool has_undecided_transfers() const { return transfers_.size() > logged_abandonments_.size(); }
 
   StreamProgress advance_stream();  // Starts the staging that can start.
   Proposal make_proposal(const Candidate& candidate) const;

@@ -15,7 +15,7 @@ constexpr Duration kReplyVerificationTime = 100ms;
 
 PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
-             source.shards_, source, orbital_node),
+             source.shards_, source, source.locator_, orbital_node),
       loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
                     orbital_node, source.context_.get_name(orbital_node)) {}
 

@@ -36,6 +36,9 @@ class PullSource final : private TicketListener {
 
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;  // In pull_source_status.cpp.
   bool has_read_logs() const;
+  std::string get_log_key(NodeId orbital_node) {
+    return get_node(orbital_node).issuer.get_follower().get_log().get_key();
+  }
   // False while unread records may hold outcomes or abandonments of the known tickets.
   bool may_serve_pulls(NodeId orbital_node) const;
 
@@ -94,6 +97,7 @@ class PullSource final : private TicketListener {
                       std::bind_front(&PullSource::may_serve_pulls, this)};
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
+  PullLogLocator locator_{shards_.get_object_store(), context_.cluster};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   std::uint64_t poll_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "config/removed_node.h"
 #include "shards/shard_recompression.h"
 
 namespace obt {
@@ -15,8 +16,9 @@ constexpr ProblemKind kPullLogUnavailable{"pull_log_unavailable", Severity::kWar
 struct StoredPosition {
   std::uint64_t last_number = 0;
   LogPosition position;
+  std::string log_key;  // Empty up to release 0.3.0.
 
-  OBT_FIELDS(kRetiredField<Bytes>, last_number, position)
+  OBT_FIELDS(kRetiredField<Bytes>, last_number, position, log_key)
 };
 
 PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
@@ -30,13 +32,14 @@ PullOutcome create_outcome(Manifest request, TransferState state, std::uint64_t 
 
 TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses,
                            const Catalog& catalog, const SourceTracker& sources, ShardServer& shards,
-                           TicketListener& listener, NodeId orbital_node)
+                           TicketListener& listener, PullLogLocator& locator, NodeId orbital_node)
     : context_(context),
       ledger_(ledger),
       catalog_(catalog),
       sources_(sources),
       shards_(shards),
       listener_(listener),
+      locator_(locator),
       orbital_node_(orbital_node),
       follower_(context.loop, shards.get_object_store(),
                 format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
@@ -45,6 +48,9 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
 void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
   const auto stored = decode_stored_value<StoredPosition>(value);
+  // The log that a removed node had may now be its replacement's.
+  if (is_removed_node(node_config_) && stored.log_key != follower_.get_log().get_key()) return;
+  if (!stored.log_key.empty()) follower_.set_key(stored.log_key);
   follower_.set_position(stored.position);
   last_number_ = stored.last_number;
 }
@@ -198,7 +204,7 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   for (IssuedTicket& ticket : record.tickets) {
     if (!ticket.content) new_tickets.push_back(&ticket);
   }
-  shards_.look_up_contents(record.tickets, Path(follower_.get_log().get_key()).filename());
+  shards_.look_up_contents(record.tickets, node_config_.name);
   shards_.mark_provisional_tickets(new_tickets, gateway_names_);
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : record.final_tickets) {
@@ -240,7 +246,7 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
       listener_.handle_lost_pull(id);
     }
   }
-  put_record("", StoredPosition{last_number_, segment.end});
+  put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
   ledger_.commit_changes([] {});  // The entries share a commit with the position.
   listener_.handle_log_advance(orbital_node_, segment.is_appended);
   for (const PullRecord& record : segment.records) {

@@ -5,6 +5,7 @@
 #include "order/ticket_book.h"
 #include "pull/messages.h"
 #include "pull/source/ground_requests.h"
+#include "pull/source/pull_log_locator.h"
 #include "pull/source/shard_server.h"
 #include "status/source_tracker.h"
 
@@ -34,7 +35,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
  public:
   TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher& statuses, const Catalog& catalog,
                const SourceTracker& sources, ShardServer& shards, TicketListener& listener,
-               NodeId orbital_node);
+               PullLogLocator& locator, NodeId orbital_node);
 
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
@@ -56,6 +57,9 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
  private:
   std::optional<PullRecord> propose_record() override;
+  std::string locate_log(const std::string& key, const LogPosition& position) const override {
+    return locator_.locate_log(node_config_, key, position);
+  }
   void complete_record(PullRecord& record) const override;
   void apply_records(const LogSegment<PullRecord>& segment) override;
   void handle_log_end() override { listener_.handle_log_end(orbital_node_); }
@@ -78,7 +82,9 @@ class TicketIssuer final : private LogClient<PullRecord> {
   const SourceTracker& sources_;
   ShardServer& shards_;
   TicketListener& listener_;
+  PullLogLocator& locator_;
   NodeId orbital_node_;
+  const NodeConfig node_config_ = context_.cluster.get_node(orbital_node_);  // For worker threads.
   TicketBook book_;
   std::uint64_t last_number_ = 0;
   LogFollower<PullRecord> follower_;

@@ -1,0 +1,187 @@
+"""A renamed or replaced orbital node continues its pushes and pulls, and each file appears once."""
+
+import subprocess
+
+import pytest
+from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
+from command_support import hash_file, write_random_file
+from lab_support import OLD_OBT, wait_until
+from test_compression import write_checkpoint
+
+GROUND_IDS = {"gs-01": 11, "archive-1": 21}
+on_directory_store = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+with_gateway_disks = pytest.mark.parametrize("is_gateway_wiped", [False, True], ids=["same_disk", "new_disk"])
+
+
+@pytest.fixture
+def cluster(archive_cluster):  # noqa: F811
+    return archive_cluster
+
+
+def rename_nodes(cluster, new_names, orbital_ids, is_gateway_wiped=False):
+    """Stops every node, and moves the keys and data of each name in new_names."""
+    cluster.kill_nodes(*cluster.processes)
+    for parent in (cluster.directory / "keys", cluster.directory / "data"):
+        for name, new_name in new_names.items():
+            (parent / name).rename(parent / f"{new_name}.new")
+        for new_name in new_names.values():
+            remove_path(parent / new_name)
+            (parent / f"{new_name}.new").rename(parent / new_name)
+    if is_gateway_wiped:
+        remove_path(cluster.get_data_directory("archive-1"))
+    cluster.configure_nodes(orbital_ids | GROUND_IDS)
+
+
+def submit_push(cluster, node, name):
+    (cluster.directory / name).write_text(name)
+    return cluster.run_json(node, "push", cluster.directory / name, "--stream", "s")
+
+
+def wait_for_transfer(cluster, node, transfer):
+    status = cluster.run_json(node, "wait", transfer["id"], "--timeout", 60)
+    cluster.run_command(node, "events")  # Waits until the outcome is durable.
+    wait_until(lambda: cluster.get_status(transfer).get("state") == "visible")
+    return status
+
+
+def publish_file(cluster, node, name):
+    return wait_for_transfer(cluster, node, submit_push(cluster, node, name))["sequence"]
+
+
+def pull_shard(cluster, node):
+    cluster.run_command("archive-1", "put", write_random_file(cluster.directory / "shard"), "shard")
+    return wait_for_transfer(cluster, node, cluster.run_json(node, "pull", "shard", "--stream", "s"))[
+        "sequence"
+    ]
+
+
+def request_shard(cluster, node):
+    [request] = cluster.run_json("archive-1", "pull", "shard", "--stream", "s", "--to", node)["transfers"]
+    return request
+
+
+def list_objects(cluster):
+    """Returns NODE/SEQUENCE/NAME of each file."""
+    assert not list(cluster.store.glob("recovered/*/*/*"))
+    assert "store_rolled_back" not in cluster.list_problem_kinds()
+    paths = cluster.store.glob("objects/*/s/*/*")
+    return {f"{path.parts[-4]}/{int(path.parts[-2])}/{path.name}" for path in paths}
+
+
+@with_gateway_disks
+def test_renamed_node_keeps_its_pulls(cluster, is_gateway_wiped):
+    publish_file(cluster, "sat-01", "a")
+    pull_shard(cluster, "sat-01")
+    cluster.kill_nodes("sat-01")
+    request = request_shard(cluster, "sat-01")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1}, is_gateway_wiped)
+    cluster.start_nodes("sat-09")
+    push = submit_push(cluster, "sat-09", "b")
+    cluster.start_nodes(*GROUND_IDS)
+    assert wait_for_transfer(cluster, "archive-1", request)["sequence"] == 2
+    assert pull_shard(cluster, "sat-09") == 3
+    wait_for_transfer(cluster, "sat-09", push)
+    assert list_objects(cluster) == {"sat-01/1/a", "sat-09/2/b"}
+
+
+@on_directory_store
+@pytest.mark.parametrize("keeps_first_node", [False, True])
+def test_new_id_takes_a_name_that_has_pulled(cluster, keeps_first_node):
+    publish_file(cluster, "sat-01", "a")
+    pull_shard(cluster, "sat-01")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-01": 2} | ({"sat-09": 1} if keeps_first_node else {}))
+    cluster.start_nodes(*cluster.nodes)
+    assert (pull_shard(cluster, "sat-01"), publish_file(cluster, "sat-01", "b")) == (1, 2)
+    if keeps_first_node:
+        assert (pull_shard(cluster, "sat-09"), publish_file(cluster, "sat-09", "c")) == (2, 2)
+    assert list_objects(cluster) - {"sat-09/2/c"} == {"sat-01/1/a", "sat-01/2/b"}
+
+
+@on_directory_store
+@with_gateway_disks
+def test_two_nodes_swap_their_names(cluster, is_gateway_wiped):
+    cluster.configure_nodes({"sat-01": 1, "sat-02": 2} | GROUND_IDS)
+    cluster.start_nodes(*cluster.nodes)
+    for node, name in (("sat-01", "a"), ("sat-01", "b"), ("sat-02", "c")):
+        publish_file(cluster, node, name)
+    pull_shard(cluster, "sat-02")
+    cluster.kill_nodes("sat-01")
+    request = request_shard(cluster, "sat-01")
+    new_names = {"sat-01": "sat-02", "sat-02": "sat-01"}
+    rename_nodes(cluster, new_names, {"sat-02": 1, "sat-01": 2}, is_gateway_wiped)
+    cluster.start_nodes(*GROUND_IDS, "sat-01")
+    publish_file(cluster, "sat-01", "d")
+    assert pull_shard(cluster, "sat-01") == 2
+    cluster.start_nodes("sat-02")
+    publish_file(cluster, "sat-02", "e")
+    wait_until(lambda: cluster.get_status(request, "sat-02").get("state") == "visible")
+    assert list_objects(cluster) == {"sat-01/1/a", "sat-01/2/b", "sat-02/1/c", "sat-01/3/d", "sat-02/3/e"}
+
+
+@on_directory_store
+@pytest.mark.parametrize("is_batch_open", [False, True])
+def test_push_whose_outcome_only_the_store_knows_appears_once(cluster, is_batch_open):
+    publish_file(cluster, "sat-01", "a")
+    cluster.kill_nodes(*GROUND_IDS)
+    push = submit_push(cluster, "sat-01", "b")
+    cluster.kill_nodes("sat-01")
+    copy_path(cluster.directory / "data", cluster.directory / "old_data")
+    cluster.start_nodes(*cluster.nodes)
+    wait_for_transfer(cluster, "sat-01", push)
+    cluster.kill_nodes(*cluster.nodes)
+    remove_path(cluster.directory / "data")
+    (cluster.directory / "old_data").rename(cluster.directory / "data")
+    if is_batch_open:
+        max(cluster.store.glob("records/sat-01/*.commit")).unlink()
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    publish_file(cluster, "sat-09", "c")
+    wait_for_transfer(cluster, "sat-09", push)
+    assert list_objects(cluster) == {"sat-01/1/a", "sat-01/2/b", "sat-09/3/c"}
+
+
+@on_directory_store
+def test_stream_continues_after_an_abandoned_push_of_the_former_name(cluster):
+    first = cluster.publish_file("a")
+    cluster.kill_nodes("gs-01")
+    push = submit_push(cluster, "sat-01", "b")
+    cluster.run_command("sat-01", "abandon", push["id"])
+    cluster.start_nodes("gs-01")
+    wait_until(lambda: cluster.get_status(push).get("state") == "abandoned")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    assert publish_file(cluster, "sat-09", "c") == 3
+    cluster.run_command("archive-1", "rm", "sat-01/s/1")
+    wait_until(lambda: cluster.get_status(first, "sat-09").get("is_deleted"))
+
+
+@on_directory_store
+def test_pending_delta_uses_the_base_of_the_former_name(cluster, tmp_path):
+    cluster.run_command("sat-01", "push", write_checkpoint(tmp_path, 1), "--stream", "s", "--wait")
+    wait_until(lambda: list(cluster.get_data_directory("sat-01").glob("bases/pushes/*.index")))
+    cluster.kill_nodes("gs-01")
+    path = write_checkpoint(tmp_path, 2)
+    delta = cluster.run_json("sat-01", "push", path, "--stream", "s")
+    assert delta["base_sequence"] == 1
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    remove_path(cluster.get_data_directory("sat-09") / "bases")
+    cluster.start_nodes(*cluster.nodes)
+    wait_for_transfer(cluster, "sat-09", delta)
+    assert hash_file(cluster.store / "objects/sat-09/s/00000002" / path.name) == hash_file(path)
+
+
+@on_directory_store
+def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
+    for node in list(cluster.nodes):
+        cluster.wipe_node(node)
+    remove_path(cluster.store / "records")
+    for node in cluster.nodes:
+        arguments = [OLD_OBT, "serve", "--cluster", cluster.cluster_file, "--node", node]
+        cluster.processes[node] = subprocess.Popen(arguments)
+        wait_until(lambda node=node: cluster.is_serving(node))
+    publish_file(cluster, "sat-01", "a")
+    pull_shard(cluster, "sat-01")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    assert (pull_shard(cluster, "sat-09"), publish_file(cluster, "sat-09", "b")) == (2, 2)
+    assert list_objects(cluster) == {"sat-01/1/a", "sat-09/2/b"}
