@@ -1,8 +1,10 @@
 #include "api/submission_steps.h"
 
 #include "api/authorization.h"
+#include "config/text_values.h"
 #include "manifest/restore_path.h"
 #include "transfer/command_log.h"
+#include "transfer/transfer_factory.h"
 
 namespace obt {
 namespace {
@@ -46,13 +48,25 @@ bool is_unknown_push(const ApiCall& call, const RestorePath& path) {
               existing.idempotency_key, to_string(existing.id), field);
 }
 
+// Restores have several spellings. `latest` repeats only `latest`, because it may name a newer file by now.
+bool is_same_restore(const TransferStatus& status, const RestorePath& path) {
+  const std::optional<RestorePath> resolved = parse_restore_path(status.name);
+  if (!resolved || to_lower_case(resolved->node_name) != to_lower_case(path.node_name) ||
+      resolved->stream != path.stream)
+    return false;
+  if (!path.file_name.empty() && !resolved->file_name.empty() && path.file_name != resolved->file_name)
+    return false;
+  if (path.sequence) return path.sequence == resolved->sequence;
+  const std::optional<RestorePath> requested = parse_restore_path(status.requested_name);
+  return !requested || !requested->sequence;
+}
+
 void check_same_submission(const TransferStatus& status, Direction direction, const Submission& submission) {
   if (status.direction != direction) throw_key_conflict(status, "direction");
   if (status.stream != submission.stream) throw_key_conflict(status, "stream");
-  // The pull of a visible push takes on the name of that file.
-  const bool is_resolved = parse_restore_path(submission.name) &&
-                           status.name.starts_with((Path(submission.name).parent_path() / "").native());
-  if (status.name != submission.name && !is_resolved) throw_key_conflict(status, "name");
+  if (status.name == submission.name || status.requested_name == submission.name) return;
+  const std::optional<RestorePath> path = parse_restore_path(submission.name);
+  if (!path || !is_same_restore(status, *path)) throw_key_conflict(status, "name");
 }
 
 std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key) {
@@ -60,24 +74,28 @@ std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::str
   return catalog.find_by_idempotency_key(key);
 }
 
-// The pulls of one key form a list, in which each pull's key names its predecessor.
-void select_pull_key(const ApiCall& call, Submission& submission) {
-  std::optional<TransferStatus> last_pull;
+// Loads the list of the key's pulls into memory, and gives the submission the key of the last one. The engine
+// continues from there with the current log. Returns whether the key has a pull.
+bool select_pull_key(const ApiCall& call, Submission& submission) {
+  bool has_pull = false;
   std::string next_key = submission.idempotency_key;
-  while (auto pull = find_by_key(call.node.get_catalog(), next_key)) {
+  while (const auto pull = find_by_key(call.node.get_catalog(), next_key)) {
     check_same_submission(*pull, Direction::kPull, submission);
-    submission.idempotency_key = std::exchange(next_key, "replaces/" + to_string(pull->id));
-    last_pull = std::move(pull);
+    submission.idempotency_key = std::exchange(next_key, format_successor_key(pull->id));
+    has_pull = true;
   }
-  if (!last_pull || !last_pull->content) return;
-  const auto is_replaced = run_store_lookup(
-      call.node, kStoreTimeout,
-      [&archive = call.node.get_archive(), name = submission.name, sha256 = last_pull->content->sha256] {
-        const std::optional<Content> shard = archive.find_shard(name);
-        return shard && shard->sha256 != sha256;
+  return has_pull;
+}
+
+std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::string& name) {
+  const auto shard = std::make_shared<std::optional<Content>>();
+  const auto exists =
+      run_store_lookup(call.node, kStoreTimeout, [&archive = call.node.get_archive(), name, shard] {
+        *shard = archive.find_shard(name);
+        return shard->has_value();
       });
-  if (const Error* error = std::get_if<Error>(&is_replaced)) throw Error(*error);
-  if (std::get<bool>(is_replaced)) submission.idempotency_key = next_key;
+  if (const Error* error = std::get_if<Error>(&exists)) throw Error(*error);
+  return std::get<bool>(exists) ? std::optional((*shard)->sha256) : std::nullopt;
 }
 
 }  // namespace
@@ -85,12 +103,13 @@ void select_pull_key(const ApiCall& call, Submission& submission) {
 void prepare_pull(const ApiCall& call, Submission& submission) {
   validate_object_name(submission.name);
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
+  const bool has_key = !submission.idempotency_key.empty();
+  const bool is_repeated = has_key && select_pull_key(call, submission);
   if (!submission.name.starts_with(kRestorePrefix)) {
-    if (is_gateway && !submission.idempotency_key.empty()) select_pull_key(call, submission);
+    if (is_gateway && has_key) submission.shard_sha256 = find_shard_digest(call, submission.name);
     return;
   }
-  if (!submission.idempotency_key.empty() && find_by_key(call.node.get_catalog(), submission.idempotency_key))
-    return;
+  if (is_repeated) return;
   const std::optional<RestorePath> path = parse_restore_path(submission.name);
   // Earlier releases stored shards below kRestorePrefix.
   if (path ? is_gateway && is_unknown_push(call, *path)

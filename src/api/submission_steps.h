@@ -11,8 +11,7 @@ Submission read_submission(const ApiCall& call, const QueryParameters& parameter
 PushStart begin_push(const ApiCall& call, const Submission& submission);
 void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content);
-// Throws for a restore that names no push. On a gateway, it gives the repeated pull of a shard that has been
-// replaced since a new idempotency key.
+// Throws for a restore that names no push. For a keyed ground request, it sets shard_sha256.
 void prepare_pull(const ApiCall& call, Submission& submission);
 NodeId get_pull_destination(const ApiCall& call);
 

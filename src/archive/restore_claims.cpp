@@ -16,8 +16,10 @@ struct TicketPrefix {
 };
 struct PullRecordPrefix {
   std::vector<TicketPrefix> tickets;
+  std::vector<TicketPrefix> final_tickets;
 
-  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets)
+  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, kRetiredField<Bytes>, kRetiredField<Bytes>,
+             kRetiredField<Bytes>, final_tickets)
 };
 
 // The claim's gateway may have died before it appended the ticket. An empty record at ticket_index decides
@@ -29,9 +31,9 @@ bool is_ticket_logged(ObjectStore& store, const RestoreClaim& claim) {
   const bool is_log_end = !log.read_record(index) && (index == 0 || log.read_record(index - 1));
   if (is_log_end) store.create_record(log.format_key(index), encode_record(PullRecordPrefix()));
   const auto record = load_record<PullRecordPrefix>(store, log.format_key(index));
-  return record && std::ranges::any_of(record->tickets, [&](const TicketPrefix& ticket) {
-           return ticket.request.id == claim.pull_id;
-         });
+  const auto is_claimed = [&](const TicketPrefix& ticket) { return ticket.request.id == claim.pull_id; };
+  return record && (std::ranges::any_of(record->tickets, is_claimed) ||
+                    std::ranges::any_of(record->final_tickets, is_claimed));
 }
 
 bool is_pull_pending(ObjectStore& store, const Catalog& catalog, const RestoreClaim& claim) {

@@ -35,6 +35,7 @@ Bytes encode_chain_block(const Fragment& fragment) {
   if (fragment.offset > 0) encoder.write(fragment.begin_state);
   encoder.write(fragment.descriptor.orbital_node);
   encoder.write(fragment.descriptor.segment_bytes / kKibibyte);
+  if (fragment.payload_tag != 0) encoder.write(fragment.payload_tag);
   return encoder.take_bytes();
 }
 
@@ -64,6 +65,7 @@ Fragment decode_fragment(const Bundle& bundle, Direction direction) {
       .direction = direction,
       .size_bytes = position.total_bytes,
       .segment_bytes = static_cast<std::uint32_t>(decoder.read_value<std::uint8_t>() * kKibibyte)};
+  if (direction == Direction::kPull && !decoder.get_remaining().empty()) decoder.read(fragment.payload_tag);
   if (fragment.data.size() > kMaximumFragmentBytes ||
       !is_valid_fragment_range(fragment.descriptor, fragment.get_range())) {
     throw Error(ErrorCode::kMalformedData,

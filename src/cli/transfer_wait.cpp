@@ -56,7 +56,9 @@ bool is_final_or_failed(const Json& transfer) {
 
 ExitStatus get_exit_status(const Json& transfer, ExitStatus pending_status) {
   const Json state = transfer.is_null() ? Json() : transfer["state"];
-  if (state == "visible") return ExitStatus::kSuccess;
+  if (state == "visible")
+    return transfer["reason_code"] == "lost_with_disk" ? ExitStatus::kAbandonedOrFailed
+                                                       : ExitStatus::kSuccess;
   if (state == "refused") return ExitStatus::kRefused;
   return state == "abandoned" || state == "failed" || state == "recovered" ? ExitStatus::kAbandonedOrFailed
                                                                            : pending_status;

@@ -12,6 +12,7 @@ class RoundRobinSet {
   void insert(const Key& key) { keys_.insert(key); }
   void erase(const Key& key) { keys_.erase(key); }
   void set_membership(const Key& key, bool is_member) { is_member ? insert(key) : erase(key); }
+  bool contains(const Key& key) const { return keys_.contains(key); }
   bool empty() const { return keys_.empty(); }
 
   // Up to `limit` distinct elements, starting after the last one that an earlier call returned.

@@ -73,6 +73,7 @@ void BundleReceiver::handle_document(NodeId peer, const Document& document) {
 void BundleReceiver::handle_fragment(NodeId peer, Fragment fragment) {
   const PayloadDescriptor descriptor = fragment.descriptor;
   const Range range = fragment.get_range();
+  const PayloadTag tag = fragment.payload_tag;
   if (!is_valid_hop(peer, descriptor.orbital_node, descriptor.direction == Direction::kPull)) {
     ++context_.counters.invalid_messages;
     return;
@@ -83,28 +84,30 @@ void BundleReceiver::handle_fragment(NodeId peer, Fragment fragment) {
     signals_.schedule_signal(peer, descriptor.id);
     return;
   }
-  const bool is_acceptable =
-      entry == nullptr ? has_room_for_entry(descriptor.orbital_node)
-                       : !entry->is_closed() && entry->descriptor.value_or(descriptor) == descriptor;
+  const bool is_acceptable = entry == nullptr ? has_room_for_entry(descriptor.orbital_node)
+                                              : !entry->is_closed() &&
+                                                    entry->descriptor.value_or(descriptor) == descriptor &&
+                                                    are_tags_compatible(entry->payload_tag, tag);
   const bool is_admitted = is_acceptable && context_.store.get_pending_bytes() < kPendingBytesLimit &&
                            context_.policy->admit_fragment(peer, descriptor, range);
   entry = is_admitted ? ledger_.ensure_entry(descriptor.id, descriptor.orbital_node, descriptor.direction)
                       : nullptr;
   if (entry == nullptr) {
-    reject_fragment(peer, descriptor, range);
+    reject_fragment(peer, descriptor, tag, range);
     return;
   }
   if (ledger_.get_held_ranges(*entry).contains_range(range))
     context_.counters.duplicate_bytes += range.size();
   entry->descriptor = descriptor;
+  if (entry->payload_tag == 0) entry->payload_tag = tag;
   entry->receiving.add_range(range);
   entry->peers.try_emplace(peer);
   context_.store.write_fragment(std::move(fragment), std::bind_front(&BundleReceiver::handle_write_outcome,
-                                                                     this, peer, descriptor, range));
+                                                                     this, peer, descriptor, tag, range));
 }
 
-void BundleReceiver::handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, Range range,
-                                          WriteOutcome outcome) {
+void BundleReceiver::handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, PayloadTag tag,
+                                          Range range, WriteOutcome outcome) {
   signals_.schedule_signal(peer, descriptor.id);
   CustodyEntry* entry = ledger_.find_entry(descriptor.id);
   if (entry == nullptr) return;
@@ -116,7 +119,7 @@ void BundleReceiver::handle_write_outcome(NodeId peer, const PayloadDescriptor& 
   if (outcome != WriteOutcome::kDurable) {
     ledger_.raise_event(*entry, EntryEvent::kRangesDropped);
     if (outcome == WriteOutcome::kCorrupt) context_.counters.corrupt_bytes += range.size();
-    reject_fragment(peer, descriptor, range);
+    reject_fragment(peer, descriptor, tag, range);
     return;
   }
   entry->activity_time = context_.loop.get_time();
@@ -124,9 +127,10 @@ void BundleReceiver::handle_write_outcome(NodeId peer, const PayloadDescriptor& 
   stored_observers.notify_observers(peer, *entry, range);
 }
 
-void BundleReceiver::reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range) {
+void BundleReceiver::reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, PayloadTag tag,
+                                     Range range) {
   ++context_.counters.rejected_fragments;
-  router_.send_message(peer, Rejection{descriptor.id, convert_to_segments(range, descriptor)},
+  router_.send_message(peer, Rejection{descriptor.id, convert_to_segments(range, descriptor), tag},
                        kPiggybackDelay);
 }
 

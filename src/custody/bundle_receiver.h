@@ -30,9 +30,9 @@ class BundleReceiver {
   bool has_room_for_entry(NodeId orbital_node) const;
   bool is_valid_hop(NodeId peer, NodeId orbital_node, bool is_toward_orbit) const;
   void handle_document(NodeId peer, const Document& document);
-  void handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, Range range,
+  void handle_write_outcome(NodeId peer, const PayloadDescriptor& descriptor, PayloadTag tag, Range range,
                             WriteOutcome outcome);
-  void reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range range);
+  void reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, PayloadTag tag, Range range);
   void confirm_work(NodeId peer);
   void accept_manifest(NodeId peer, const Manifest& manifest);
 

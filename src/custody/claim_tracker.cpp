@@ -5,12 +5,16 @@ namespace {
 
 constexpr Duration kMaximumSignalDelay = 3s;  // From its preparation to its arrival.
 
-Claim convert_to_claim(const CustodyEntry& entry, const Holding& holding) {
+Claim convert_to_claim(const CustodyEntry& entry, const CustodySignal& signal, std::size_t holding_index) {
+  const Holding& holding = signal.holdings[holding_index];
   if (holding.is_released && entry.direction == Direction::kPush) {
     const IntervalSet payload = entry.get_payload_range();
     return {.manifest_revision = entry.get_manifest_revision(), .ranges = payload, .replicated = payload};
   }
-  if (!entry.descriptor) return {.manifest_revision = holding.manifest_revision};
+  const auto tag = signal.payload_tags.find(holding_index);
+  if (!entry.descriptor ||
+      (tag != signal.payload_tags.end() && !are_tags_compatible(entry.payload_tag, tag->second)))
+    return {.manifest_revision = holding.manifest_revision};
   return {.manifest_revision = holding.manifest_revision,
           .ranges = convert_to_ranges(holding.segments, *entry.descriptor),
           .replicated = convert_to_ranges(holding.replicated_segments, *entry.descriptor),
@@ -81,7 +85,7 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
   if (entry == nullptr || (context_.is_orbital(origin.node) && origin.node != entry->orbital_node)) return;
   PeerProgress& progress = entry->peers[origin.node];
   if (!is_outdated(origin, signal.version, progress.claim)) {
-    Claim claim = convert_to_claim(*entry, holding);
+    Claim claim = convert_to_claim(*entry, signal, holding_index);
     claim.boot_id = origin.boot_id;
     claim.version = signal.version;
     if (is_source(*entry)) claim.second_copies = convert_to_second_copies(*entry, signal, holding_index);

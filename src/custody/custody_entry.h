@@ -47,6 +47,7 @@ struct PeerProgress {
   IntervalSet sent_in_blind_window;
   std::uint64_t sent_manifest_revision = 0;  // In the current contact state.
 
+  bool is_manifest_required = false;  // This node demands ranges of a pull's payload from the peer.
   bool is_audit_due = false;
   IntervalSet audited;  // The part of `unconfirmed` that the reply to query audit_nonce resolves.
   std::uint64_t audit_nonce = 0;
@@ -67,7 +68,8 @@ struct CustodyEntry {
   NodeId orbital_node = kNoNode;
   Direction direction = Direction::kPush;
   std::optional<PayloadDescriptor> descriptor;
-  std::optional<Manifest> manifest;          // Of a push, or the request of a pull.
+  PayloadTag payload_tag = 0;        // Of a pull: the payload to which all ranges in this entry belong.
+  std::optional<Manifest> manifest;  // Of a push, or the request of a pull.
   std::optional<Content> announced_content;  // By the source of the payload, if it did not sign `manifest`.
   std::map<NodeId, PeerProgress> peers;
 
@@ -85,6 +87,9 @@ struct CustodyEntry {
   IntervalSet revoked;        // Acknowledged once, then lost by the custodian.
   IntervalSet freed;          // By this node. A read that fails for that reason is no sign of corruption.
   MonotonicTime activity_time;
+  // Changes when the ranges are reset. A read or a send of another generation no longer concerns this entry.
+  std::uint32_t payload_generation = 0;
+  std::uint64_t priority_nonce = 0;  // Of the command that set requested_priority.
 
   const PeerProgress& get_progress(NodeId peer) const;  // Empty for an unknown peer.
   const Content* find_content() const;
@@ -107,7 +112,7 @@ struct CustodyEntry {
   IntervalSet get_single_copy_ranges(IntervalSet held_ranges) const;
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
-             submission_index, is_abandonment_requested, requested_priority)
+             submission_index, is_abandonment_requested, requested_priority, payload_tag)
 };
 
 // Reads a record of the custody table, of any version.

@@ -8,15 +8,6 @@ namespace {
 // With the store's commit delay of 50 ms, this keeps the checkpoint interval below 100 ms.
 constexpr Duration kCheckpointDelay = 30ms;
 
-// The pull's node has chosen another payload, to which the offsets of the previous one do not apply.
-void forget_peer_ranges(CustodyEntry& entry) {
-  for (auto& [peer, progress] : entry.peers) {
-    progress.resolve_ranges(IntervalSet(progress.unconfirmed));
-    for (IntervalSet* ranges : {&progress.claim.ranges, &progress.implied, &progress.in_flight})
-      ranges->clear();
-  }
-}
-
 }  // namespace
 
 bool is_pull_reply(const Manifest& manifest) {
@@ -51,7 +42,8 @@ CustodyEntry* Ledger::ensure_entry(const TransferId& id, NodeId orbital_node, Di
   CustodyEntry& entry = entries_[id] = {.id = id,
                                         .orbital_node = orbital_node,
                                         .direction = direction,
-                                        .activity_time = context_.loop.get_time()};
+                                        .activity_time = context_.loop.get_time(),
+                                        .payload_generation = ++last_payload_generation_};
   entry_index_.emplace(id, &entry);
   node_entries_[orbital_node].emplace(id, &entry);
   raise_event(entry, EntryEvent::kCreated);
@@ -113,11 +105,11 @@ void Ledger::update_descriptor(CustodyEntry& entry) {
   if (const Content* content = entry.find_content()) {
     const PayloadDescriptor descriptor{entry.id, entry.orbital_node, entry.direction, content->payload_bytes,
                                        content->segment_bytes};
+    const PayloadTag tag = entry.direction == Direction::kPull ? compute_payload_tag(*content) : 0;
     // The signed manifest overrides a descriptor that came from a fragment.
-    if (entry.descriptor && entry.descriptor != descriptor) {
-      release_payload(entry);
-      if (entry.direction == Direction::kPull) forget_peer_ranges(entry);
-    }
+    if (entry.descriptor && (entry.descriptor != descriptor || !are_tags_compatible(entry.payload_tag, tag)))
+      entry.direction == Direction::kPull ? reset_payload(entry) : release_payload(entry);
+    entry.payload_tag = tag;
     entry.descriptor = descriptor;
   }
   entry.activity_time = context_.loop.get_time();
@@ -174,6 +166,17 @@ void Ledger::release_payload(CustodyEntry& entry) {
   context_.store.remove_payload(entry.id);
   external_ranges_.erase(entry.id);
   raise_event(entry, EntryEvent::kRangesDropped);
+}
+
+void Ledger::reset_payload(CustodyEntry& entry) {
+  release_payload(entry);
+  entry.payload_generation = ++last_payload_generation_;
+  for (auto& [peer, progress] : entry.peers) {
+    progress.resolve_ranges(IntervalSet(progress.unconfirmed));
+    for (IntervalSet* ranges : {&progress.claim.ranges, &progress.implied, &progress.in_flight})
+      ranges->clear();
+  }
+  save_entry(entry);
 }
 
 void Ledger::release_entry(CustodyEntry& entry) {

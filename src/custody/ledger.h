@@ -48,6 +48,7 @@ class Ledger {
   // Accounts for `ranges` having left the store.
   void record_release(CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
   void release_payload(CustodyEntry& entry);
+  void reset_payload(CustodyEntry& entry);  // Also forgets the ranges that peers hold or are being sent.
   void release_entry(CustodyEntry& entry);  // Frees the payload and destroys `entry`.
   void record_trace(TraceEventType type, const CustodyEntry& entry, NodeId peer,
                     const IntervalSet& ranges) const;
@@ -83,6 +84,7 @@ class Ledger {
   std::map<NodeId, std::map<TransferId, CustodyEntry*>> node_entries_;
   std::map<TransferId, IntervalSet> external_ranges_;
   std::set<TransferId> unsaved_ids_;
+  std::uint32_t last_payload_generation_ = 0;
   std::vector<Subscription> subscriptions_;
   std::map<TransferId, EntryEvents> pending_events_;
   std::vector<std::function<void()>> after_event_callbacks_;

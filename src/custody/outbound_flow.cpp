@@ -169,7 +169,8 @@ OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
   CustodyEntry& entry = *ledger_.find_entry(fragment.descriptor.id);
   const Range range = fragment.get_range();
   const bool is_blind = state_ == ContactState::kBlind;
-  outstanding_fragments_[last_token_] = {entry.id, range, is_blind, bundle.head.size()};
+  outstanding_fragments_[last_token_] = {entry.id, entry.payload_generation, range, is_blind,
+                                         bundle.head.size()};
   outstanding_bytes_ += range.size();
   if (context_.is_orbital(context_.self)) lag_timer_.arm_after(kLagCheckInterval);
   count_work(1);
@@ -186,11 +187,16 @@ OutboundBundle OutboundFlow::send_fragment(const Fragment& fragment) {
   return {std::move(bundle), last_token_, queue_.find_backlog_bytes()};
 }
 
+CustodyEntry* OutboundFlow::find_entry(const SentFragment& sent) const {
+  CustodyEntry* entry = ledger_.find_entry(sent.id);
+  return entry != nullptr && entry->payload_generation == sent.payload_generation ? entry : nullptr;
+}
+
 void OutboundFlow::handle_partial_delivery(std::uint64_t token, const IntervalSet& bundle_ranges) {
   const auto outstanding = outstanding_fragments_.find(token);
   if (outstanding == outstanding_fragments_.end()) return;
   SentFragment& sent = outstanding->second;
-  if (const CustodyEntry* entry = ledger_.find_entry(sent.id); entry != nullptr && entry->descriptor) {
+  if (const CustodyEntry* entry = find_entry(sent); entry != nullptr && entry->descriptor) {
     sent.delivered =
         find_complete_segments(bundle_ranges, sent.head_bytes, sent.range, entry->descriptor->segment_bytes);
   }
@@ -212,7 +218,7 @@ void OutboundFlow::handle_outcome(std::uint64_t token, BundleOutcome outcome) {
   OBT_CHECK(outstanding_bytes_ >= sent.range.size());
   outstanding_bytes_ -= sent.range.size();
   delivered_bytes_ += outcome == BundleOutcome::kDelivered ? sent.range.size() : sent.delivered.count_bytes();
-  CustodyEntry* entry = ledger_.find_entry(sent.id);
+  CustodyEntry* entry = find_entry(sent);
   if (entry == nullptr) return;
   PeerProgress& progress = entry->peers[peer_];
   // The signal can overtake the link report, and a signal covers a fragment whole.
@@ -238,6 +244,7 @@ void OutboundFlow::handle_outcome(std::uint64_t token, BundleOutcome outcome) {
 void OutboundFlow::remember_blind_fragment(std::uint64_t token, SentFragment sent) {
   const auto previous = blind_fragments_.find(token - 1);
   if (previous != blind_fragments_.end() && previous->second.id == sent.id &&
+      previous->second.payload_generation == sent.payload_generation &&
       previous->second.range.end == sent.range.begin && previous->second.range.size() < kBlindRecordBytes) {
     sent.range.begin = previous->second.range.begin;
     blind_fragments_.erase(previous);
@@ -248,13 +255,15 @@ void OutboundFlow::remember_blind_fragment(std::uint64_t token, SentFragment sen
 void OutboundFlow::handle_blind_loss(std::uint64_t end_token) {
   while (!blind_fragments_.empty() && blind_fragments_.begin()->first < end_token) {
     const SentFragment sent = blind_fragments_.extract(blind_fragments_.begin()).mapped();
-    requeue_ranges(sent.id, sent.range);
+    if (find_entry(sent) != nullptr) requeue_ranges(sent.id, sent.range);
   }
 }
 
 void OutboundFlow::handle_rejection(const Rejection& rejection) {
   CustodyEntry* entry = ledger_.find_entry(rejection.id);
-  if (entry == nullptr || !entry->descriptor) return;
+  if (entry == nullptr || !entry->descriptor ||
+      !are_tags_compatible(entry->payload_tag, rejection.payload_tag))
+    return;
   const IntervalSet ranges = convert_to_ranges(rejection.segments, *entry->descriptor);
   entry->peers[peer_].in_flight -= ranges;
   queue_.defer_entry(rejection.id);

@@ -42,12 +42,14 @@ class OutboundFlow {
  private:
   struct SentFragment {
     TransferId id;
+    std::uint32_t payload_generation = 0;
     Range range;
     bool is_blind = false;
     std::size_t head_bytes = 0;  // Of its bundle.
     IntervalSet delivered;       // The segments that the peer has, although the bundle is incomplete.
   };
 
+  CustodyEntry* find_entry(const SentFragment& sent) const;  // Null if its payload was released or reset.
   void count_work(std::uint64_t count);
   BundleAddress allocate_address();
   OutboundBundle send_fragment(const Fragment& fragment);

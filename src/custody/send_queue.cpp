@@ -91,7 +91,8 @@ SendQueue::ChunkMap::iterator SendQueue::discard_chunk(ChunkMap::iterator chunk)
   const Range remaining = chunk->second.remaining;
   chunk_bytes_ -= remaining.size();
   CustodyEntry* entry = ledger_.find_entry(chunk->first.id);
-  if (entry != nullptr && !remaining.empty()) {
+  if (entry != nullptr && !remaining.empty() &&
+      entry->payload_generation == chunk->second.payload_generation) {
     entry->peers[peer_].in_flight.remove_range(remaining);
     ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }
@@ -168,7 +169,8 @@ bool SendQueue::start_read(const Candidate& candidate, bool is_fallback, std::ui
   // Chunks are sent in the order of their keys, so the part index would otherwise wait for all other chunks.
   const std::uint64_t order_offset =
       IntervalSet(locate_index(*entry)).contains_range(range) ? 0 : range.begin;
-  chunks_[{candidate.first, entry->id, order_offset, ++last_serial_number_}] = {range};
+  chunks_[{candidate.first, entry->id, order_offset, ++last_serial_number_}] = {range,
+                                                                                entry->payload_generation};
   chunk_bytes_ += range.size();
 
   const auto finish = std::bind_front(&SendQueue::finish_read, this, last_serial_number_, entry->id, range);
@@ -227,7 +229,8 @@ SendQueue::ChunkMap::iterator SendQueue::find_ready_chunk() {
     }
     const CustodyEntry* entry = ledger_.find_entry(position->first.id);
     // A pull's node may have chosen another payload since the read.
-    if (entry != nullptr && !entry->is_closed() && entry->descriptor == chunk.fragment->descriptor) {
+    if (entry != nullptr && !entry->is_closed() && entry->payload_generation == chunk.payload_generation &&
+        entry->descriptor == chunk.fragment->descriptor) {
       const Range required = entry->get_progress(peer_).in_flight.find_first_overlap(chunk.remaining);
       if (!required.empty()) {
         consume_chunk(chunk, required.begin);
@@ -259,6 +262,7 @@ std::optional<Fragment> SendQueue::take_fragment(std::uint64_t credit_bytes) {
 
   last_taken_rank_ = position->first.rank;
   Fragment fragment = slice_fragment(*chunk.fragment, range);
+  fragment.payload_tag = entry.payload_tag;
   consume_chunk(chunk, range.end);
   if (chunk.remaining.empty()) discard_chunk(position);
   payload_bytes_since_manifests_ += range.size();

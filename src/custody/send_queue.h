@@ -49,6 +49,7 @@ class SendQueue {
   };
   struct Chunk {
     Range remaining;
+    std::uint32_t payload_generation = 0;
     std::optional<Fragment> fragment;  // Empty while the read is under way.
   };
   using ChunkMap = std::map<ChunkKey, Chunk>;

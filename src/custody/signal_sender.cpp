@@ -95,6 +95,8 @@ void SignalSender::add_holding(NodeId recipient, const TransferId& id, CustodySi
   if (!entry->descriptor) return;
   ledger_.record_trace(TraceEventType::kSignalled, *entry, recipient, durable_ranges);
   holding.segments = convert_to_segments(claim.ranges, *entry->descriptor);
+  if (entry->payload_tag != 0 && !holding.segments.empty())
+    signal.payload_tags[signal.holdings.size() - 1] = entry->payload_tag;
   holding.replicated_segments = convert_to_segments(claim.replicated, *entry->descriptor);
   holding.standby_segments = convert_to_segments(claim.standby, *entry->descriptor);
   holding.evicted_segments = convert_to_segments(claim.evicted, *entry->descriptor);

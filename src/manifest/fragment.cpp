@@ -28,7 +28,8 @@ Fragment slice_fragment(const Fragment& fragment, Range range) {
                  .offset = range.begin,
                  .data = fragment.data.get_slice(range.begin - fragment.offset, range.size()),
                  .begin_state = fragment.get_state_at(range.begin),
-                 .end_state = fragment.get_state_at(range.end)};
+                 .end_state = fragment.get_state_at(range.end),
+                 .payload_tag = fragment.payload_tag};
   const std::uint32_t segment_bytes = fragment.descriptor.segment_bytes;
   for (std::uint64_t boundary = range.begin + segment_bytes; boundary < range.end;
        boundary += segment_bytes) {

@@ -17,6 +17,14 @@ inline constexpr std::uint64_t kMaximumPayloadBytes = 4096 * kGibibyte;
 
 enum class Direction { kPush, kPull, kMaximum = kPull };
 
+// Identifies the bytes and the segment size of a pull's payload, which can change under one transfer id.
+// It is 0 for a push, and where it is unknown, as in the messages of release 0.3.0.
+using PayloadTag = std::uint32_t;
+
+constexpr bool are_tags_compatible(PayloadTag first, PayloadTag second) {
+  return first == second || first == 0 || second == 0;
+}
+
 // What a node must know to take custody of a payload without its manifest.
 struct PayloadDescriptor {
   TransferId id;
@@ -37,6 +45,7 @@ struct Fragment {
   ChainState end_state{};
   // The states at the boundaries between its segments. If a sender omits them, verify_fragment() fills them.
   std::vector<ChainState> inner_states;
+  PayloadTag payload_tag = 0;  // Travels on links. The store does not keep it.
 
   Range get_range() const { return {offset, offset + data.size()}; }
   const ChainState& get_state_at(std::uint64_t boundary) const;  // A segment boundary within get_range().

@@ -115,6 +115,12 @@ std::string_view to_string(Direction direction) {
   return kDirectionNames.at(static_cast<std::size_t>(direction));
 }
 
+PayloadTag compute_payload_tag(const Content& content) {
+  PayloadTag tag = 0;
+  for (const std::uint8_t byte : std::span(content.payload_sha256).first(sizeof(tag))) tag = tag << 8 | byte;
+  return std::max<PayloadTag>(tag ^ content.segment_bytes, 1);
+}
+
 PayloadDescriptor Manifest::get_descriptor() const {
   return {id, orbital_node, direction, content->payload_bytes, content->segment_bytes};
 }

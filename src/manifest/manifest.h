@@ -74,6 +74,8 @@ struct Content {
                        segment_bytes)
 };
 
+PayloadTag compute_payload_tag(const Content& content);
+
 // The path below SEQUENCE/ at which `name` is published. A pull of a data set's shard has the length of the
 // data set's prefix in prefix_bytes. Any other transfer has 0, and is published under its last component.
 inline std::string remove_object_prefix(const std::string& name, std::uint32_t prefix_bytes) {
@@ -115,6 +117,8 @@ struct Manifest {
   bool is_superseded = false;            // It was abandoned by a later push with keep_latest.
   bool accepts_encoded_restore = false;  // Of a request: its node knows Content::encoded_origin.
   std::string offered_base_origin;       // HeldBase::origin of offered_base.
+  std::uint64_t priority_nonce =
+      0;  // Of the last priority command from the ground that the node has applied.
   Bytes unknown_fields;
 
   const std::string& get_resolved_name() const {
@@ -126,7 +130,8 @@ struct Manifest {
   OBT_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content, deadline,
              if_infeasible, priority, revision, state, sequence, signer, signature, signature_version, ticket,
              position, base, lineage, abandons_predecessors, offered_base, prefix_bytes, is_unknown_push,
-             submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin)
+             submitted_by, abandoned_by, is_superseded, accepts_encoded_restore, offered_base_origin,
+             priority_nonce)
   OBT_VERSION_1_FIELDS(id, orbital_node, direction, stream, predecessor, is_first_since_boot, name, content,
                        deadline, if_infeasible, priority, revision, state, sequence, signer, signature)
 };

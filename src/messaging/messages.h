@@ -47,7 +47,8 @@ enum class MessageType {
   kGroundProbeReply,
   kGatewayComparison,
   kPlanChunk,
-  kMaximum = kPlanChunk,
+  kShardCheck,
+  kMaximum = kShardCheck,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;
@@ -151,9 +152,10 @@ struct CustodySignal {
   // that. The ranges that such a signal adds to a claim are provisional.
   std::optional<Duration> forwarding_delay;
   std::optional<Duration> nominal_delay;  // The same time at the station's backhaul_mbps, if that is set.
+  std::map<std::uint32_t, PayloadTag> payload_tags;  // By the index of a pull's holding that has segments.
 
   OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, forwarding_delay,
-             nominal_delay)
+             nominal_delay, payload_tags)
 };
 
 struct CustodyQuery {
@@ -170,8 +172,9 @@ struct Rejection {
   static constexpr MessageType kType = MessageType::kRejection;
   TransferId id;
   IntervalSet segments;
+  PayloadTag payload_tag = 0;  // The fragment's.
 
-  OBT_FIELDS(id, segments)
+  OBT_FIELDS(id, segments, payload_tag)
 };
 
 // From gateways, and for a pull also from its orbital node.

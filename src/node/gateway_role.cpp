@@ -41,7 +41,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                     services.encoder_thread_count > 0 ? count_bzip3_threads() : 0,
                     std::bind_front(&GatewayRole::is_catalog_current, this)),
       commands_(agent_.context.loop, agent_.peers, agent_.router, agent_.ledger, sources_, statuses_,
-                std::bind_front(&FailureDetector::find_failure, &failures_)),
+                std::bind_front(&FailureDetector::find_failure, &failures_),
+                std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
               agent_.auditor, catalog_, statuses_, sources_) {
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
@@ -125,6 +126,7 @@ void GatewayRole::connect_pulls() {
     const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
     if (entry != nullptr && entry->direction == Direction::kPull)
       return pulls_.handle_final_notice(origin.node, *entry, notice);
+    if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
     // A pull whose status is only mirrored here. A restored store may no longer have its outcome.
     if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
         status && status->direction == Direction::kPull && !is_final(status->state) &&
@@ -150,8 +152,7 @@ void GatewayRole::submit_pull(NodeId orbital_node, const Submission& submission,
                 agent_.context.get_name(orbital_node));
   }
   Manifest request = factory_.create_manifest(orbital_node, Direction::kPull, submission);
-  if (statuses_.reply_if_repeated(submission, callback)) return;
-  pulls_.submit_ground_request(std::move(request), submission.idempotency_key, std::move(callback),
+  pulls_.submit_ground_request(std::move(request), submission, std::move(callback),
                                std::move(error_callback));
 }
 

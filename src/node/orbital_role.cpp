@@ -1,5 +1,7 @@
 #include "node/orbital_role.h"
 
+#include "transfer/command_checks.h"
+
 namespace obt {
 
 OrbitalRole::OrbitalRole(const RoleServices& services)
@@ -74,32 +76,29 @@ void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback ca
 void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallback callback, ErrorCallback) {
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
-  if (entry == nullptr || entry->is_closed()) return statuses_.reply_when_durable(id, std::move(callback));
-  std::vector<CustodyEntry*> predecessors;
-  for (CustodyEntry* other = find_predecessor(*entry); other != nullptr; other = find_predecessor(*other)) {
-    if (entry->direction == Direction::kPull && !inbox_.is_proven_predecessor(*other, *entry)) continue;
-    if (!other->is_closed()) predecessors.push_back(other);
-  }
-  for (CustodyEntry* other : predecessors) {
-    registry_.record_abandoning_token(*other, request.token_name);
-    entry->direction == Direction::kPush ? abandon_push(*other) : inbox_.abandon_pull(*other);
-  }
-  if (entry->direction == Direction::kPush)
+  if (entry != nullptr && entry->direction == Direction::kPush) {
+    for (CustodyEntry* other = find_predecessor(*entry); other != nullptr; other = find_predecessor(*other)) {
+      if (other->is_closed()) continue;
+      registry_.record_abandoning_token(*other, request.token_name);
+      abandon_push(*other);
+    }
     registry_.revise_manifest(*entry, [](Manifest& manifest) { manifest.abandons_predecessors = true; });
+  } else if (entry != nullptr && !entry->is_closed()) {
+    inbox_.abandon_predecessors(*entry, request.token_name);
+  } else if (const std::optional<TransferStatus> status = catalog_.find_status(id)) {
+    require_no_predecessors(catalog_, *status);
+  }
   statuses_.reply_when_durable(id, std::move(callback));
 }
 
-CustodyEntry* OrbitalRole::find_predecessor(const CustodyEntry& entry) {
-  if (entry.direction == Direction::kPush)
-    return entry.manifest->predecessor ? agent_.ledger.find_entry(*entry.manifest->predecessor) : nullptr;
-  const CustodyEntry* pull = inbox_.get_queue().find_predecessor(entry);
-  return pull == nullptr ? nullptr : agent_.ledger.find_entry(pull->id);
+CustodyEntry* OrbitalRole::find_predecessor(const CustodyEntry& push) {
+  return push.manifest->predecessor ? agent_.ledger.find_entry(*push.manifest->predecessor) : nullptr;
 }
 
 void OrbitalRole::abandon_push(CustodyEntry& entry) {
   registry_.revise_manifest(entry, [](Manifest& manifest) { manifest.state = TransferState::kAbandoned; });
-  // If every range has left this node, the archive may have published the file, and it alone can decide.
-  if (!downlink_.has_unsent_ranges(entry.id)) return;
+  // The archive may then have published the file, and it alone can decide.
+  if (downlink_.may_archive_have_file(entry)) return;
   statuses_.publish_outcome(
       {.manifest = *entry.manifest, .state = TransferState::kAbandoned, .time = agent_.get_wall_time()});
   agent_.ledger.release_payload(entry);
@@ -156,6 +155,13 @@ IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) cons
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   if (!agent_.context.is_gateway(origin.node) || !is_final(notice.state)) return;
   refusals_.acknowledge_refusal(notice.id);
+  // The log abandons the pulls of a decommissioned node without knowing whether they had ended here.
+  if (const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
+      entry != nullptr && entry->direction == Direction::kPull && entry->is_closed() &&
+      notice.state == TransferState::kAbandoned && entry->manifest->state != notice.state) {
+    return agent_.ledger.commit_changes(
+        [this, gateway = origin.node, id = notice.id] { statuses_.send_final_notice(gateway, id); });
+  }
   notices_.handle_notice(origin.node, notice);
 }
 
@@ -186,14 +192,18 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   push_wait_reasons_.erase(entry->id);
   if (command.wait_reason) push_wait_reasons_.edit(*entry) = *command.wait_reason;
   statuses_.schedule_update(entry->id);
-  // A command that waited in a mailbox must not undo a later change.
-  if (command.requested_priority && manifest.revision >= entry->get_manifest_revision()) {
-    set_priority(
-        entry->id, *command.requested_priority, [](const TransferStatus&) {}, nullptr);
+  // A command that waited in a mailbox, or that is repeated, must not undo a later change.
+  const bool is_applied =
+      command.priority_nonce != 0 && command.priority_nonce == entry->manifest->priority_nonce;
+  if (command.requested_priority && !is_applied && manifest.revision >= entry->get_manifest_revision()) {
+    registry_.revise_manifest(*entry, [&](Manifest& revised) {
+      revised.priority = *command.requested_priority;
+      revised.priority_nonce = command.priority_nonce;
+    });
+    schedule_.add_entry(*entry);
   }
-  if (!command.is_abandonment_requested || entry->direction != Direction::kPull) return;
-  registry_.record_abandoning_token(*entry, command.abandoned_by);
-  inbox_.abandon_pull(*entry);
+  if (command.is_abandonment_requested && entry->direction == Direction::kPull)
+    inbox_.apply_abandonment(*entry, command.abandoned_prefix, command.abandoned_by);
 }
 
 }  // namespace obt

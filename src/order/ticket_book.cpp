@@ -1,6 +1,7 @@
 #include "order/ticket_book.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace obt {
 
@@ -38,9 +39,11 @@ void TicketBook::add_request(const TransferId& id, const std::string& stream,
 }
 
 std::vector<TransferId> TicketBook::list_next_requests(std::size_t limit,
-                                                       const RequestPredicate& is_known_to_node) const {
+                                                       const RequestPredicate& is_known_to_node,
+                                                       const StreamPredicate& may_order) const {
   std::vector<TransferId> ids;
   for (auto name = ready_streams_.begin(); name != ready_streams_.end() && ids.size() < limit; ++name) {
+    if (!may_order(*name)) continue;
     const Stream& stream = streams_.at(*name);
     for (auto request = stream.last_request; ids.size() < limit; request = ids.back()) {
       const std::vector<TransferId> successors = list_successors(stream, request);
@@ -84,13 +87,28 @@ std::vector<TransferId> TicketBook::list_tickets(const std::string& stream) cons
   return ids;
 }
 
-std::set<TransferId> TicketBook::list_predecessors(const TransferId& id) const {
+std::vector<TransferId> TicketBook::list_requests(const std::string& stream) const {
+  if (!streams_.contains(stream)) return {};
+  const auto ids = streams_.at(stream).requests | std::views::values;
+  return {ids.begin(), ids.end()};
+}
+
+std::vector<TransferId> TicketBook::list_request_chain(std::optional<TransferId> last_request) const {
+  std::vector<TransferId> ids;
+  std::set<TransferId> visited_ids;
+  for (std::optional<TransferId> id = last_request;
+       id && contains(*id) && pulls_.at(*id).number == 0 && visited_ids.insert(*id).second;
+       id = pulls_.at(*id).previous_request)
+    ids.push_back(*id);
+  std::ranges::reverse(ids);
+  return ids;
+}
+
+std::vector<TransferId> TicketBook::list_predecessors(const TransferId& id) const {
   if (!contains(id)) return {};
-  const std::vector<TransferId> tickets = list_tickets(pulls_.at(id).stream->first);
-  std::set<TransferId> ids(tickets.begin(), std::ranges::find(tickets, id));
-  std::optional<TransferId> request = pulls_.at(id).previous_request;
-  while (request && request != id && contains(*request) && ids.insert(*request).second)
-    request = pulls_.at(*request).previous_request;
+  std::vector<TransferId> ids = list_tickets(pulls_.at(id).stream->first);
+  std::ranges::copy(list_request_chain(id), std::back_inserter(ids));
+  ids.erase(std::ranges::find(ids, id), ids.end());
   return ids;
 }
 

@@ -16,6 +16,7 @@ namespace obt {
 class TicketBook {
  public:
   using RequestPredicate = std::function<bool(const TransferId&)>;
+  using StreamPredicate = std::function<bool(const std::string&)>;
 
   // These apply decisions of the log.
   void set_ticket(const TransferId& id, const std::string& stream, std::uint64_t number);
@@ -27,8 +28,8 @@ class TicketBook {
                    const std::optional<TransferId>& previous_request);
   // The requests that may get the next tickets, in order. Of several that follow the same request, one that
   // the node has lost goes first, because the node can make the others follow it.
-  std::vector<TransferId> list_next_requests(std::size_t limit,
-                                             const RequestPredicate& is_known_to_node) const;
+  std::vector<TransferId> list_next_requests(std::size_t limit, const RequestPredicate& is_known_to_node,
+                                             const StreamPredicate& may_order) const;
   // Whether it is a request whose stream has none that may get a ticket.
   bool is_blocked(const TransferId& id) const;
 
@@ -38,8 +39,11 @@ class TicketBook {
   // The pull with the stream's first ticket above `number`.
   std::optional<TransferId> find_next_pull(const std::string& stream, std::uint64_t number) const;
   std::optional<TransferId> find_last_request(const std::string& stream) const;
-  std::vector<TransferId> list_tickets(const std::string& stream) const;  // In order.
-  std::set<TransferId> list_predecessors(const TransferId& id) const;
+  std::vector<TransferId> list_tickets(const std::string& stream) const;   // In order.
+  std::vector<TransferId> list_requests(const std::string& stream) const;  // Those without a ticket.
+  // The requests without a ticket that lead up to last_request and include it, in order.
+  std::vector<TransferId> list_request_chain(std::optional<TransferId> last_request) const;
+  std::vector<TransferId> list_predecessors(const TransferId& id) const;  // In order.
 
  private:
   struct Stream {

@@ -90,11 +90,17 @@ void NodePublisher::add_manifest(const Manifest& manifest) {
   add_manifest_lineage(manifest);
 }
 
-// A manifest has no lineage if its node had heard that the chain was linked. If the log has lost that link,
-// manifest.base still names an earlier chain.
+// A lineage lacks the chains that its node knew to be decided, and may be empty. If the log has lost those
+// links, manifest.base still names an earlier chain.
 void NodePublisher::add_manifest_lineage(const Manifest& manifest) {
   if (node_.chains.is_decided(manifest.position.chain)) return;
-  if (!manifest.lineage.empty()) return add_lineage(manifest.lineage, LineageSource::kManifest);
+  if (!manifest.lineage.empty()) {
+    Lineage lineage = manifest.lineage;
+    if (manifest.base.chain != kInitialChain &&
+        std::ranges::count(list_named_chains(lineage), manifest.base.chain) == 0)
+      lineage.insert(lineage.begin(), {manifest.base.chain});
+    return add_lineage(lineage, LineageSource::kManifest);
+  }
   ChainHeader header{manifest.position.chain};
   if (manifest.base.chain != kInitialChain && manifest.base.chain != header.chain)
     header.after = {manifest.base.chain};

@@ -59,7 +59,8 @@ const Manifest* DemandTable::select_reply(const CustodyEntry& entry, NodeId peer
 
 IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId peer) const {
   const DemandItem* item = find_item(entry, peer);
-  if (item == nullptr || !entry.descriptor) return {};
+  if (item == nullptr || !entry.descriptor || !are_tags_compatible(item->payload_tag, entry.payload_tag))
+    return {};
   const std::vector<DigestPrefix>& held_digests = demands_.at({entry.orbital_node, peer}).demand.held_digests;
   if (item->is_reply_demanded && !held_digests.empty()) {
     const Content* content = entry.find_content();

@@ -15,9 +15,12 @@ struct DemandItem {
   bool is_reply_demanded = false;
   IntervalSet ranges;      // Payload offsets. They may exceed a payload whose size the sender does not know.
   std::uint64_t rank = 0;  // From a station: orders the items of all its demands. Lower goes first.
+  PayloadTag payload_tag = 0;  // A recipient with another payload sends none of `ranges`.
+  // From orbit. A new value means that ranges have failed verification twice, so cached copies are suspect.
+  std::uint32_t refetch_nonce = 0;
 
   bool operator==(const DemandItem&) const = default;
-  OBT_FIELDS(id, is_reply_demanded, ranges, rank)
+  OBT_FIELDS(id, is_reply_demanded, ranges, rank, payload_tag, refetch_nonce)
 };
 
 using DigestPrefix = std::array<std::uint8_t, 4>;
@@ -69,8 +72,10 @@ struct PullOffer {
   bool is_abandonment_requested = false;
   std::optional<Reason> failure;  // Why the archive cannot read the shard.
   std::string abandoned_by;
+  std::optional<AbandonedPrefix> abandoned_prefix;
+  std::optional<Content> replacement;  // With `failure`: another payload of the same file.
 
-  OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by)
+  OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.

@@ -7,7 +7,12 @@ namespace obt {
 ReplyTable::ReplyTable(NodeContext& context, Ledger& ledger, BundleReceiver& receiver)
     : context_(context), ledger_(ledger) {
   receiver.reply_observers.add_observer(std::bind_front(&ReplyTable::merge_reply, this));
-  for (auto& [id, entry] : ledger.get_entries()) entry.announced_content = replies_.get(id).content;
+  for (auto& [id, entry] : ledger.get_entries()) {
+    entry.announced_content = replies_.get(id).content;
+    // A record of release 0.3.0 has no tag.
+    if (entry.direction == Direction::kPull && entry.find_content() != nullptr)
+      entry.payload_tag = compute_payload_tag(*entry.find_content());
+  }
 }
 
 void ReplyTable::merge_reply(CustodyEntry& entry, const Manifest& reply) {

@@ -163,6 +163,11 @@ PendingDigest Catalog::create_pending_digest(std::size_t limit) const {
   return pending_index_.create_digest(pending_statuses_, limit);
 }
 
+std::vector<TransferId> Catalog::list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const {
+  const auto lock = acquire_lock();
+  return pending_index_.list_unticketed_pulls(orbital_node, stream);
+}
+
 std::vector<TransferStatus> Catalog::list_newest_pushes() const {
   std::vector<TransferStatus> pushes;
   run_on_database([&](CatalogDatabase& database) { pushes = database.list_newest_pushes(); });

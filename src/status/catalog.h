@@ -45,6 +45,7 @@ class Catalog {
   // Visits the statuses that are not final in ascending order of id. `visitor` must not call the catalog.
   void visit_pending_statuses(const Visitor& visitor) const;
   PendingDigest create_pending_digest(std::size_t limit) const;
+  std::vector<TransferId> list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const;
   std::vector<StatusRecord> list_recent_events(std::uint64_t after_serial, std::size_t limit) const;
   std::uint64_t get_last_serial() const;  // Of the newest durable record.
   CatalogCounts get_counts() const;       // Of all statuses.

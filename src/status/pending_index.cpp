@@ -13,6 +13,7 @@ void PendingIndex::add_status(const TransferStatus& status) {
   }
   if (status.single_copy_bytes > 0) single_copy_ids_.insert(status.id);
   single_copy_bytes_ += status.single_copy_bytes;
+  if (status.awaits_ticket) unticketed_pulls_.emplace(status.orbital_node, status.stream, status.id);
 }
 
 void PendingIndex::remove_status(const TransferStatus& status) {
@@ -24,6 +25,16 @@ void PendingIndex::remove_status(const TransferStatus& status) {
   at_risk_ids_.erase(status.id);
   single_copy_ids_.erase(status.id);
   single_copy_bytes_ -= status.single_copy_bytes;
+  if (status.awaits_ticket) unticketed_pulls_.erase({status.orbital_node, status.stream, status.id});
+}
+
+std::vector<TransferId> PendingIndex::list_unticketed_pulls(NodeId orbital_node,
+                                                            const std::string& stream) const {
+  const auto ids =
+      std::ranges::subrange(unticketed_pulls_.lower_bound({orbital_node, stream, {}}),
+                            unticketed_pulls_.upper_bound({orbital_node, stream, {UINT64_MAX, UINT64_MAX}})) |
+      std::views::elements<2>;
+  return {ids.begin(), ids.end()};
 }
 
 PendingDigest PendingIndex::create_digest(const std::map<TransferId, TransferStatus>& statuses,

@@ -23,7 +23,10 @@ class PendingIndex {
   void remove_status(const TransferStatus& status);  // As it was added.
   PendingDigest create_digest(const std::map<TransferId, TransferStatus>& statuses, std::size_t limit) const;
 
+  std::vector<TransferId> list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const;
+
  private:
+  std::set<std::tuple<NodeId, std::string, TransferId>> unticketed_pulls_;
   std::map<std::tuple<NodeId, Direction, std::string>, std::set<TransferId>> failed_ids_;  // By stream.
   std::set<TransferId> at_risk_ids_;
   std::set<TransferId> single_copy_ids_;

@@ -38,6 +38,7 @@ void clear_progress(TransferStatus& status) {
   status.eta.reset();
   status.deadline_status = DeadlineStatus::kNone;
   status.remote_update_time.reset();
+  status.awaits_ticket = false;
 }
 
 }  // namespace
@@ -100,6 +101,7 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
   if (catalog_.has_final_status(status.id)) return;
   if (const std::optional<TransferStatus> pending = catalog_.find_status(status.id)) {
     status.idempotency_key = pending->idempotency_key;
+    status.requested_name = pending->requested_name;
     status.custody_bytes = pending->custody_bytes;
   }
   stale_ids_.erase(status.id);

@@ -1,5 +1,6 @@
 #include "status/status_text.h"
 
+#include "manifest/restore_path.h"
 #include "object_store/object_store.h"
 
 namespace obt {
@@ -17,7 +18,8 @@ TransferStatus describe_manifest(const Manifest& manifest) {
           .prefix_bytes = manifest.prefix_bytes,
           .submitted_by = manifest.submitted_by,
           .abandoned_by = manifest.abandoned_by,
-          .is_superseded = manifest.is_superseded};
+          .is_superseded = manifest.is_superseded,
+          .requested_name = parse_restore_path(manifest.name) ? manifest.name : ""};
 }
 
 TransferStatus describe_outcome(const PublicationOutcome& outcome) {

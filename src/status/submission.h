@@ -21,6 +21,7 @@ struct Submission {
   bool is_compressible = false;
   std::uint32_t keep_latest = 0;  // Of a push: see StalePushes. 0: it supersedes nothing.
   std::string token_name;
+  std::optional<Sha256Digest> shard_sha256;  // Of a keyed ground request: the shard's content, if it exists.
 };
 
 struct Abandonment {

@@ -10,12 +10,13 @@ constexpr Duration kVerdictInterval = 3s;
 
 CommandDispatcher::CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                                      SourceTracker& sources, StatusPublisher& statuses,
-                                     FailureLookup find_failure)
+                                     FailureLookup find_failure, PrefixLookup find_prefix)
     : router_(router),
       ledger_(ledger),
       sources_(sources),
       statuses_(statuses),
       find_failure_(std::move(find_failure)),
+      find_prefix_(std::move(find_prefix)),
       poster_(peers, router),
       commands_(loop, {kMaximumCommandsPerMessage, kSendDelay, MailboxPoster::kRefreshInterval},
                 std::bind_front(&CommandDispatcher::send_commands, this)),
@@ -68,8 +69,8 @@ CommandList CommandDispatcher::compose_list(const std::vector<TransferId>& ids) 
   for (const TransferId& id : ids) {
     const CustodyEntry& entry = *ledger_.find_entry(id);
     list.commands.push_back({*entry.manifest, entry.is_abandonment_requested, entry.requested_priority,
-                             find_failure_(id), wait_reasons_.get(id),
-                             statuses_.find_abandoning_token(entry)});
+                             find_failure_(id), wait_reasons_.get(id), statuses_.find_abandoning_token(entry),
+                             find_prefix_(id), entry.priority_nonce});
   }
   return list;
 }

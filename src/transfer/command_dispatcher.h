@@ -12,9 +12,11 @@ namespace obt {
 class CommandDispatcher {
  public:
   using FailureLookup = std::function<std::optional<Reason>(const TransferId&)>;
+  using PrefixLookup = std::function<std::optional<AbandonedPrefix>(const TransferId&)>;
 
   CommandDispatcher(EventLoop& loop, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                    SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure);
+                    SourceTracker& sources, StatusPublisher& statuses, FailureLookup find_failure,
+                    PrefixLookup find_prefix);
 
   void update_command(const CustodyEntry& entry);  // Call it when the push has failed, or no longer has.
   void set_wait_reason(const CustodyEntry& entry, const std::optional<Reason>& reason);
@@ -30,6 +32,7 @@ class CommandDispatcher {
   const SourceTracker& sources_;
   StatusPublisher& statuses_;
   FailureLookup find_failure_;
+  PrefixLookup find_prefix_;
   MailboxPoster poster_;
   // Verdicts last until an operator acts, so they have their own outbox and delay no command.
   Outbox<TransferId> commands_;

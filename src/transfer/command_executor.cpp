@@ -1,5 +1,7 @@
 #include "transfer/command_executor.h"
 
+#include "transfer/command_checks.h"
+
 namespace obt {
 
 using enum CommandType;
@@ -43,6 +45,8 @@ void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallbac
   const CustodyEntry* entry = ledger_.find_entry(command.id);
   const std::optional<TransferStatus> status =
       entry != nullptr ? statuses_.describe_entry(*entry) : catalog_.find_status(command.id);
+  if (status && is_final(status->state) && command.type == kAbandonPredecessors)
+    require_no_predecessors(catalog_, *status);
   if (!status || is_final(status->state))
     return statuses_.reply_when_durable(command.id, std::move(callback));
   log_.submit_command(command,
@@ -61,6 +65,7 @@ void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferSta
     if (command.type == kSetPriority) status.priority = command.priority;
     if (command.type == kAbandon) {
       status.state = TransferState::kQueued;
+      status.awaits_ticket = false;
       status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
     }
     if (catalog_.find_status(command.id)) catalog_.set_status(status);
@@ -103,14 +108,18 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
   if (take_new_command(kAbandon) != nullptr) entry.is_abandonment_requested = true;
   if (const LoggedCommand* command = take_new_command(kSetPriority)) {
     entry.requested_priority = command->priority;
+    entry.priority_nonce = command->nonce;
     applied_commands_.edit(entry).manifest_revision = entry.get_manifest_revision();
   }
-  // An equal priority alone is no confirmation, because an earlier command may still be on its way to the
-  // node.
-  if (entry.get_manifest_revision() > applied_commands_.get(entry.id).manifest_revision &&
-      entry.requested_priority == entry.manifest->priority)
-    confirm_priority(entry);
-
+  // A node of release 0.3.0 returns no nonce. An equal priority alone is no confirmation, because an earlier
+  // command may still be on its way to the node.
+  const bool is_confirmed =
+      entry.requested_priority && entry.manifest &&
+      (entry.manifest->priority_nonce != 0
+           ? entry.manifest->priority_nonce == entry.priority_nonce
+           : entry.manifest->revision > applied_commands_.get(entry.id).manifest_revision &&
+                 entry.requested_priority == entry.manifest->priority);
+  if (is_confirmed) confirm_priority(entry);
   if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
     predecessor_observers.notify_observers(entry);
 }

@@ -15,8 +15,11 @@ struct TransferCommand {
   std::optional<Reason> failure;      // Of a push.
   std::optional<Reason> wait_reason;  // Why the gateway cannot publish a push until an operator acts.
   std::string abandoned_by;
+  std::optional<AbandonedPrefix> abandoned_prefix;  // Of a pull.
+  std::uint64_t priority_nonce = 0;                 // Identifies the command that set requested_priority.
 
-  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason, abandoned_by)
+  OBT_FIELDS(manifest, is_abandonment_requested, requested_priority, failure, wait_reason, abandoned_by,
+             abandoned_prefix, priority_nonce)
 };
 
 // From a gateway to an orbital node, or to another gateway.

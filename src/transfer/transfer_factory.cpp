@@ -23,13 +23,11 @@ Manifest TransferFactory::create_manifest(NodeId orbital_node, Direction directi
                                           const Submission& submission) {
   validate_stream_name(submission.stream);
   (direction == Direction::kPush ? validate_file_name : validate_object_name)(submission.name);
-  std::uint64_t nonce = ++last_nonce_;
-  if (orbital_node != context_.self && !submission.idempotency_key.empty()) {
-    const Sha256Digest digest = compute_sha256(as_bytes(submission.idempotency_key));
-    for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
-      nonce = nonce << 8 | byte | kKeyedNonceBit;
-  }
-  return {.id = {to_dtn_time_ms(context_.get_wall_time()), nonce},
+  const TransferId id{to_dtn_time_ms(context_.get_wall_time()), ++last_nonce_};
+  const bool is_keyed_ground_request = orbital_node != context_.self && !submission.idempotency_key.empty();
+  return {.id = is_keyed_ground_request ? embed_key_hash({id.creation_ms, id.nonce << 8 * kKeyHashBytes},
+                                                         submission.idempotency_key)
+                                        : id,
           .orbital_node = orbital_node,
           .direction = direction,
           .stream = submission.stream,
@@ -46,6 +44,16 @@ std::uint64_t TransferFactory::allocate_submission_index() {
   put_node_record(context_.store, kCountersRecord, counters_);
   return counters_.last_submission_index;
 }
+
+TransferId embed_key_hash(TransferId id, const std::string& idempotency_key) {
+  const Sha256Digest digest = compute_sha256(as_bytes(idempotency_key));
+  id.nonce >>= 8 * kKeyHashBytes;
+  for (const std::uint8_t byte : std::span(digest).first(kKeyHashBytes))
+    id.nonce = id.nonce << 8 | byte | kKeyedNonceBit;
+  return id;
+}
+
+std::string format_successor_key(const TransferId& id) { return "replaces/" + to_string(id); }
 
 std::string derive_ground_request_key(const Manifest& request) {
   if ((request.id.nonce & kKeyedNonceBit) == 0) return "";

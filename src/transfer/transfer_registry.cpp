@@ -25,7 +25,19 @@ TransferRegistry::TransferRegistry(NodeContext& context, PeerTable& peers, Ledge
   }
   renew_signatures();
   peers.contact_observers.add_observer([this](NodeId, ContactState) { renew_signatures(); });
-  claims.signal_observers.add_observer([this](NodeId, const CustodySignal&) { renew_signatures(); });
+  claims.signal_observers.add_observer([this](NodeId, const CustodySignal& signal) {
+    renew_signatures();
+    for (const Holding& holding : signal.holdings) supersede_lost_revision(holding);
+  });
+}
+
+// After a rollback, the ground may hold a higher revision of a pull's request, which names another payload or
+// priority.
+void TransferRegistry::supersede_lost_revision(const Holding& holding) {
+  CustodyEntry* entry = ledger_.find_entry(holding.id);
+  if (entry != nullptr && entry->direction == Direction::kPull && entry->manifest &&
+      holding.manifest_revision > entry->manifest->revision && holding.manifest_revision < kFinalRevision - 1)
+    revise_manifest(*entry, [&](Manifest& manifest) { manifest.revision = holding.manifest_revision; });
 }
 
 // The ground rejects a manifest whose key was retired or replaced, and the user may have deleted the source.

@@ -26,6 +26,7 @@ class TransferRegistry {
 
  private:
   void renew_signatures();
+  void supersede_lost_revision(const Holding& holding);
 
   NodeContext& context_;
   Ledger& ledger_;

@@ -15,7 +15,9 @@ constexpr TransferId kSecond{8, 0};
 constexpr TransferId kThird{7, 0};
 
 std::vector<TransferId> list_next_requests(const TicketBook& book, std::size_t limit = 10) {
-  return book.list_next_requests(limit, [](const TransferId& id) { return id == kThird; });
+  return book.list_next_requests(
+      limit, [](const TransferId& id) { return id == kThird; },
+      [](const std::string& stream) { return stream != "waiting"; });
 }
 
 std::vector<TransferId> take_pulls(TicketQueue& queue, const TransferId& unknown_id = {}) {

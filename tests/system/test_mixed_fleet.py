@@ -1,7 +1,10 @@
 """A fleet that release 0.3.0 created, upgraded in part."""
 
+import os
+
 import pytest
 from mixed_cluster import MixedCluster, requires_old_release
+from test_pull_contents import put_shard, request_pull
 from test_store_restore import create_backup, restore_backup, wait_for_state
 
 pytestmark = requires_old_release
@@ -39,3 +42,26 @@ def test_old_gateway_with_an_empty_disk_continues(cluster):
     cluster.wipe_node("archive-1")
     cluster.start_nodes("archive-1")
     assert cluster.publish_file("c")["sequence"] == 3
+
+
+@pytest.mark.parametrize("cluster", ["", "archive-1", "gs-01", "archive-1 gs-01"], indirect=True)
+def test_pending_pulls_and_commands_survive_the_next_upgrade(cluster):
+    contents = [os.urandom(300_000) for _ in range(3)]
+    cluster.kill_nodes("sat-01")
+    pulls = []
+    for content in contents:
+        put_shard(cluster, content)
+        pulls.append(request_pull(cluster, "shard", "--idempotency-key", "key"))
+    restore = request_pull(cluster, "objects/sat-01/s/latest")
+    cluster.run_command("archive-1", "priority", pulls[2]["id"], 5)
+    cluster.run_command("archive-1", "abandon", pulls[1]["id"], "--predecessors")
+    cluster.start_nodes("sat-01")
+    cluster.upgrade_nodes(
+        next(node for node in reversed(cluster.nodes) if node not in cluster.upgraded_nodes)
+    )
+    cluster.run_command("archive-1", "wait", restore["id"], "--timeout", 60)
+    assert request_pull(cluster, "shard", "--idempotency-key", "key")["id"] == pulls[2]["id"]
+    paths = sorted(cluster.get_data_directory("sat-01").glob("inbox/ground/*/*"))
+    assert [path.read_bytes() for path in paths] == [*contents[1:], b"b"]
+    assert paths[-1].name == "b"
+    assert cluster.get_status(pulls[2], "sat-01")["priority"] == 5

@@ -121,7 +121,7 @@ void PayloadDeduplicator::copy_fragment(const CustodyEntry& source, const Custod
   context_.store.read_fragment(
       source.id, range,
       [this, range, source_id = source.id, descriptor = *target.descriptor,
-       digest = find_payload_digest(target)](std::optional<Fragment> fragment) {
+       generation = target.payload_generation](std::optional<Fragment> fragment) {
         if (const CustodyEntry* read_entry = ledger_.find_entry(source_id);
             read_entry != nullptr && !fragment)
           copies_.edit(*read_entry).is_unreadable |=
@@ -129,11 +129,16 @@ void PayloadDeduplicator::copy_fragment(const CustodyEntry& source, const Custod
         const CustodyEntry* entry = ledger_.find_entry(descriptor.id);
         if (entry == nullptr) return;
         copies_.edit(*entry).incoming_ranges.remove_range(range);
-        if (!fragment || find_payload_digest(*entry) != digest) return;
+        if (!fragment || entry->payload_generation != generation) return;
         if (std::exchange(fragment->descriptor, descriptor).segment_bytes != descriptor.segment_bytes)
           fragment->inner_states.clear();
         receiver_.handle_fragment(context_.cluster.list_nodes(Role::kArchive).front(), *std::move(fragment));
       });
+}
+
+void PayloadDeduplicator::discard_copies(CustodyEntry& entry) {
+  for (CustodyEntry* other : payloads_.list_matches(entry)) ledger_.reset_payload(*other);
+  ledger_.reset_payload(entry);
 }
 
 void PayloadDeduplicator::release_pull(CustodyEntry& entry) {

@@ -22,6 +22,7 @@ class PayloadDeduplicator {
   void record_demand(const Demand& demand);  // Each item's rank is its lead time class.
   // Releases a final pull, after copying its ranges to a pending pull of the same payload.
   void release_pull(CustodyEntry& entry);
+  void discard_copies(CustodyEntry& entry);  // Of its payload, in every pull that may have shared ranges.
 
   ObserverList<NodeId> update_observers;  // select_fetched_ranges() may have another result for the node.
 

@@ -1,5 +1,7 @@
 #include "pull/cache/shard_cache.h"
 
+#include <spdlog/spdlog.h>
+
 namespace obt {
 namespace {
 
@@ -64,8 +66,22 @@ void ShardCache::handle_demand(const MessageOrigin& origin, const Demand& demand
   } else {
     return;
   }
+  for (const DemandItem& item : demand.items) {
+    if (item.refetch_nonce != 0) discard_suspect_payload(origin.node, item);
+  }
   demands_.set_demand(origin.node, demand);
   schedule_update(origin.node, 0s);
+}
+
+// Without a gateway the copy stays, because the damage may be on the node's disk.
+void ShardCache::discard_suspect_payload(NodeId orbital_node, const DemandItem& item) {
+  CustodyEntry* entry = ledger_.find_entry(item.id);
+  if (entry == nullptr || entry->orbital_node != orbital_node || entry->direction != Direction::kPull ||
+      peers_.select_gateway(orbital_node) == kNoNode ||
+      std::exchange(refetch_nonces_.edit(*entry), item.refetch_nonce) == item.refetch_nonce)
+    return;
+  spdlog::warn("event=cached_payload_discarded id={}", to_string(item.id));
+  deduplicator_.discard_copies(*entry);
 }
 
 void ShardCache::handle_prefetch_list(const MessageOrigin& origin, const PrefetchList& list) {
@@ -198,7 +214,8 @@ void ShardCache::add_prefetched_items(Demand& demand, const PrefetchHorizon& hor
 
 IntervalSet ShardCache::clip_ranges(const DemandItem& item) const {
   const CustodyEntry* entry = ledger_.find_entry(item.id);
-  if (entry != nullptr && entry->is_closed()) return {};
+  if (entry != nullptr && (entry->is_closed() || !are_tags_compatible(item.payload_tag, entry->payload_tag)))
+    return {};
   return entry != nullptr && entry->descriptor ? clip_to_segments(item.ranges, *entry->descriptor)
                                                : item.ranges & Range{0, kMaximumPayloadBytes};
 }
@@ -225,7 +242,8 @@ std::uint64_t ShardCache::add_missing_ranges(Demand& demand, const DemandItem& i
       known != demand.items.end()) {
     known->ranges |= missing;
   } else if (demand.items.size() < kMaximumDemandItems) {
-    demand.items.push_back({item.id, lacks_reply, missing, lead_class});
+    const bool has_content = entry != nullptr && entry->find_content() != nullptr;
+    demand.items.push_back({item.id, lacks_reply, missing, lead_class, has_content ? entry->payload_tag : 0});
   }
   return missing_bytes;
 }

@@ -31,6 +31,7 @@ class ShardCache {
   };
 
   void handle_demand(const MessageOrigin& origin, const Demand& demand);
+  void discard_suspect_payload(NodeId orbital_node, const DemandItem& item);
   void handle_prefetch_list(const MessageOrigin& origin, const PrefetchList& list);
   void handle_contact_state(NodeId peer, ContactState state);
   void handle_contact_change(const CustodyEntry& entry);
@@ -55,6 +56,7 @@ class ShardCache {
   const ReplyTable& replies_;
   DemandTable& demands_;
   PayloadDeduplicator& deduplicator_;
+  EntryTable<std::uint32_t> refetch_nonces_{ledger_};
   std::map<NodeId, NodeState> nodes_;
   std::uint64_t last_turn_ = 0;
   std::set<NodeId> stale_nodes_;

@@ -79,9 +79,57 @@ void Inbox::abandon_pull(CustodyEntry& entry) {
   update_pull(entry);
 }
 
+void Inbox::abandon_open_pull(CustodyEntry& entry, const std::string& token_name) {
+  if (entry.is_closed() || entry.is_abandonment_requested) return;
+  registry_.record_abandoning_token(entry, token_name);
+  abandon_pull(entry);
+}
+
+void Inbox::abandon_predecessors(const CustodyEntry& entry, const std::string& token_name) {
+  std::vector<CustodyEntry*> predecessors;
+  for (CustodyEntry* other = queue_.find_predecessor(entry); other != nullptr;
+       other = queue_.find_predecessor(*other)) {
+    if (is_proven_predecessor(*other, entry)) predecessors.push_back(other);
+  }
+  for (CustodyEntry* other : predecessors) abandon_open_pull(*other, token_name);
+}
+
+// The prefix comes second, because it also covers the pulls whose turn the first step brings.
+void Inbox::apply_abandonment(CustodyEntry& entry, const std::optional<AbandonedPrefix>& prefix,
+                              const std::string& token_name) {
+  if (entry.is_closed() || entry.is_abandonment_requested) return;
+  abandon_open_pull(entry, token_name);
+  if (prefix) abandon_prefix(std::string(entry.manifest->stream), *prefix, token_name);
+}
+
+void Inbox::abandon_prefix(const std::string& stream, const AbandonedPrefix& prefix,
+                           const std::string& token_name) {
+  if (const CustodyEntry* successor = find_open_pull(prefix.successor_id, stream))
+    return abandon_predecessors(*successor, token_name);
+  if (CustodyEntry* last = prefix.last_request ? find_open_pull(*prefix.last_request, stream) : nullptr) {
+    abandon_predecessors(*last, token_name);
+    abandon_open_pull(*last, token_name);
+  }
+  if (has_outcome(prefix.successor_id)) return;
+  // No later pull has had its turn before a successor that this node has yet to adopt.
+  std::vector<CustodyEntry*> pulls;
+  for (CustodyEntry* pull = queue_.find_last_ordered(stream); pull != nullptr;
+       pull = queue_.find_predecessor(*pull)) {
+    if (pull->manifest->ticket.value_or(Ticket{}).number < prefix.successor_number) pulls.push_back(pull);
+  }
+  for (CustodyEntry* pull : pulls) abandon_open_pull(*pull, token_name);
+}
+
+CustodyEntry* Inbox::find_open_pull(const TransferId& id, const std::string& stream) {
+  CustodyEntry* entry = ledger_.find_entry(id);
+  return entry != nullptr && is_open_pull(*entry) && entry->manifest->stream == stream ? entry : nullptr;
+}
+
 void Inbox::accept_offer(const PullOffer& offer) {
   CustodyEntry* entry = ledger_.find_entry(offer.request.id);
   if (entry == nullptr) {
+    // Adoption would replace the predecessor that the request names, which still decides its ticket.
+    if (offer.request.ticket.value_or(Ticket{}).number == 0) return;
     Manifest request = offer.request;
     request.content.reset();
     request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
@@ -108,9 +156,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
   if (entry->find_content() == nullptr) ledger_.announce_content(*entry, offer.request.content);
   tickets_.remove_ticket(entry->manifest->stream, entry->id);  // A restored store may have a lower number.
   accept_reply(*entry, offer.request);
-  if (!offer.is_abandonment_requested || entry->is_closed()) return;
-  registry_.record_abandoning_token(*entry, offer.abandoned_by);
-  abandon_pull(*entry);
+  if (offer.is_abandonment_requested) apply_abandonment(*entry, offer.abandoned_prefix, offer.abandoned_by);
 }
 
 void Inbox::handle_lost_payload(CustodyEntry& entry, const PullOffer& offer) {
@@ -119,6 +165,8 @@ void Inbox::handle_lost_payload(CustodyEntry& entry, const PullOffer& offer) {
     return;
   if (const auto fallback = content ? find_fallback_content(*content) : std::nullopt)
     return replace_content(entry, *fallback);
+  if (content && offer.replacement && offer.replacement->sha256 == content->sha256)
+    return replace_content(entry, *offer.replacement);
   failures_.emplace(entry.id, *offer.failure);
 }
 
@@ -200,7 +248,9 @@ void Inbox::order_pull(CustodyEntry& entry, std::uint64_t ticket_number) {
   const CustodyEntry* predecessor = queue_.find_last_ordered(entry.manifest->stream);
   if (predecessor != nullptr && predecessor->submission_index >= entry.submission_index)
     registry_.move_to_end(entry);
-  revise_request(entry, Ticket{ticket_number});
+  Ticket ticket = *entry.manifest->ticket;
+  ticket.number = ticket_number;
+  revise_request(entry, ticket);
 }
 
 // The request takes on the content, so that every gateway serves the same version of the object.
@@ -258,7 +308,8 @@ void Inbox::update_pull(CustodyEntry& entry) {
   queue_.update_pull(
       entry, {.needs_reply = lacks_ticket(entry) || (is_active && entry.find_content() == nullptr),
               .can_receive = is_active && request.content.has_value(),
-              .has_reply = entry.find_content() != nullptr || replies_.find_reply(entry.id) != nullptr});
+              .has_reply = entry.find_content() != nullptr || replies_.find_reply(entry.id) != nullptr,
+              .refetch_nonce = verification_failures_.get(entry.id).refetch_nonce});
   waiting_streams_.set_membership(request.stream, queue_.find_first_unordered(request.stream) != nullptr);
   unavailable_ids_.set_membership(entry.id, failure && failure->code != ReasonCode::kContentInvalid);
   bases_.update_pull(request);
@@ -336,9 +387,21 @@ void Inbox::handle_outcome(const PublicationOutcome& outcome) {
   advance_stream(outcome.manifest.stream);
 }
 
+// Ranges that fail again were not damaged here. Their sender has wrong bytes with a consistent hash chain, of
+// which only the boundary shows.
 void Inbox::handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) {
-  if (CustodyEntry* entry = ledger_.find_entry(id))
-    ledger_.release_ranges(*entry, ranges, TraceEventType::kDiscarded);
+  CustodyEntry* entry = ledger_.find_entry(id);
+  if (entry == nullptr) return;
+  VerificationFailure& failure = verification_failures_.edit(*entry);
+  if ((std::exchange(failure.ranges, ranges) & ranges).empty())
+    return ledger_.release_ranges(*entry, ranges, TraceEventType::kDiscarded);
+  ledger_.release_ranges(*entry, ranges | ledger_.get_held_ranges(*entry), TraceEventType::kDiscarded);
+  // The time distinguishes it from the nonces of earlier processes.
+  failure = {.refetch_nonce = static_cast<std::uint32_t>(to_dtn_time_ms(loop_.get_wall_time())) | 1};
+  loop_.schedule_callback(loop_.get_time(), [this, id] {
+    if (CustodyEntry* pull = ledger_.find_entry(id); pull != nullptr && is_open_pull(*pull))
+      update_pull(*pull);
+  });
 }
 
 void Inbox::handle_failure(const TransferId& id, const std::string& reason) {

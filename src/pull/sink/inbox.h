@@ -24,6 +24,10 @@ class Inbox final : private PublisherClient {
     return publisher_->find_error(id);
   }
   void abandon_pull(CustodyEntry& entry);
+  void abandon_predecessors(const CustodyEntry& entry, const std::string& token_name);  // Of an open pull.
+  // For a command from the ground.
+  void apply_abandonment(CustodyEntry& entry, const std::optional<AbandonedPrefix>& prefix,
+                         const std::string& token_name);
   void accept_offer(const PullOffer& offer);  // Of a pull that is not final here. Adopts an unknown one.
   // The log has an outcome of this open pull, which a disk that the node has lost reported.
   void adopt_outcome(CustodyEntry& entry, TransferState state);
@@ -36,8 +40,6 @@ class Inbox final : private PublisherClient {
   StalledPullList select_stalled_pulls();
   // Whether the pull awaits a ticket, and every earlier request of its stream has had its turn.
   bool is_next_request(const CustodyEntry& entry) const;
-  // `earlier` is before `entry` in the queue, whose order is provisional for pulls that await their turn.
-  bool is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const;
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   InboxBases& get_bases() { return bases_; }
   PullQueue& get_queue() { return queue_; }
@@ -56,6 +58,12 @@ class Inbox final : private PublisherClient {
     id ? statuses_.schedule_update(*id) : statuses_.schedule_updates();
   }
 
+  // `earlier` is before `entry` in the queue, whose order is provisional for pulls that await their turn.
+  bool is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const;
+  void abandon_prefix(const std::string& stream, const AbandonedPrefix& prefix,
+                      const std::string& token_name);
+  void abandon_open_pull(CustodyEntry& entry, const std::string& token_name);
+  CustodyEntry* find_open_pull(const TransferId& id, const std::string& stream);
   void restore_pulls();
   void handle_manifest_change(CustodyEntry& entry);
   void handle_booking(const TransferId& id);
@@ -70,6 +78,11 @@ class Inbox final : private PublisherClient {
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   void update_pull(CustodyEntry& entry);
   bool lacks_ticket(const CustodyEntry& entry) const;
+
+  struct VerificationFailure {
+    IntervalSet ranges;  // Of the last failure.
+    std::uint32_t refetch_nonce = 0;
+  };
 
   EventLoop& loop_;
   BootId boot_id_;
@@ -88,6 +101,7 @@ class Inbox final : private PublisherClient {
   std::unique_ptr<Publisher> publisher_;  // It knows the pulls that do not await a ticket.
   std::set<TransferId> copied_ids_;
   std::map<TransferId, Reason> failures_;
+  EntryTable<VerificationFailure> verification_failures_{ledger_};
   RoundRobinSet<std::string> waiting_streams_;  // Those with a pull that awaits a ticket.
   RoundRobinSet<TransferId> unavailable_ids_;   // The archive lacks their objects, or cannot read them.
 };

@@ -31,6 +31,11 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
   std::vector<TransferId> new_ids;
   for (const PullOffer& offer : list.offers) {
     validate_manifest(offer.request);
+    if (offer.replacement) {
+      Manifest replaced_request = offer.request;
+      replaced_request.content = offer.replacement;
+      validate_manifest(replaced_request);
+    }
     if (ledger_.find_entry(offer.request.id) == nullptr) new_ids.push_back(offer.request.id);
   }
   catalog_.load_statuses(std::move(new_ids), [this, gateway = origin.node, offers = list.offers] {

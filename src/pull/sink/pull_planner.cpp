@@ -155,7 +155,7 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
   const auto held_digests = space_.list_digests(kMaximumHeldDigests);
   std::uint64_t window_bytes = compute_window_bytes(station);
   std::vector<DemandItem> reply_items;
-  for (const CustodyEntry* entry : pulls) {
+  for (CustodyEntry* entry : pulls) {
     DemandItem item{.id = entry->id, .is_reply_demanded = queue_.get_needs(entry->id).needs_reply};
     const bool has_size = entry->manifest->content.has_value();
     // Only the first pull is granted before its size is known: its reservation can displace no other.
@@ -172,6 +172,13 @@ Demand PullPlanner::compute_demand(NodeId station, const std::vector<CustodyEntr
     if (!item.ranges.empty()) {
       if (previous_grants[entry->id].empty()) statuses_.schedule_update(entry->id);
       grants_[station].ranges[entry->id] = item.ranges;
+      if (has_size) {
+        item.payload_tag = entry->payload_tag;
+        item.refetch_nonce = queue_.get_needs(entry->id).refetch_nonce;
+        // The station may have another payload, from an earlier reply, until it has the request.
+        if (!std::exchange(entry->peers[station].is_manifest_required, true))
+          ledger_.raise_event(*entry, EntryEvent::kSendAborted);
+      }
       demand.items.push_back(std::move(item));
       if (!has_size)
         std::ranges::transform(*held_digests, std::back_inserter(demand.held_digests), get_digest_prefix);

@@ -13,8 +13,9 @@ namespace obt {
 
 struct PullNeeds {
   bool needs_reply = false;
-  bool can_receive = false;  // Otherwise it also stops the later pulls of its stream.
-  bool has_reply = false;    // It may lack the ticket or the content.
+  bool can_receive = false;         // Otherwise it also stops the later pulls of its stream.
+  bool has_reply = false;           // It may lack the ticket or the content.
+  std::uint32_t refetch_nonce = 0;  // For DemandItem.
 };
 
 class PullQueue {

@@ -7,31 +7,46 @@ namespace {
 constexpr std::size_t kMinimumBatchSize = 8;
 constexpr std::size_t kCatalogBatchSize = 64;  // The catalog is in the order of requests, not of outcomes.
 
-bool is_listed_in_inbox(const TransferStatus& status) {
-  return status.state == TransferState::kVisible && status.reason.code != ReasonCode::kLostWithDisk;
-}
-
 }  // namespace
 
-void InboxLossDetector::check_inbox(const BootId& boot_id, std::uint64_t end_index) {
+void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
+  if (status.state != TransferState::kVisible) return;
+  visible_ids.push_back(status.id);
+  if (status.reason.code == ReasonCode::kLostWithDisk) lost_ids.insert(status.id);
+}
+
+// A search starts where the log ended when it became due, so that later pulls cannot hide the lost ones.
+void InboxLossDetector::check_inbox(const SearchKey& key, std::uint64_t end_index) {
+  if (std::exchange(key_, key) != key) start_indices_.push_back(end_index);
+  continue_search();
+}
+
+void InboxLossDetector::continue_search() {
   if (is_reading_) return;
-  if (std::exchange(boot_id_, boot_id) != boot_id) queried_batch_ = {.position = {end_index}};
   if (queried_batch_.visible_ids.empty()) return read_earlier_outcomes();
   router_.send_message(orbital_node_, InboxCheck{queried_batch_.visible_ids});
 }
 
-std::vector<TransferId> InboxLossDetector::handle_answer(const InboxCheck& answer) {
+std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& answer) {
   if (answer.ids.empty() || answer.ids != queried_batch_.visible_ids) return {};
-  std::vector<TransferId> lost_ids = std::exchange(queried_batch_.visible_ids, {});
-  std::erase_if(lost_ids,
-                [&](const TransferId& id) { return std::ranges::count(answer.unknown_ids, id) == 0; });
-  if (lost_ids.empty()) queried_batch_.position = {.is_at_end = !queried_batch_.is_from_log};
+  const std::set<TransferId> listed_lost_ids = std::exchange(queried_batch_.lost_ids, {});
+  std::map<TransferId, bool> changes;
+  for (const TransferId& id : std::exchange(queried_batch_.visible_ids, {})) {
+    const bool is_lost = std::ranges::count(answer.unknown_ids, id) > 0;
+    if (is_lost != listed_lost_ids.contains(id)) changes[id] = is_lost;
+  }
+  if (answer.unknown_ids.empty() && changes.empty())
+    queried_batch_.position = {.is_at_end = !queried_batch_.is_from_log};
   read_earlier_outcomes();
-  return lost_ids;
+  return changes;
 }
 
 void InboxLossDetector::read_earlier_outcomes() {
-  if (queried_batch_.position.is_at_end) return;
+  if (queried_batch_.position.is_at_end) {
+    if (start_indices_.empty()) return;
+    queried_batch_ = {.position = {start_indices_.front()}};
+    start_indices_.pop_front();
+  }
   is_reading_ = true;
   const auto batch = std::make_shared<OutcomeBatch>(OutcomeBatch{queried_batch_.position});
   loop_.submit_work(
@@ -44,7 +59,7 @@ void InboxLossDetector::read_earlier_outcomes() {
         is_reading_ = false;
         if (error) return;
         queried_batch_ = std::move(*batch);
-        check_inbox(boot_id_, queried_batch_.position.log_end_index);
+        continue_search();
       });
 }
 
@@ -58,7 +73,7 @@ void InboxLossDetector::read_log_batch(OutcomeBatch& batch) const {
     }
     for (const PullOutcome& outcome : decode_record<PullRecord>(log_.get_key(), *record).outcomes) {
       const std::optional<TransferStatus> status = catalog_.read_status(outcome.request.id);
-      if (status && is_listed_in_inbox(*status)) batch.visible_ids.push_back(status->id);
+      if (status) batch.add_status(*status);
     }
   }
   batch.is_from_log = !batch.visible_ids.empty();
@@ -71,9 +86,7 @@ void InboxLossDetector::read_catalog_batch(OutcomeBatch& batch) const {
                                                      .states = {TransferState::kVisible},
                                                      .before = batch.position.catalog_end_id,
                                                      .limit = kCatalogBatchSize});
-    for (const TransferStatus& status : page.statuses) {
-      if (is_listed_in_inbox(status)) batch.visible_ids.push_back(status.id);
-    }
+    for (const TransferStatus& status : page.statuses) batch.add_status(status);
     batch.position.is_at_end = !page.is_truncated;
     if (page.is_truncated) batch.position.catalog_end_id = page.statuses.front().id;
   }

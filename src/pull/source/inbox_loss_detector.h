@@ -3,6 +3,8 @@
 // with the catalog, which keeps the outcomes that a restored store has lost.
 #pragma once
 
+#include <deque>
+
 #include "messaging/message_router.h"
 #include "pull/messages.h"
 #include "pull/source/pull_log.h"
@@ -21,10 +23,13 @@ class InboxLossDetector {
         orbital_node_(orbital_node),
         node_name_(std::move(node_name)) {}
 
+  // Each one gets a search: the node's process, and whether its history is known.
+  using SearchKey = std::pair<BootId, bool>;
+
   // Call it regularly while the node is in contact. The log ends before end_index.
-  void check_inbox(const BootId& boot_id, std::uint64_t end_index);
-  // Returns the pulls that the node's answer shows to be lost.
-  std::vector<TransferId> handle_answer(const InboxCheck& answer);
+  void check_inbox(const SearchKey& key, std::uint64_t end_index);
+  // Returns the pulls that the node's answer shows to be lost (true), or no longer lost.
+  std::map<TransferId, bool> handle_answer(const InboxCheck& answer);
 
  private:
   struct SearchPosition {
@@ -35,9 +40,13 @@ class InboxLossDetector {
   struct OutcomeBatch {
     SearchPosition position;  // After the batch.
     std::vector<TransferId> visible_ids;
+    std::set<TransferId> lost_ids;  // Those of visible_ids that are listed as lost.
     bool is_from_log = false;
+
+    void add_status(const TransferStatus& status);
   };
 
+  void continue_search();
   void read_earlier_outcomes();
   // Both run on a worker thread.
   void read_log_batch(OutcomeBatch& batch) const;
@@ -49,8 +58,9 @@ class InboxLossDetector {
   const RecordLog& log_;
   NodeId orbital_node_;
   std::string node_name_;
-  BootId boot_id_{};
-  OutcomeBatch queried_batch_;
+  SearchKey key_{};
+  std::deque<std::uint64_t> start_indices_;  // Of the searches that have yet to start.
+  OutcomeBatch queried_batch_{.position = {.is_at_end = true}};
   bool is_reading_ = false;
 };
 

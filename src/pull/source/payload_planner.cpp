@@ -29,7 +29,7 @@ bool is_held_checkpoint(const TransferStatus& file) {
 }  // namespace
 
 void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_name) const {
-  Manifest& request = ticket.request;
+  const Manifest& request = ticket.request;
   const Content& file = *ticket.content;
   const bool is_ground_request = request.signer != request.orbital_node;
   const std::optional<RestorePath> path = parse_restore_path(file.origin);
@@ -37,9 +37,10 @@ void PayloadPlanner::plan_payload(IssuedTicket& ticket, const std::string& node_
     const std::optional<TransferStatus> push = PublishedFiles(catalog_, store_).find_push(*path);
     if (!push || !is_notably_smaller(push->content->payload_bytes + kMinimumSavedBytes, file.size_bytes))
       return;
-    // A node of release 23e9e9e names the file after the request. Only an unlogged request can be renamed.
-    if (is_ground_request && ticket.number > 0) request.name = file.origin;
-    if (!request.accepts_encoded_restore && parse_restore_path(request.name)->file_name.empty()) return;
+    // A request of release 23e9e9e names the file.
+    if (!is_ground_request && !request.accepts_encoded_restore &&
+        parse_restore_path(request.name)->file_name.empty())
+      return;
   }
   PayloadPlan plan{.is_base_assumed = is_ground_request};
   if (is_ground_request && file.can_be_base) {

@@ -29,7 +29,7 @@ class PayloadPlanner {
         encoder_(encoder) {}
 
   // These two block, and are thread-safe.
-  // Sets the payload_plan of a ticket with newly found content, and resolves the name of a ground request.
+  // Sets the payload_plan of a ticket with newly found content.
   void plan_payload(IssuedTicket& ticket, const std::string& node_name) const;
   std::optional<Content> find_content(const PlannedPull& pull) const;  // nullopt until all is encoded.
 

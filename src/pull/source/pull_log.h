@@ -40,13 +40,19 @@ struct PullRecord {
   std::vector<IssuedTicket> tickets;
   std::map<std::string, TransferId> last_requests;  // By stream.
   std::vector<PullOutcome> outcomes;
-  std::vector<TransferId> lost_ids;         // Visible pulls that the node has lost with its disk.
-  std::vector<IssuedTicket> final_tickets;  // Of provisional pulls.
+  std::vector<TransferId> lost_ids;  // Visible pulls that the node has lost with its disk.
+  // The content of pulls that were provisional or had none, also of requests without a ticket. No gateway
+  // replies with a file that neither these nor `tickets` name.
+  std::vector<IssuedTicket> final_tickets;
+
+  std::vector<TransferId> found_ids;  // Lost pulls whose disk has returned.
 
   bool empty() const {
-    return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty();
+    return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty() &&
+           found_ids.empty();
   }
-  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets)
+  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets,
+             found_ids)
 };
 
 }  // namespace obt

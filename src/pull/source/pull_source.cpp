@@ -54,6 +54,9 @@ PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& ro
     if (entry.manifest->signer != entry.orbital_node) bookings_.request_estimate(entry.orbital_node);
     offers_.send_update(entry);
   });
+  shards_.discovery_observers.add_observer([this](const CustodyEntry& entry) {
+    if (context_.is_orbital(entry.orbital_node)) finalize_content(entry);
+  });
   commands.end_observers.add_observer([this] {
     for (const auto& [orbital_node, node] : nodes_) handle_log_end(orbital_node);
   });
@@ -79,7 +82,7 @@ void PullSource::restore_state() {
   }
 }
 
-void PullSource::submit_ground_request(Manifest request, const std::string& idempotency_key,
+void PullSource::submit_ground_request(Manifest request, const Submission& submission,
                                        StatusCallback callback, ErrorCallback error_callback) {
   if (ledger_.get_entries().size() >= kMaximumEntryCount) {
     throw Error(ErrorCode::kUnavailable, "this node has reached its limit of {} pending transfers",
@@ -87,22 +90,31 @@ void PullSource::submit_ground_request(Manifest request, const std::string& idem
   }
   request.signer = context_.self;  // It travels only in the log and in offers, so it needs no signature.
   TicketIssuer& issuer = get_node(request.orbital_node).issuer;
-  issuer.submit_ground_request(std::move(request), idempotency_key, std::move(callback),
+  issuer.submit_ground_request(std::move(request), submission, std::move(callback),
                                std::move(error_callback));
 }
 
 void PullSource::abandon_predecessors(const CustodyEntry& entry) {
   NodePulls& node = get_node(entry.orbital_node);
-  for (const TransferId& id : node.issuer.get_book().list_predecessors(entry.id)) {
+  const TicketBook& book = node.issuer.get_book();
+  const std::optional<Ticket> ticket = find_ticket(entry);
+  // A request that its node has lost gets no position after the tickets of a later disk.
+  const bool is_lost_request = !ticket && sources_.get_knowledge(entry.id).is_orphaned;
+  const std::vector<TransferId> ids =
+      is_lost_request ? book.list_request_chain(entry.manifest->ticket.value_or(Ticket{}).previous_request)
+                      : book.list_predecessors(entry.id);
+  AbandonedPrefix prefix{entry.id, ticket ? ticket->number : 0};
+  for (const TransferId& id : ids) {
+    if (ledger_.find_entry(id)->manifest->signer == entry.orbital_node) prefix.last_request = id;
+  }
+  for (const TransferId& id : ids) {
     CustodyEntry& predecessor = *ledger_.find_entry(id);
     predecessor.is_abandonment_requested = true;
+    if (!is_lost_request) abandoned_prefixes_.edit(predecessor) = prefix;
     ledger_.save_entry(predecessor);
     ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
   }
-  if (!find_ticket(entry)) {
-    node.waived_boot_id = node.reported_boot_id;
-    node.is_next_boot_waived = !node.reported_boot_id;
-  }
+  if (!ticket) node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
   resume_requests(entry.orbital_node);
 }
 
@@ -110,10 +122,14 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   NodePulls& node = get_node(orbital_node);
   LogFollower<PullRecord>& follower = node.issuer.get_follower();
   node.reported_boot_id = boot_id;
-  if (std::exchange(node.is_next_boot_waived, false)) node.waived_boot_id = boot_id;
+  for (auto& [stream, waived_boot_id] : node.waived_boot_ids)
+    waived_boot_id = waived_boot_id.value_or(boot_id);
+  std::erase_if(node.waived_boot_ids, [&](const auto& item) { return item.second != boot_id; });
   node.awaits_report = false;
-  if (!find_history_wait(orbital_node) && follower.is_idle())
-    node.loss_detector.check_inbox(boot_id, follower.get_position().next_index);
+  // The search is repeated after the history wait, because a silent node may have held outcomes.
+  if (follower.is_at_end())
+    node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
+                                   follower.get_position().next_index);
   if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
     follower.schedule_read();
   resume_requests(orbital_node);
@@ -122,7 +138,8 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
 void PullSource::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer) {
   if (!context_.is_orbital(origin.node)) return;
   NodePulls& node = get_node(origin.node);
-  for (const TransferId& id : node.loss_detector.handle_answer(answer)) node.issuer.add_lost_pull(id);
+  for (const auto& [id, is_lost] : node.loss_detector.handle_answer(answer))
+    node.issuer.add_presence_change(id, is_lost);
 }
 
 void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice) {
@@ -130,6 +147,25 @@ void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, c
       (sender == entry.orbital_node || context_.is_gateway(sender)))
     get_node(entry.orbital_node)
         .issuer.add_outcome(*entry.manifest, notice.state, notice.sequence, notice.time);
+}
+
+void PullSource::correct_outcome(const FinalNotice& notice) {
+  const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+  if (!status || status->direction != Direction::kPull || status->orbital_node != notice.orbital_node ||
+      status->state != TransferState::kAbandoned ||
+      (notice.state != TransferState::kVisible && notice.state != TransferState::kRefused))
+    return;
+  const Manifest request{.id = status->id,
+                         .orbital_node = status->orbital_node,
+                         .direction = Direction::kPull,
+                         .stream = status->stream,
+                         .name = status->requested_name.empty() ? status->name : status->requested_name,
+                         .content = status->content,
+                         .deadline = status->deadline,
+                         .priority = status->priority,
+                         .prefix_bytes = status->prefix_bytes,
+                         .submitted_by = status->submitted_by};
+  get_node(notice.orbital_node).issuer.add_outcome(request, notice.state, notice.sequence, notice.time);
 }
 
 // A node that demands an unreadable shard has not heard of the failure, and leaves its uplink idle.
@@ -162,7 +198,7 @@ void PullSource::submit_request(const CustodyEntry& entry) {
   node.issuer.add_request(entry);
   if (entry.is_closed()) {
     node.issuer.add_outcome(request, request.state, request.sequence, context_.get_wall_time());
-  } else if (!may_order_requests(entry.orbital_node) || book.is_blocked(entry.id)) {
+  } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id)) {
     shards_.reply_without_ticket(entry);
   }
   apply_decommission(entry);
@@ -213,16 +249,16 @@ void PullSource::poll_logs() {
   poll_timer_.arm_after(kPollInterval);
 }
 
-std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node) const {
+std::optional<Reason> PullSource::find_history_wait(NodeId orbital_node, const std::string& stream) const {
   const auto node = nodes_.find(orbital_node);
-  if (node == nodes_.end() || node->second.reported_boot_id == node->second.waived_boot_id)
+  if (node == nodes_.end() || !node->second.reported_boot_id || node->second.waived_boot_ids.contains(stream))
     return std::nullopt;
   return history_gate_(orbital_node, *node->second.reported_boot_id);
 }
 
-bool PullSource::may_order_requests(NodeId orbital_node) const {
+bool PullSource::may_order_requests(NodeId orbital_node, const std::string& stream) const {
   return peers_.select_gateway(orbital_node) == context_.self && !nodes_.at(orbital_node).awaits_report &&
-         !find_history_wait(orbital_node);
+         !find_history_wait(orbital_node, stream);
 }
 
 void PullSource::handle_ticket(CustodyEntry& entry) {
@@ -235,7 +271,16 @@ void PullSource::handle_ticket(CustodyEntry& entry) {
 void PullSource::handle_outcome(const PullOutcome& outcome) {
   const Manifest& request = outcome.request;
   TransferStatus status = describe_manifest(request);
-  if (outcome.refusal_reason) {
+  if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
+      known && known->state == TransferState::kAbandoned && request.state != known->state &&
+      !outcome.refusal_reason) {
+    status.idempotency_key = known->idempotency_key;
+    status.sequence = request.sequence;
+    status.state = request.state;
+    set_final_time(status, outcome.time);
+    amend_final_status(std::move(status));
+    statuses_.send_final_notice(request.orbital_node, request.id);
+  } else if (outcome.refusal_reason) {
     status.state = request.state;
     status.reason = *outcome.refusal_reason;
     statuses_.publish_final_status(std::move(status), outcome.time);
@@ -271,10 +316,17 @@ void PullSource::notify_stations(const CustodyEntry& entry) {
   }
 }
 
-void PullSource::handle_lost_pull(const TransferId& id) {
-  catalog_.load_statuses({id}, [this, id] {
+void PullSource::amend_final_status(TransferStatus status) {
+  status.reason = explain_final_state(status);
+  if (status.state == TransferState::kVisible) status.path = format_visible_path(context_.cluster, status);
+  catalog_.amend_status(std::move(status));
+}
+
+void PullSource::handle_presence_change(const TransferId& id, bool is_lost) {
+  catalog_.load_statuses({id}, [this, id, is_lost] {
     std::optional<TransferStatus> status = catalog_.find_status(id);
     if (!status || status->state != TransferState::kVisible) return;
+    if (!is_lost) return amend_final_status(*std::move(status));
     status->path.clear();
     status->reason = {ReasonCode::kLostWithDisk,
                       fmt::format("it was lost with the disk of {}; pull it again if it is still needed",
@@ -350,7 +402,8 @@ bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPul
   if (pull.obstacle == PullObstacle::kTicket) return find_ticket(entry) && !shards_.is_provisional(entry.id);
   if (pull.obstacle == PullObstacle::kContent)
     return entry.find_content() != nullptr && !shards_.is_provisional(entry.id);
-  return pull.obstacle == PullObstacle::kReadableShard && !shards_.find_read_failure(entry.id);
+  return pull.obstacle == PullObstacle::kReadableShard &&
+         (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
 }
 
 PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
@@ -358,7 +411,12 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};
   offer.request.ticket = find_ticket(entry).value_or(Ticket{});
-  offer.request.priority = entry.requested_priority.value_or(offer.request.priority);
+  offer.abandoned_prefix = find_abandoned_prefix(entry.id);
+  offer.replacement = shards_.find_replacement(entry.id);
+  if (entry.requested_priority) {
+    offer.request.priority = *entry.requested_priority;
+    offer.request.priority_nonce = entry.priority_nonce;
+  }
   if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
     offer.request.content = *content;
   return offer;

@@ -20,12 +20,16 @@ class PullSource final : private TicketListener {
              ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog, const SourceTracker& sources,
              ShardServer& shards, CommandLog& commands, HistoryGate history_gate);
 
-  void submit_ground_request(Manifest request, const std::string& idempotency_key, StatusCallback callback,
+  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
                              ErrorCallback error_callback);
   void abandon_predecessors(const CustodyEntry& entry);
+  std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {
+    return abandoned_prefixes_.get(id);
+  }
   void handle_decommission_change() { decommission_scan_.start(); }
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
+  void correct_outcome(const FinalNotice& notice);  // From the node of a pull that the log has abandoned.
   void read_logs();
   void finalize_content(const CustodyEntry& entry) {
     get_node(entry.orbital_node).issuer.finalize_content(entry.id);
@@ -51,15 +55,16 @@ class PullSource final : private TicketListener {
     TicketIssuer issuer;
     InboxLossDetector loss_detector;
     std::optional<BootId> reported_boot_id;
-    std::optional<BootId> waived_boot_id;  // An operator has ended the history wait of this process.
-    bool is_next_boot_waived = false;      // That command was read before the first report.
+    // By stream: the process for which an operator has ended the history wait. nullopt until the first
+    // report.
+    std::map<std::string, std::optional<BootId>> waived_boot_ids;
     bool awaits_report = false;  // A request comes from another process, which may have lost a disk.
   };
 
-  bool may_order_requests(NodeId orbital_node) const override;
+  bool may_order_requests(NodeId orbital_node, const std::string& stream) const override;
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
-  void handle_lost_pull(const TransferId& id) override;
+  void handle_presence_change(const TransferId& id, bool is_lost) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
   void handle_log_end(NodeId orbital_node) override;
 
@@ -69,6 +74,7 @@ class PullSource final : private TicketListener {
   void submit_request(const CustodyEntry& entry);
   void handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer);
   void apply_decommission(const CustodyEntry& entry);
+  void amend_final_status(TransferStatus status);  // It derives the reason and the path.
   void notify_stations(const CustodyEntry& entry);
   void update_offer(const CustodyEntry& entry);
   void confirm_offers(NodeId orbital_node, const PullOfferList& list);
@@ -76,7 +82,7 @@ class PullSource final : private TicketListener {
   bool can_remove_obstacle(const CustodyEntry& entry, const StalledPull& pull) const;
   PullOffer describe_offer(const CustodyEntry& entry) const;
   std::optional<Ticket> find_ticket(const CustodyEntry& entry) const;
-  std::optional<Reason> find_history_wait(NodeId orbital_node) const;
+  std::optional<Reason> find_history_wait(NodeId orbital_node, const std::string& stream) const;
 
   NodeContext& context_;
   PeerTable& peers_;
@@ -98,6 +104,7 @@ class PullSource final : private TicketListener {
   BookingEstimator bookings_{context_, ledger_, statuses_, sources_};
   PullIndex<Sha256Digest> payloads_{ledger_, find_payload_digest};
   PullLogLocator locator_{shards_.get_object_store(), context_.cluster};
+  EntryTable<std::optional<AbandonedPrefix>> abandoned_prefixes_{ledger_};
   std::map<NodeId, NodePulls> nodes_;
   std::set<NodeId> unestimated_nodes_;  // They have new ground requests.
   std::uint64_t poll_count_ = 0;

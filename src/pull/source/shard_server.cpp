@@ -11,8 +11,11 @@ namespace {
 // An object may be put, or put again, at any time.
 constexpr Duration kRetryInterval = 1s;
 constexpr std::size_t kPullsPerRetry = 16;
+constexpr int kRetryIdleFactor = 4;  // The retry of a damaged visible file reads all of it.
 constexpr Duration kClaimCollectionDelay = 5s;
 constexpr Duration kTicketTimeout = 2s;
+// It depends on no plan or clock, so that every gateway describes a payload alike.
+constexpr std::uint32_t kPullSegmentBytes = kMinimumSegmentBytes;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
 
 // A reply replaces those with a lower ticket number. For one number, its content is first unknown or
@@ -129,14 +132,23 @@ std::optional<Content> ShardServer::find_content(const Manifest& request) const 
 }
 
 void ShardServer::issue_reply(CustodyEntry& entry, const Ticket& ticket, const IssuedTicket& record) {
+  if (ticket.number < get_ticket_number(entry.id)) return;  // The log is being read again.
+  // The log overrides what a restored store has lost, or what release 0.3.0 never logged.
+  if (record.content && entry.announced_content &&
+      entry.announced_content->sha256 != record.content->sha256 &&
+      ticket.number > get_ticket_number(entry.id))
+    ledger_.announce_content(entry, std::nullopt);
   const std::optional<PlannedPull> planned_pull = find_planned_pull(record);
   if (planned_pull) payloads_.set_plan(entry, *planned_pull);
   const bool needs_lookup =
       planned_pull || entry.manifest->offered_base || parse_restore_path(entry.manifest->name);
   sign_reply(entry, ticket, planned_pull ? std::nullopt : record.content,
              needs_lookup ? LookupState::kPending : LookupState::kComplete);
-  if (needs_lookup && entry.find_content() == nullptr && busy_ids_.size() < kPullsPerRetry)
-    start_lookup(entry);
+  if (entry.find_content() == nullptr) {
+    if (needs_lookup && busy_ids_.size() < kPullsPerRetry) start_lookup(entry);
+  } else if (unavailable_ids_.contains(entry.id) && !read_failures_.contains(entry.id)) {
+    finish_retries(entry);
+  }
 }
 
 void ShardServer::issue_provisional_reply(CustodyEntry& entry, const Ticket& ticket,
@@ -162,7 +174,7 @@ void ShardServer::sign_reply(CustodyEntry& entry, const Ticket& ticket, const st
     reply.content = *known_content;
   } else if (content) {
     reply.content = content;
-    reply.content->segment_bytes = select_segment_bytes(context_, entry.orbital_node, Direction::kPull);
+    reply.content->segment_bytes = kPullSegmentBytes;
   }
   reply.state = reply.content || lookup_state == LookupState::kPending ? TransferState::kActive
                                                                        : TransferState::kFailed;
@@ -195,16 +207,21 @@ void ShardServer::reply_without_ticket(const CustodyEntry& entry) {
 
 void ShardServer::read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback) {
   const auto fragment = std::make_shared<std::optional<Fragment>>();
+  const std::shared_ptr<ObjectFragmentReader> reader = find_push_reader(entry);
   context_.loop.submit_work(
       WorkLane::kRequest,
       [fragment, &archive = archive_, content = *entry.find_content(), descriptor = *entry.descriptor, range,
-       reader = find_push_reader(entry), object = entry.manifest ? entry.manifest->name : ""] {
+       reader, object = entry.manifest ? entry.manifest->name : ""] {
         *fragment = reader ? reader->read_fragment(descriptor, range)
                            : archive.read_shard_fragment(content, descriptor, range, object);
       },
-      [this, fragment, callback, range, descriptor = *entry.descriptor](const std::optional<Error>& error) {
-        CustodyEntry* read_entry = ledger_.find_entry(descriptor.id);
-        if (read_entry == nullptr || read_entry->descriptor != descriptor) return callback(std::nullopt);
+      [this, fragment, callback, range, reader, id = entry.id,
+       generation = entry.payload_generation](const std::optional<Error>& error) {
+        CustodyEntry* read_entry = ledger_.find_entry(id);
+        if (read_entry == nullptr || read_entry->payload_generation != generation)
+          return callback(std::nullopt);
+        // The reader's hash states come from the damaged bytes, and would reject the repaired file.
+        if (error && is_shard_lost(*error) && push_readers_.get(id) == reader) push_readers_.erase(id);
         handle_read_result(*read_entry, range, error);
         callback(std::move(*fragment));
       });
@@ -297,54 +314,82 @@ void ShardServer::retry_pulls() {
     const CustodyEntry& entry = *ledger_.find_entry(id);
     if (!read_failures_.contains(id)) {
       start_lookup(entry);
-    } else if (busy_ids_.insert(id).second) {
-      read_fragment(entry, read_failures_.get(id).range, [this, id](const auto&) { busy_ids_.erase(id); });
+    } else if (read_failures_.get(id).retry_time <= context_.get_time() && busy_ids_.insert(id).second) {
+      retry_read(entry);
     }
   }
 }
 
-void ShardServer::run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket,
-                             Lookup& lookup) const {
-  if (!lookup.planned_pull) {
-    IssuedTicket ticket{.request = request, .content = request.content};
-    look_up_contents({&ticket, 1}, node_name);
-    if (has_ticket) claim_restored_files({&ticket, 1}, {});
-    lookup = {find_planned_pull(ticket), ticket.content};
-    const std::optional<RestorePath> path = parse_restore_path(request.name);
-    if (!ticket.content && path && !get_published_files().find_push(*path))
-      lookup.state = LookupState::kUnknownPush;
+void ShardServer::retry_read(const CustodyEntry& entry) {
+  read_fragment(entry, read_failures_.get(entry.id).range,
+                [this, id = entry.id, start_time = context_.get_time()](const auto&) {
+                  busy_ids_.erase(id);
+                  if (!read_failures_.contains(id)) return;
+                  const CustodyEntry& failed_entry = *ledger_.find_entry(id);
+                  if (failed_entry.find_content()->get_origin().empty())
+                    return look_up_replacement(failed_entry);
+                  const MonotonicTime now = context_.get_time();
+                  read_failures_.edit(failed_entry).retry_time = now + kRetryIdleFactor * (now - start_time);
+                });
+}
+
+// A put may encode the same content differently, and then does not repair the pull's payload.
+void ShardServer::look_up_replacement(const CustodyEntry& entry) {
+  busy_ids_.insert(entry.id);
+  const auto shard = std::make_shared<std::optional<Content>>();
+  context_.loop.submit_work(
+      WorkLane::kRequest, [this, shard, request = *entry.manifest] { *shard = find_content(request); },
+      [this, shard, id = entry.id](const std::optional<Error>&) {  // The read reports a failing store.
+        busy_ids_.erase(id);
+        if (!*shard || !read_failures_.contains(id)) return;
+        CustodyEntry& failed_entry = *ledger_.find_entry(id);
+        const Content& content = *failed_entry.find_content();
+        if ((*shard)->sha256 != content.sha256 || (*shard)->payload_sha256 == content.payload_sha256) return;
+        (*shard)->segment_bytes = kPullSegmentBytes;
+        if (std::exchange(read_failures_.edit(failed_entry).replacement, *shard) != *shard)
+          availability_observers.notify_observers(failed_entry);
+      });
+}
+
+void ShardServer::run_lookup(const Manifest& request, Lookup& lookup) const {
+  if (lookup.planned_pull) {
+    lookup.content = payloads_.find_content(*lookup.planned_pull);
+    lookup.state = LookupState::kPending;
+    return;
   }
-  if (!lookup.planned_pull) return;
-  lookup.content = payloads_.find_content(*lookup.planned_pull);
-  lookup.state = LookupState::kPending;
+  lookup.content = request.content ? request.content : find_content(request);
+  const std::optional<RestorePath> path = parse_restore_path(request.name);
+  if (!lookup.content && path && !get_published_files().find_push(*path))
+    lookup.state = LookupState::kUnknownPush;
 }
 
 void ShardServer::start_lookup(const CustodyEntry& entry) {
   if (!busy_ids_.insert(entry.id).second) return;
-  const bool has_ticket = get_ticket_number(entry.id) > 0;
   const auto lookup = std::make_shared<Lookup>(Lookup{payloads_.find_plan(entry)});
   context_.loop.submit_work(
-      WorkLane::kRequest,
-      [this, lookup, request = *entry.manifest, node_name = context_.get_name(entry.orbital_node),
-       has_ticket] { run_lookup(request, node_name, has_ticket, *lookup); },
-      [this, lookup, has_ticket, id = entry.id](const std::optional<Error>& error) {
+      WorkLane::kRequest, [this, lookup, request = *entry.manifest] { run_lookup(request, *lookup); },
+      [this, lookup, id = entry.id](const std::optional<Error>& error) {
         busy_ids_.erase(id);
         CustodyEntry* found_entry = ledger_.find_entry(id);
         if (found_entry == nullptr) return;
         record_store_result(*found_entry, error);
         if (error || is_provisional(id)) return;
-        // The ticket was logged meanwhile, perhaps without the content and so without a claim.
-        if (!has_ticket && get_ticket_number(id) > 0 && found_entry->find_content() == nullptr)
-          return start_lookup(*found_entry);
+        if (payloads_.find_plan(*found_entry).value_or(PlannedPull()).file !=
+            lookup->planned_pull.value_or(PlannedPull()).file)
+          return start_lookup(*found_entry);  // The log has decided meanwhile.
+        if (lookup->content && !lookup->planned_pull && found_entry->find_content() == nullptr) {
+          schedule_retry(id);
+          return discovery_observers.notify_observers(*found_entry);
+        }
         const Manifest* reply = replies_.find_reply(id);
         const bool has_earlier_reply = reply != nullptr;
         sign_reply(*found_entry, has_earlier_reply ? reply->ticket.value_or(Ticket{}) : Ticket{},
                    lookup->content, lookup->state);
-        if (lookup->planned_pull && found_entry->find_content() == nullptr) {
-          if (!payloads_.find_plan(*found_entry)) payloads_.set_plan(*found_entry, *lookup->planned_pull);
-          payloads_.start_encoding(*found_entry);
+        if (found_entry->find_content() == nullptr) {
+          if (lookup->planned_pull) payloads_.start_encoding(*found_entry);
+        } else if (has_earlier_reply && !read_failures_.contains(id)) {
+          finish_retries(*found_entry);
         }
-        if (has_earlier_reply && found_entry->find_content() != nullptr) finish_retries(*found_entry);
       });
 }
 

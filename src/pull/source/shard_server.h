@@ -36,6 +36,10 @@ class ShardServer {
   void read_fragment(const CustodyEntry& entry, Range range, const ReadCallback& callback);
 
   std::optional<Reason> find_read_failure(const TransferId& id) const;
+  // Another payload of an unreadable shard's content, which was put again.
+  std::optional<Content> find_replacement(const TransferId& id) const {
+    return read_failures_.get(id).replacement;
+  }
   std::optional<Reason> find_failure(const CustodyEntry& entry) const;  // That, or a missing object.
   std::uint64_t get_ticket_number(const TransferId& id) const;          // In its reply, or 0.
   bool is_provisional(const TransferId& id) const;
@@ -47,6 +51,8 @@ class ShardServer {
 
   // A missing object was put, or a shard has become unreadable or readable.
   ObserverList<CustodyEntry&> availability_observers;
+  // The object of a pull without content exists. The pull gets it once the log has it.
+  ObserverList<const CustodyEntry&> discovery_observers;
 
  private:
   enum class LookupState { kPending, kProvisional, kComplete, kUnknownPush };
@@ -56,6 +62,8 @@ class ShardServer {
     Reason reason;
     Range range;
     Sha256Digest payload_sha256{};
+    MonotonicTime retry_time;
+    std::optional<Content> replacement;
   };
   struct Lookup {
     std::optional<PlannedPull> planned_pull;
@@ -77,9 +85,9 @@ class ShardServer {
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
   void retry_pulls();
-  // Blocks.
-  void run_lookup(const Manifest& request, const std::string& node_name, bool has_ticket,
-                  Lookup& lookup) const;
+  void retry_read(const CustodyEntry& entry);
+  void look_up_replacement(const CustodyEntry& entry);
+  void run_lookup(const Manifest& request, Lookup& lookup) const;  // Blocks.
   void start_lookup(const CustodyEntry& entry);
   void record_store_result(const CustodyEntry& entry, const std::optional<Error>& error);
 

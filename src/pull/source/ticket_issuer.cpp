@@ -43,7 +43,7 @@ TicketIssuer::TicketIssuer(NodeContext& context, Ledger& ledger, StatusPublisher
       orbital_node_(orbital_node),
       follower_(context.loop, shards.get_object_store(),
                 format_log_key(Direction::kPull, context.get_name(orbital_node)), *this),
-      ground_requests_(context.loop, statuses) {}
+      ground_requests_(context.loop, statuses, catalog) {}
 
 void TicketIssuer::restore_record(const std::string& stream, ByteView value) {
   if (!stream.empty()) return book_.set_last_request(stream, decode_stored_value<TransferId>(value));
@@ -60,11 +60,11 @@ void TicketIssuer::restore_ticket(const CustodyEntry& entry, std::uint64_t numbe
   if (number <= get_epoch_base()) mark_passed_tickets(entry.manifest->stream, get_epoch_base());
 }
 
-void TicketIssuer::submit_ground_request(Manifest request, std::string idempotency_key,
+void TicketIssuer::submit_ground_request(Manifest request, const Submission& submission,
                                          StatusCallback callback, ErrorCallback error_callback) {
-  ground_requests_.add_request(std::move(request), std::move(idempotency_key), std::move(callback),
+  ground_requests_.add_request(std::move(request), submission, std::move(callback),
                                std::move(error_callback));
-  follower_.schedule_proposal();
+  follower_.schedule_read();
 }
 
 void TicketIssuer::add_request(const CustodyEntry& entry) {
@@ -76,7 +76,8 @@ void TicketIssuer::add_request(const CustodyEntry& entry) {
     if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
   } else {
     book_.remove_pull(entry.id);
-    preordered_ids_.insert(entry.id);
+    const std::uint64_t number = request.ticket.value_or(Ticket{}).number;
+    if (preordered_numbers_.emplace(entry.id, number).second) preordered_pulls_.emplace(number, entry.id);
   }
   follower_.schedule_proposal();
 }
@@ -84,12 +85,16 @@ void TicketIssuer::add_request(const CustodyEntry& entry) {
 void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
   OBT_CHECK(is_final(state));
   const TransferId id = request.id;
+  // The outcome can overtake the revision of the request that has the content.
+  if (const CustodyEntry* entry = ledger_.find_entry(id);
+      entry != nullptr && entry->manifest && !request.content)
+    request.content = describe_ticket(id).content;
   outcomes_.try_emplace(id, create_outcome(std::move(request), state, sequence, time));
   follower_.schedule_proposal();
 }
 
-void TicketIssuer::add_lost_pull(const TransferId& id) {
-  lost_ids_.insert(id);
+void TicketIssuer::add_presence_change(const TransferId& id, bool is_lost) {
+  presence_changes_[id] = is_lost;
   follower_.schedule_proposal();
 }
 
@@ -122,14 +127,16 @@ std::uint64_t TicketIssuer::get_epoch_base() const {
 }
 
 std::optional<PullRecord> TicketIssuer::propose_record() {
+  ground_requests_.begin_operation();
   PullRecord record;
   propose_renumbering(record);
   if (record.empty()) {
-    if (listener_.may_order_requests(orbital_node_)) {
-      propose_requests(record);
-      propose_refusals(record);
-    }
-    std::ranges::move(ground_requests_.propose_tickets(kBatchSize), std::back_inserter(record.tickets));
+    propose_requests(record);
+    propose_refusals(record);
+    std::ranges::move(
+        ground_requests_.propose_tickets(
+            kBatchSize, [&](const std::string& stream) { return find_unticketed_pull(stream, record); }),
+        std::back_inserter(record.tickets));
   }
   std::uint64_t number = std::max(last_number_, get_epoch_base());
   for (IssuedTicket& ticket : record.tickets) {
@@ -137,12 +144,9 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
   }
   std::ranges::copy(outcomes_ | std::views::values | std::views::take(kBatchSize),
                     std::back_inserter(record.outcomes));
-  std::ranges::copy(lost_ids_ | std::views::take(kBatchSize), std::back_inserter(record.lost_ids));
-  std::erase_if(finalized_ids_, [this](const TransferId& id) {
-    return !shards_.is_provisional(id) || !book_.find_ticket(id);
-  });
-  for (const TransferId& id : finalized_ids_ | std::views::take(kBatchSize))
-    record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
+  for (const auto& [id, is_lost] : presence_changes_ | std::views::take(kBatchSize))
+    (is_lost ? record.lost_ids : record.found_ids).push_back(id);
+  propose_contents(record);
   if (!record.tickets.empty()) gateway_names_ = list_gateway_names(context_.cluster);
   return record.empty() ? std::nullopt : std::optional(std::move(record));
 }
@@ -150,9 +154,46 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
 IssuedTicket TicketIssuer::describe_ticket(const TransferId& id, std::uint64_t number) const {
   const CustodyEntry* entry = ledger_.find_entry(id);
   OBT_CHECK(entry != nullptr && entry->manifest);
-  const Content* content = entry->find_content();
-  return {*entry->manifest, number, content != nullptr ? std::optional(*content) : std::nullopt,
-          entry->idempotency_key, shards_.is_provisional(id)};
+  IssuedTicket ticket{*entry->manifest, number, std::nullopt, entry->idempotency_key,
+                      shards_.is_provisional(id)};
+  if (const Content* content = entry->find_content()) {
+    ticket.content = *content;
+  } else if (const std::optional<PlannedPull> planned_pull = shards_.find_plan(*entry)) {
+    ticket.content = planned_pull->file;
+    ticket.payload_plan = planned_pull->plan;
+  }
+  return ticket;
+}
+
+// A ground request follows every pull that this gateway lists, also one that it only mirrors.
+std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& stream,
+                                                             const PullRecord& record) const {
+  std::vector<TransferId> ids = catalog_.list_unticketed_pulls(orbital_node_, stream);
+  std::ranges::copy(book_.list_requests(stream), std::back_inserter(ids));
+  std::ranges::copy(preordered_numbers_ | std::views::keys, std::back_inserter(ids));
+  std::set<TransferId> proposed_ids;
+  for (const IssuedTicket& ticket : record.tickets) proposed_ids.insert(ticket.request.id);
+  for (const TransferId& id : ids) {
+    if (proposed_ids.contains(id) || outcomes_.contains(id) || book_.find_ticket(id)) continue;
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry == nullptr || !entry->manifest ||
+        (entry->manifest->stream == stream && !entry->is_abandonment_requested))
+      return id;
+  }
+  return std::nullopt;
+}
+
+// The append fails if another gateway has logged a content first, so each pull gets only one.
+void TicketIssuer::propose_contents(PullRecord& record) {
+  std::erase_if(finalized_ids_, [this](const TransferId& id) {
+    if (ledger_.find_entry(id) == nullptr) return true;
+    return shards_.is_provisional(id) ? !book_.find_ticket(id) : describe_ticket(id).content.has_value();
+  });
+  for (const TransferId& id : finalized_ids_ | std::views::take(kBatchSize)) {
+    const bool gets_ticket = std::ranges::any_of(
+        record.tickets, [&](const IssuedTicket& ticket) { return ticket.request.id == id; });
+    if (!gets_ticket) record.final_tickets.emplace_back(describe_ticket(id)).is_provisional = false;
+  }
 }
 
 // All tickets of a stream move in one record, which keeps their order. In a new epoch, this also logs the
@@ -174,13 +215,27 @@ void TicketIssuer::propose_renumbering(PullRecord& record) {
 }
 
 void TicketIssuer::propose_requests(PullRecord& record) const {
-  for (const TransferId& id : preordered_ids_ | std::views::take(kBatchSize))
-    record.tickets.push_back(describe_ticket(id));
+  const auto may_order = [this](const std::string& stream) {
+    return listener_.may_order_requests(orbital_node_, stream);
+  };
+  // The ground may hold a predecessor's request in a revision from before its turn.
+  std::set<TransferId> proposed_ids;
+  for (const auto& [number, id] : preordered_pulls_) {
+    if (record.tickets.size() >= kBatchSize) break;
+    const Manifest& request = *ledger_.find_entry(id)->manifest;
+    if (!may_order(request.stream)) continue;
+    std::vector<TransferId> ids =
+        book_.list_request_chain(request.ticket.value_or(Ticket{}).previous_request);
+    ids.push_back(id);
+    for (const TransferId& next_id : ids) {
+      if (proposed_ids.insert(next_id).second) record.tickets.push_back(describe_ticket(next_id));
+    }
+  }
+  if (!record.tickets.empty()) return;
   const auto is_known_to_node = [this](const TransferId& id) {
     return sources_.is_confirmed(*ledger_.find_entry(id)) && !sources_.get_knowledge(id).is_orphaned;
   };
-  for (const TransferId& id :
-       book_.list_next_requests(kBatchSize - record.tickets.size(), is_known_to_node)) {
+  for (const TransferId& id : book_.list_next_requests(kBatchSize, is_known_to_node, may_order)) {
     record.tickets.push_back(describe_ticket(id));
     record.last_requests[record.tickets.back().request.stream] = id;
   }
@@ -188,7 +243,10 @@ void TicketIssuer::propose_requests(PullRecord& record) const {
 
 // Only a process that knows a request can state that it is newer than its stream's last one.
 void TicketIssuer::propose_refusals(PullRecord& record) const {
-  for (const TransferId& id : orphaned_ids_ | std::views::take(kBatchSize)) {
+  if (!preordered_numbers_.empty()) return;  // They may take their predecessors along.
+  for (const TransferId& id : orphaned_ids_) {
+    if (record.outcomes.size() == kBatchSize) break;
+    if (!listener_.may_order_requests(orbital_node_, ledger_.find_entry(id)->manifest->stream)) continue;
     if (!book_.is_blocked(id) || outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
     record.outcomes.push_back(create_outcome(describe_ticket(id).request, TransferState::kRefused,
                                              /*sequence=*/0, context_.get_wall_time()));
@@ -208,19 +266,23 @@ void TicketIssuer::complete_record(PullRecord& record) const {
   shards_.mark_provisional_tickets(new_tickets, gateway_names_);
   std::vector<BlockingJob> jobs;
   for (IssuedTicket& ticket : record.final_tickets) {
-    if (!ticket.request.content)
+    if (ticket.content && !ticket.request.content)
       jobs.emplace_back(
           [&] { ticket.content = select_recompressed_content(shards_.get_object_store(), *ticket.content); });
   }
   shards_.get_object_store().run_jobs(jobs);
-  shards_.claim_restored_files(record.tickets, {.ticket_index = follower_.get_position().next_index,
-                                                .log_key = follower_.get_log().get_key()});
+  shards_.look_up_contents(record.final_tickets, node_config_.name);
+  for (std::vector<IssuedTicket>* tickets : {&record.tickets, &record.final_tickets}) {
+    shards_.claim_restored_files(*tickets, {.ticket_index = follower_.get_position().next_index,
+                                            .log_key = follower_.get_log().get_key()});
+  }
   ground_requests_.begin_append();
 }
 
 void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
+  if (segment.is_at_end) ground_requests_.record_log_end();
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
       if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());
@@ -235,28 +297,51 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
     for (const IssuedTicket& ticket : record.tickets) apply_ticket(ticket);
     // A reply names the stream's previous ticket, which is final only once the whole record is applied.
     for (const IssuedTicket& ticket : record.tickets) issue_reply(ticket);
-    for (const IssuedTicket& ticket : record.final_tickets) issue_reply(ticket);
+    for (const IssuedTicket& ticket : record.final_tickets) apply_content(ticket);
     for (const auto& [stream, id] : record.last_requests) {
       book_.set_last_request(stream, id);
       put_record(stream, id);
     }
     for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
-    for (const TransferId& id : record.lost_ids) {
-      lost_ids_.erase(id);
-      listener_.handle_lost_pull(id);
+    for (const bool is_lost : {true, false}) {
+      for (const TransferId& id : is_lost ? record.lost_ids : record.found_ids) {
+        if (presence_changes_.contains(id) && presence_changes_.at(id) == is_lost)
+          presence_changes_.erase(id);
+        listener_.handle_presence_change(id, is_lost);
+      }
     }
   }
   put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
-  ledger_.commit_changes([] {});  // The entries share a commit with the position.
-  listener_.handle_log_advance(orbital_node_, segment.is_appended);
+  ledger_.commit_changes([] {});             // The entries share a commit with the position.
+  bool is_own_record = segment.is_appended;  // An append whose reply was lost shows only in a later read.
   for (const PullRecord& record : segment.records) {
-    for (const IssuedTicket& ticket : record.tickets) ground_requests_.accept_request(ticket.request.id);
+    for (const IssuedTicket& ticket : record.tickets)
+      is_own_record |= ground_requests_.accept_request(ticket.request.id);
   }
+  listener_.handle_log_advance(orbital_node_, is_own_record);
+}
+
+CustodyEntry* TicketIssuer::ensure_entry(const IssuedTicket& ticket) {
+  CustodyEntry* entry = ledger_.ensure_entry(ticket.request.id, orbital_node_, Direction::kPull);
+  if (entry == nullptr) return nullptr;
+  if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
+  Manifest request = ticket.request;
+  request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
+  ledger_.merge_manifest(*entry, request);
+  return entry;
+}
+
+void TicketIssuer::apply_content(const IssuedTicket& ticket) {
+  const TransferId& id = ticket.request.id;
+  if (!shards_.is_provisional(id)) finalized_ids_.erase(id);
+  if (!ticket.content || catalog_.has_final_status(id)) return;
+  if (book_.find_ticket(id)) return issue_reply(ticket);
+  if (!awaits_ticket(ticket.request) && ledger_.find_entry(id) == nullptr) return;
+  if (CustodyEntry* entry = ensure_entry(ticket)) shards_.issue_reply(*entry, Ticket{}, ticket);
 }
 
 void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
-  Manifest request = ticket.request;
-  request.orbital_node = orbital_node_;  // A replacement has a new id, and inherits the pulls of its name.
+  const Manifest& request = ticket.request;
   last_number_ = std::max(last_number_, ticket.number);
   forget_proposals(request.id);
   if (ticket.number == 0) return;
@@ -266,10 +351,8 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
     if (get_epoch_base() > 0) add_outcome(request, status.state, status.sequence, *status.final_time);
     return;
   }
-  CustodyEntry* entry = ledger_.ensure_entry(request.id, orbital_node_, Direction::kPull);
+  CustodyEntry* entry = ensure_entry(ticket);
   if (entry == nullptr) return;
-  if (entry->idempotency_key.empty()) entry->idempotency_key = ticket.idempotency_key;
-  ledger_.merge_manifest(*entry, request);
   if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
     original_numbers_.try_emplace(request.id, original->number);
   restore_ticket(*entry, ticket.number);
@@ -307,7 +390,8 @@ void TicketIssuer::handle_store_error(const Error& error, const std::optional<Pu
 }
 
 void TicketIssuer::forget_proposals(const TransferId& id) {
-  for (std::set<TransferId>* ids : {&preordered_ids_, &orphaned_ids_}) ids->erase(id);
+  if (const auto number = preordered_numbers_.extract(id)) preordered_pulls_.erase({number.mapped(), id});
+  orphaned_ids_.erase(id);
 }
 
 }  // namespace obt

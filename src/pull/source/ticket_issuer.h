@@ -23,10 +23,10 @@ class TicketListener {
  public:
   virtual ~TicketListener() = default;
   // Whether this gateway may now decide which of the node's own requests comes next.
-  virtual bool may_order_requests(NodeId orbital_node) const = 0;
+  virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
-  virtual void handle_lost_pull(const TransferId& id) = 0;
+  virtual void handle_presence_change(const TransferId& id, bool is_lost) = 0;  // Of a visible pull.
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
   virtual void handle_log_end(NodeId orbital_node) = 0;
 };
@@ -40,12 +40,12 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void restore_record(const std::string& stream, ByteView value);
   void restore_ticket(const CustodyEntry& entry, std::uint64_t number);
 
-  void submit_ground_request(Manifest request, std::string idempotency_key, StatusCallback callback,
+  void submit_ground_request(Manifest request, const Submission& submission, StatusCallback callback,
                              ErrorCallback error_callback);
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
-  void add_lost_pull(const TransferId& id);
-  void finalize_content(const TransferId& id);  // Of a provisional pull.
+  void add_presence_change(const TransferId& id, bool is_lost);
+  void finalize_content(const TransferId& id);  // It is provisional, or its object has been put.
   // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
   bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
   // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
@@ -71,6 +71,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_renumbering(PullRecord& record);
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
+  void propose_contents(PullRecord& record);
+  std::optional<TransferId> find_unticketed_pull(const std::string& stream, const PullRecord& record) const;
+  CustodyEntry* ensure_entry(const IssuedTicket& ticket);
+  void apply_content(const IssuedTicket& ticket);
   void apply_ticket(const IssuedTicket& ticket);
   void issue_reply(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome);
@@ -91,12 +95,14 @@ class TicketIssuer final : private LogClient<PullRecord> {
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
-  std::set<TransferId> preordered_ids_;  // Requests that the node has put in order without this log.
-  std::set<TransferId> orphaned_ids_;    // Requests without a ticket that the node has lost.
+  // Requests that the node has put in order without this log, with the numbers that they had there.
+  std::map<TransferId, std::uint64_t> preordered_numbers_;
+  std::set<std::pair<std::uint64_t, TransferId>> preordered_pulls_;  // The same, by number.
+  std::set<TransferId> orphaned_ids_;                    // Requests without a ticket that the node has lost.
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
   std::map<TransferId, PullOutcome> outcomes_;
-  std::set<TransferId> lost_ids_;
+  std::map<TransferId, bool> presence_changes_;  // true: it is lost.
   std::set<TransferId> finalized_ids_;
   GatewayNames gateway_names_;  // For complete_record(), which cannot read the cluster on its thread.
 };

@@ -38,6 +38,11 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
     blind_ids_.insert(entry.id);
     manifest_timer_.arm_after(kBlindManifestInterval);
   });
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    if (entry.direction == Direction::kPush && entry.manifest)
+      pushes_by_digest_.emplace(entry.manifest->content->sha256, id);
+  }
+  ledger_.release_observers.add_observer(std::bind_front(&DownlinkSelector::handle_release, this));
   ledger_.subscribe(kSendEvents, std::bind_front(&DownlinkSelector::offer_entry, this));
   schedule_.rank_observers.add_observer(std::bind_front(&DownlinkSelector::offer_entry, this));
   peers_.contact_observers.add_observer([this](NodeId, ContactState) { offer_all_entries(); });
@@ -50,6 +55,41 @@ DownlinkSelector::DownlinkSelector(NodeContext& context, PeerTable& peers, Messa
   claims.signal_observers.add_observer([this, &context](NodeId custodian, const CustodySignal& signal) {
     if (context.is_gateway(custodian) && signal.query_nonce != 0) resend_missing_manifests(custodian, signal);
   });
+}
+
+void DownlinkSelector::add_new_push(const CustodyEntry& entry) {
+  unsent_ranges_.edit(entry) = entry.get_payload_range();
+  pushes_by_digest_.emplace(entry.manifest->content->sha256, entry.id);
+}
+
+// The archive completes a failed push from another push of the same file to its stream.
+bool DownlinkSelector::may_archive_have_file(const CustodyEntry& entry) const {
+  if (!has_unsent_ranges(entry.id)) return true;
+  return !entry.peers.empty() &&
+         std::ranges::any_of(list_equal_pushes(entry),
+                             [this](const CustodyEntry* other) { return !has_unsent_ranges(other->id); });
+}
+
+std::vector<const CustodyEntry*> DownlinkSelector::list_equal_pushes(const CustodyEntry& entry) const {
+  const Sha256Digest& sha256 = entry.manifest->content->sha256;
+  std::vector<const CustodyEntry*> pushes;
+  for (auto key = pushes_by_digest_.lower_bound({sha256, {}});
+       key != pushes_by_digest_.end() && key->first == sha256; ++key) {
+    const CustodyEntry* other = ledger_.find_entry(key->second);
+    if (other != &entry && other->manifest->stream == entry.manifest->stream) pushes.push_back(other);
+  }
+  return pushes;
+}
+
+// A visible push follows the outcomes of those that it has completed. An abandoned one need not.
+void DownlinkSelector::handle_release(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPush || !entry.manifest) return;
+  if (entry.manifest->state == TransferState::kAbandoned && !has_unsent_ranges(entry.id)) {
+    for (const CustodyEntry* other : list_equal_pushes(entry)) {
+      if (!other->peers.empty()) unsent_ranges_.erase(other->id);
+    }
+  }
+  pushes_by_digest_.erase({entry.manifest->content->sha256, entry.id});
 }
 
 std::vector<NodeId> DownlinkSelector::list_stations() const {
@@ -101,10 +141,10 @@ const Manifest* DownlinkSelector::select_manifest(const CustodyEntry& entry, Nod
     return progress.claim.manifest_revision >= entry.get_manifest_revision();
   };
   const PeerProgress& progress = entry.get_progress(station);
-  const bool is_required =
-      progress.in_flight.empty() && progress.claim.ranges.empty() && !has_payload_choice(*entry.manifest)
-          ? std::ranges::none_of(entry.peers | std::views::values, has_manifest)
-          : !has_manifest(progress);
+  const bool is_required = progress.in_flight.empty() && progress.claim.ranges.empty() &&
+                                   !progress.is_manifest_required && !has_payload_choice(*entry.manifest)
+                               ? std::ranges::none_of(entry.peers | std::views::values, has_manifest)
+                               : !has_manifest(progress);
   return is_required ? &*entry.manifest : nullptr;
 }
 

@@ -1,0 +1,163 @@
+// Ground requests and commands keep the order of a stream's pulls, and take effect once.
+#include "lab/simulated_fleet.h"
+
+namespace obt {
+namespace {
+
+using enum EventAction;
+using testing::HasSubstr;
+
+struct SimulatedPullCommandTest : SimulatedFleet {
+  static constexpr NodeId kOtherArchive = kArchive + 1;
+  using Action = std::function<void(Engine&)>;
+
+  SimulatedPullCommandTest() {
+    options.inspect_nodes = [this](const SimulationContext& context, SimulatedNodes& nodes) {
+      for (const auto& [time, node, action] : actions) {
+        if (time == context.get_time()) action(nodes.at(node).get_engine());
+      }
+    };
+  }
+
+  void add_pull(Duration time, std::uint64_t size_bytes, NodeId gateway = kNoNode,
+                std::string stream = "shards") {
+    scenario.transfers.push_back({time, kSatellite, Direction::kPull, std::move(stream), size_bytes});
+    scenario.transfers.back().ordered_by = gateway;
+  }
+
+  // The node is off during a planned pass over gs-1, which stays silent until 60 s. Its later pulls wait for
+  // it.
+  void add_history_wait() {
+    add_push(1000);
+    add_pass(kOtherStation, 1s, 4s);
+    add_pass(kStation, 12s, 14s);
+    add_pass(kOtherStation, 22s, 80s);
+    scenario.events = {{6s, kPartition, kStation, 54s}, {10s, kKill, kSatellite, 10s}};
+  }
+
+  static TransferStatus get_status(Engine& engine, std::size_t row_index) {
+    return engine.get_catalog()
+        .list_statuses({.file_name = fmt::format("row-{}.bin", row_index + 1)})
+        .statuses.at(0);
+  }
+
+  std::vector<std::tuple<Duration, NodeId, Action>> actions;
+};
+INSTANTIATE_TEST_SUITE_P(, SimulatedPullCommandTest, testing::Values(LinkProtocol::kCompact),
+                         [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+TEST_P(SimulatedPullCommandTest, GroundRequestFollowsAListedPullWithoutATicket) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_history_wait();
+  add_pull(23s, 1000);
+  add_pull(30s, 1000);
+  for (const NodeId gateway : {kArchive, kOtherArchive}) {
+    scenario.transfers.back().ordered_by = gateway;
+    const Report report = run_fleet();
+    EXPECT_THAT(report.rows[1].path, HasSubstr("/00000001/"));
+    EXPECT_THAT(report.rows[2].path, HasSubstr("/00000002/"));
+  }
+}
+
+TEST_P(SimulatedPullCommandTest, WaitingGroundRequestDelaysNoOtherStream) {
+  add_history_wait();
+  add_pull(23s, 1000);
+  add_pull(30s, 1000, kArchive);
+  add_pull(31s, 1000, kArchive, "other");
+  EXPECT_LT(run_fleet().rows[3].visible_time.value(), 33s);
+}
+
+TEST_P(SimulatedPullCommandTest, AbandoningPredecessorsSparesLaterPullsAndReleasesOnlyItsStream) {
+  add_history_wait();
+  add_pull(23s, 1000);
+  add_pull(23s, 1000, kNoNode, "other");
+  add_pull(30s, 1000, kArchive);
+  simulation_case.stream_releases = {{kArchive, 35s, 1}};
+  const Report report = run_fleet();
+  EXPECT_LT(report.rows[1].visible_time.value(), 40s);
+  EXPECT_GT(report.rows[2].visible_time.value(), 60s);
+  EXPECT_EQ(report.rows[3].state, RowState::kVisible);
+}
+
+// Empty files need no data, so the node publishes them as soon as the first pull is abandoned.
+TEST_P(SimulatedPullCommandTest, NoPredecessorIsPublishedAfterItsAbandonmentOnTheGround) {
+  constexpr std::size_t kPredecessorCount = 200;
+  add_pass(kStation, 1s, 20s);
+  add_pass(kStation, 40s, 60s);
+  for (const auto& [successor_gateway, command_time] :
+       {std::pair(kNoNode, 15s), std::pair(kNoNode, 30s), std::pair(kArchive, 30s)}) {
+    scenario.transfers.clear();
+    for (std::size_t index = 0; index < kPredecessorCount; ++index) add_pull(0s, index == 0 ? 20'000'000 : 0);
+    add_pull(successor_gateway == kNoNode ? 12s : 27s, 1000, successor_gateway);
+    simulation_case.stream_releases = {{kArchive, command_time, kPredecessorCount}};
+    const Report report = run_fleet();
+    EXPECT_EQ(std::ranges::count(report.rows, RowState::kAbandoned, &RowOutcome::state), kPredecessorCount);
+    EXPECT_EQ(report.rows.back().state, RowState::kVisible);
+  }
+}
+
+TEST_P(SimulatedPullCommandTest, PredecessorsOfAnAbandonedPushCanBeAbandoned) {
+  add_push(1000);
+  add_push(1000);
+  add_pass(kStation, 10s, 15s);
+  scenario.events = {{1s, kKill, kSatellite, 1s}, {4s, kAbandon, kSatellite}};
+  scenario.events.back().transfer_index = 1;
+  simulation_case.stream_releases = {{kSatellite, 5s, 1}};
+  EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
+}
+
+TEST_P(SimulatedPullCommandTest, AbandoningThePredecessorsOfAFinalPullIsAnError) {
+  add_pull(0s, 1000);
+  add_pull(0s, 1000);
+  add_pass(kStation, 10s, 15s);
+  scenario.events = {{2s, kAbandon, kSatellite}};
+  scenario.events.back().transfer_index = 1;
+  std::string message;
+  actions.emplace_back(5s, kSatellite, [&](Engine& engine) {
+    try {
+      engine.abandon_predecessors(
+          get_status(engine, 1).id, [](const TransferStatus&) {}, nullptr);
+    } catch (const Error& error) {
+      message = error.what();
+    }
+  });
+  run_fleet();
+  EXPECT_THAT(message, HasSubstr("nothing was abandoned"));
+}
+
+TEST_P(SimulatedPullCommandTest, UnconfirmedPriorityDoesNotUndoALaterChangeInOrbit) {
+  add_pull(0s, 4'000'000);
+  add_pass(kStation, 1s, 6s);
+  add_pass(kStation, 15s, 35s);
+  drop_packets({kSatellite, kStation}, 5s, 7s);
+  simulation_case.priority_changes = {{kArchive, 5s, 0, 5}, {kSatellite, 10s, 0, 9}};
+  std::vector<std::int32_t> priorities;
+  for (const auto& [time, node] :
+       {std::pair(9s, kSatellite), std::pair(20s, kSatellite), std::pair(20s, kArchive)})
+    actions.emplace_back(time, node,
+                         [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+  run_fleet();
+  EXPECT_THAT(priorities, testing::ElementsAre(5, 9, 9));
+}
+
+// The node publishes the prefetched shard while its station is cut off. That station then loses its disk.
+TEST_P(SimulatedPullCommandTest, OutcomeOfAReturningNodeOverridesAnAbandonmentByTheLog) {
+  add_push(1000);
+  add_pull(5s, 1000, kArchive);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 15s, 18s);
+  add_pass(kOtherStation, 40s, 50s);
+  scenario.events = {{13s, kPartition, kStation, 10s}, {20s, kWipe, kStation, 1s}, {32s, kAbandon, kArchive}};
+  scenario.events.back().transfer_index = 1;
+  simulation_case.decommissions = {{kArchive, 30s, kSatellite}};
+  std::vector<TransferState> states;
+  for (const auto& [time, node] :
+       {std::pair(35s, kSatellite), std::pair(35s, kArchive), std::pair(45s, kArchive)})
+    actions.emplace_back(time, node, [&](Engine& engine) { states.push_back(get_status(engine, 1).state); });
+  run_fleet();
+  EXPECT_THAT(states, testing::ElementsAre(TransferState::kVisible, TransferState::kAbandoned,
+                                           TransferState::kVisible));
+}
+
+}  // namespace
+}  // namespace obt
