@@ -32,7 +32,8 @@ paths:
     post:
       summary: Push the body, on an orbital node. Answers once the node holds it durably.
       description: >
-        Send `Expect: 100-continue` to learn of a refusal before the upload. An incomplete body leaves nothing.
+        Send `Expect: 100-continue` to learn of a refusal before the upload. One that depends on how well the
+        content compresses comes during it. An incomplete body leaves nothing.
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/stream"
@@ -68,9 +69,12 @@ paths:
   /v1/batches:
     post:
       summary: Submit small pushes and pulls in order, sharing their disk syncs.
+      description: >
+        An item's error ends the batch too. If any item may have been submitted, the error has `failed_index`,
+        and `transfers` with every item that was accepted.
       requestBody:
         description: >-
-          At most 8 MiB. Each item has the parameters of /v1/pushes or /v1/pulls as strings, `direction`
+          At most 8 MiB and 20,000 items. Each item has the parameters of /v1/pushes or /v1/pulls as strings, `direction`
           (push or pull), and for a push its `content` in hexadecimal.
         content:
           application/json:

@@ -59,8 +59,8 @@ void authorize_request(const ApiCall& call, std::string_view route_path) {
 void authorize_submission(const ApiToken& token, Direction direction, const Submission& submission) {
   check_prefix(token, "stream", submission.stream);
   if (direction != Direction::kPull) return;
-  const std::optional<RestorePath> path = parse_restore_path(submission.name);
-  check_prefix(token, path ? "stream" : "shard", path ? path->stream : submission.name);
+  check_prefix(token, parse_restore_path(submission.name) ? "stream" : "shard",
+               get_access_name(submission.name));
 }
 
 }  // namespace obt

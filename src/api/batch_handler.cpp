@@ -7,6 +7,8 @@ namespace obt {
 namespace {
 
 constexpr std::uint64_t kMaximumBatchBodyBytes = 8 * kMebibyte;
+constexpr std::size_t kMaximumItemCount = 20'000;
+constexpr int kMaximumKeysPerItem = 32;
 constexpr int kLookupThreadCount = 32;  // A lookup's time is the latency of the store.
 
 struct BatchItem {
@@ -15,30 +17,52 @@ struct BatchItem {
   NodeId destination = kNoNode;
 };
 
-// The engine's replies. Only the loop's thread uses it.
-class ReplyList {
- public:
-  static StatusCallback append_slot(const std::shared_ptr<ReplyList>& list) {
-    list->statuses_.emplace_back();
-    ++list->pending_count_;
-    return [list, index = list->statuses_.size() - 1](const TransferStatus& status) {
-      list->statuses_[index] = status;
-      if (--list->pending_count_ == 0 && list->callback_)
-        std::exchange(list->callback_, nullptr)(list->statuses_);
+using Reply = std::variant<TransferStatus, Error>;
+
+bool is_acceptance(const Reply& reply) {
+  const auto* status = std::get_if<TransferStatus>(&reply);
+  return status != nullptr && status->state != TransferState::kRefused;
+}
+
+// The engine's replies. Only the loop's thread uses it, until it is complete.
+struct ReplyList : std::enable_shared_from_this<ReplyList> {
+  std::function<void(Reply)> append_slot() {
+    replies.emplace_back();
+    ++pending_count;
+    return [list = shared_from_this(), index = replies.size() - 1](Reply reply) {
+      if (!is_acceptance(reply)) *list->has_failed = true;
+      list->replies[index] = std::move(reply);
+      if (--list->pending_count == 0 && list->completion_callback)
+        std::exchange(list->completion_callback, nullptr)(*list->has_failed);
     };
   }
 
-  void call_when_complete(const std::function<void(std::vector<TransferStatus>)>& callback) {
-    if (pending_count_ == 0) return callback(statuses_);
-    callback_ = callback;
+  // These two return has_failed. The first appends the operation's reply, unless the batch has failed
+  // already.
+  bool run_operation(NodeRuntime& node,
+                     const std::function<void(Engine&, const std::function<void(Reply)>&)>& operation) {
+    return node.call_engine<bool>([&](Engine& engine, const auto& return_result) {
+      if (*has_failed) return return_result(true);
+      const auto callback = append_slot();
+      try {
+        operation(engine, callback);
+      } catch (const Error& error) {
+        callback(error);
+      }
+      return_result(*has_failed);
+    });
+  }
+  bool wait_until_complete(NodeRuntime& node) {
+    return node.call_engine<bool>([this](Engine&, const auto& callback) {
+      if (pending_count == 0) return callback(*has_failed);
+      completion_callback = callback;
+    });
   }
 
-  std::optional<Error> error;  // The request's thread reads it once the list is complete.
-
- private:
-  std::vector<TransferStatus> statuses_;
-  std::size_t pending_count_ = 0;
-  std::function<void(std::vector<TransferStatus>)> callback_;
+  std::vector<Reply> replies;
+  std::shared_ptr<bool> has_failed = std::make_shared<bool>();
+  std::size_t pending_count = 0;
+  std::function<void(bool)> completion_callback;
 };
 
 BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
@@ -59,81 +83,134 @@ BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   return item;
 }
 
-std::vector<BatchItem> parse_items(const ApiCall& call) {
-  const std::string body = read_body_text(call.request, kMaximumBatchBodyBytes);
+// Each item is converted as soon as it ends, because a whole document can take 70 times the size of its text.
+std::vector<BatchItem> parse_items(const ApiCall& call, const std::string& text) {
+  using Event = Json::parse_event_t;
+  const auto make_format_error = [](std::string_view cause) {
+    return Error(ErrorCode::kInvalidArgument, "a batch must be an array of objects with string values: {}",
+                 cause);
+  };
   std::vector<BatchItem> items;
+  int key_count = 0;
+  const auto handle_event = [&](int depth, Event event, Json& value) {
+    constexpr std::array kStartEvents = {Event::array_start, Event::object_start, Event::value};  // By depth.
+    if (std::ranges::count(kStartEvents, event) > 0 && event != kStartEvents.at(depth))
+      throw make_format_error(fmt::format("a value at depth {} has another type", depth));
+    if (event == Event::key && ++key_count > kMaximumKeysPerItem)
+      throw make_format_error(fmt::format("item {} has over {} keys", items.size(), kMaximumKeysPerItem));
+    if (event != Event::object_end) return true;
+    if (items.size() == kMaximumItemCount)
+      throw Error(ErrorCode::kInvalidArgument, "the batch exceeds the limit of {} items", kMaximumItemCount);
+    items.push_back(parse_item(call, value.get<QueryParameters>()));
+    key_count = 0;
+    return false;
+  };
   try {
-    for (QueryParameters& parameters : Json::parse(body).get<std::vector<QueryParameters>>()) {
-      items.push_back(parse_item(call, std::move(parameters)));
-    }
+    std::ignore = Json::parse(text, handle_event);
   } catch (const Json::exception& error) {
-    throw Error(ErrorCode::kInvalidArgument, "a batch must be an array of objects with string values: {}",
-                error.what());
+    throw make_format_error(error.what());
   }
   return items;
 }
 
+void check_reply(const BatchItem& item, const TransferStatus& status) {
+  item.content ? check_push_reply(status, item.submission, compute_sha256(*item.content))
+               : check_pull_reply(status, item.submission, item.destination);
+}
+
 // Returns without waiting for the reply. Returns whether the item may have been refused.
-bool submit_item(const ApiCall& call, const BatchItem& item, const std::shared_ptr<ReplyList>& replies) {
+bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies) {
   const bool may_miss_deadline =
       item.submission.deadline && item.submission.if_infeasible == InfeasiblePolicy::kRefuse;
   if (!item.content) {
-    call.node.get_catalog().load_idempotency_key(item.submission.idempotency_key);
-    call.node.run_on_engine([&](Engine& engine) {
-      const StatusCallback callback = ReplyList::append_slot(replies);
-      engine.submit_pull(item.destination, item.submission, callback,
-                         [replies, callback](const Error& error) {
-                           replies->error = error;
-                           callback({});
-                         });
-    });
-    return may_miss_deadline;
+    if (const auto holder = find_by_key(call.node.get_catalog(), item.submission.idempotency_key))
+      check_reply(item, *holder);
+    return replies.run_operation(call.node, [&](Engine& engine, const auto& callback) {
+      engine.submit_pull(item.destination, item.submission, callback, callback);
+    }) || may_miss_deadline;
   }
   const PushStart start = begin_push(call, item.submission);
   if (const auto* status = std::get_if<TransferStatus>(&start)) {
-    call.node.run_on_engine([&](Engine&) { ReplyList::append_slot(replies)(*status); });
-    return status->state == TransferState::kRefused;
+    check_reply(item, *status);
+    return replies.run_operation(call.node, [&](Engine&, const auto& callback) { callback(*status); });
   }
   const auto& writer = std::get<std::shared_ptr<PushWriter>>(start);
   cancel_push_on_error(call, writer, [&] { writer->write_file(create_memory_source(*item.content)); });
-  call.node.run_on_engine(
-      [&](Engine& engine) { engine.commit_push(writer, ReplyList::append_slot(replies)); });
-  return may_miss_deadline;
+  const bool has_failed = replies.run_operation(
+      call.node, [&](Engine& engine, const auto& callback) { engine.commit_push(writer, callback); });
+  if (has_failed) call.node.run_on_engine([&](Engine& engine) { engine.cancel_push(writer); });
+  return has_failed || may_miss_deadline;
+}
+
+// An item that is not accepted ends the batch. Otherwise a retry could accept it after its successors.
+std::vector<Reply> submit_items(const ApiCall& call, std::vector<BatchItem>& items) {
+  const auto list = std::make_shared<ReplyList>();
+  const auto get_queue = [&](std::size_t index) {
+    return std::tie(items[index].destination, items[index].submission.stream);
+  };
+  std::set<std::string_view> keys;
+  std::optional<Error> last_error;
+  try {
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      Submission& submission = items[index].submission;
+      submission.has_batch_failed = list->has_failed;
+      const bool repeats_key =
+          !submission.idempotency_key.empty() && !keys.insert(submission.idempotency_key).second;
+      // A gateway rejects a ground request together with its successors only for the same node and stream.
+      const bool ends_queue = call.node.get_self().role == Role::kArchive && index + 1 < items.size() &&
+                              get_queue(index) != get_queue(index + 1);
+      if ((submit_item(call, items[index], *list) || repeats_key || ends_queue) &&
+          list->wait_until_complete(call.node))
+        break;
+      if (repeats_key) check_reply(items[index], std::get<TransferStatus>(list->replies.back()));
+    }
+  } catch (const Error& error) {
+    last_error = error;
+  }
+  list->wait_until_complete(call.node);
+  std::vector<Reply> replies = std::move(list->replies);
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    try {  // A concurrent request with the same key may have won.
+      if (is_acceptance(replies[index])) check_reply(items[index], std::get<TransferStatus>(replies[index]));
+    } catch (const Error& error) {
+      replies[index] = error;
+    }
+  }
+  if (last_error) replies.emplace_back(*last_error);
+  return replies;
 }
 
 }  // namespace
 
 HttpResponse submit_batch(const ApiCall& call) {
-  std::vector<BatchItem> items = parse_items(call);
+  const BodyText body = read_body_text(call.request, kMaximumBatchBodyBytes);
+  std::vector<BatchItem> items = parse_items(call, body.text);
   const auto prepare_item = [&](std::size_t index) {
     if (!items[index].content) prepare_pull(call, items[index].submission);
   };
   run_parallel_jobs(items.size(), prepare_item,
                     call.node.get_self().role == Role::kArchive ? kLookupThreadCount : 1);
-  const auto replies = std::make_shared<ReplyList>();
-  const auto wait_for_replies = [&] {
-    auto statuses = call.node.call_engine<std::vector<TransferStatus>>(
-        [&](Engine&, const auto& callback) { replies->call_when_complete(callback); });
-    if (replies->error) throw Error(*replies->error);
-    return statuses;
-  };
-  for (const BatchItem& item : items) {
-    // A refusal ends the batch. Otherwise a retry could accept that item after its successors.
-    if (submit_item(call, item, replies) && wait_for_replies().back().state == TransferState::kRefused) break;
-  }
-  const std::vector<TransferStatus> statuses = wait_for_replies();
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    const BatchItem& item = items[index];
-    if (item.content) {
-      check_push_reply(statuses[index], item.submission, compute_sha256(*item.content));
+  JsonWriter document;
+  unsigned http_status = 200;
+  std::vector<TransferStatus> statuses;
+  bool has_failed = false;
+  for (Reply& reply : submit_items(call, items)) {
+    if (!is_acceptance(reply) && std::exchange(has_failed, true)) continue;
+    if (const Error* error = std::get_if<Error>(&reply)) {
+      document.add_field("error", std::string(error->what()));
+      document.add_field("failed_index", statuses.size());
+      http_status = to_http_status(error->get_code());
     } else {
-      check_pull_reply(statuses[index], item.submission, item.destination);
+      statuses.push_back(std::get<TransferStatus>(std::move(reply)));
     }
   }
-  return make_listing_response({}, "transfers", statuses,
-                               [get_name = call.get_name_lookup()](const TransferStatus& status) {
-                                 return describe_transfer(status, get_name);
-                               });
+  HttpResponse response = make_listing_response(
+      std::move(document), "transfers", std::move(statuses),
+      [get_name = call.get_name_lookup(), token = call.token](const TransferStatus& status) {
+        return describe_transfer(status, get_name, token);
+      });
+  response.status = http_status;
+  return response;
 }
 
 }  // namespace obt

@@ -43,7 +43,7 @@ HttpResponse abandon_transfer(const ApiCall& call) {
   }
   spdlog::info("event=abandonment_requested id={} predecessors={} state={}", to_string(id),
                targets_predecessors, to_string(status.state));
-  return make_json_response(describe_transfer(status, call.get_name_lookup()));
+  return make_json_response(describe_transfer(status, call.get_name_lookup(), call.token));
 }
 
 HttpResponse set_priority(const ApiCall& call) {
@@ -52,15 +52,15 @@ HttpResponse set_priority(const ApiCall& call) {
   const auto status = call.request_status(
       [&](Engine& engine, const auto&... callbacks) { engine.set_priority(id, priority, callbacks...); });
   spdlog::info("event=priority_requested id={} priority={}", to_string(id), priority);
-  return make_json_response(describe_transfer(status, call.get_name_lookup()));
+  return make_json_response(describe_transfer(status, call.get_name_lookup(), call.token));
 }
 
 HttpResponse load_plan(const ApiCall& call) {
-  const std::string text = read_body_text(call.request, kMaximumPlanTextBytes);
+  const BodyText body = read_body_text(call.request, kMaximumPlanTextBytes);
   const auto policy =
       get_boolean_parameter(call.query, "allow_empty") ? EmptyPlanPolicy::kAllow : EmptyPlanPolicy::kRefuse;
   const SharedPlan plan = std::make_shared<ContactPlan>(
-      read_loadable_plan({"plan", text}, call.node.read_cluster(std::identity()), policy));
+      read_loadable_plan({"plan", body.text}, call.node.read_cluster(std::identity()), policy));
   const std::uint64_t version = submit_plan(call.node, plan);
   spdlog::info("event=plan_loaded version={} contact_count={}", version, plan->get_contacts().size());
   return make_json_response({{"version", version}, {"contact_count", plan->get_contacts().size()}});

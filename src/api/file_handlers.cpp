@@ -142,10 +142,11 @@ HttpResponse make_file_listing(const ApiCall& call, JsonWriter document, std::ve
   std::ranges::sort(files, {}, [](const TransferStatus& file) {
     return std::tie(file.node_name, file.stream, file.sequence);
   });
-  return make_listing_response(std::move(document), "files", std::move(files),
-                               [get_node_name = call.get_name_lookup()](const TransferStatus& status) {
-                                 return describe_transfer(status, get_node_name);
-                               });
+  return make_listing_response(
+      std::move(document), "files", std::move(files),
+      [get_node_name = call.get_name_lookup(), token = call.token](const TransferStatus& status) {
+        return describe_transfer(status, get_node_name, token);
+      });
 }
 
 HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
@@ -235,7 +236,7 @@ HttpResponse delete_file(const ApiCall& call) {
                 file.path);
   }
   if (!file.is_deleted || has_reappeared) call.get_published_files().delete_files({&file, 1});
-  return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup()));
+  return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup(), call.token));
 }
 
 HttpResponse prune_files(const ApiCall& call) {

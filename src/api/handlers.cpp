@@ -104,26 +104,25 @@ JsonWriter ApiCall::describe_paging(const CatalogPage& page) {
   return document;
 }
 
-void read_body_to_end(const HttpRequest& request, const ByteSink& sink) {
-  constexpr std::uint64_t kBodyChunkBytes = 512 * kKibibyte;
-  const Buffer buffer =
-      Buffer::allocate(std::min(request.body_bytes.value_or(kBodyChunkBytes), kBodyChunkBytes));
-  while (const std::size_t count = request.read_body(buffer.get_view())) sink(buffer.get_view().first(count));
-}
-
-std::string read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes) {
+BodyText read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes) {
   const auto check_size = [&](std::uint64_t size_bytes) {
     if (size_bytes > maximum_bytes)
       throw Error(ErrorCode::kInvalidArgument, "the request body exceeds the limit of {} bytes",
                   maximum_bytes);
   };
   check_size(request.body_bytes.value_or(0));
-  std::string text;
-  read_body_to_end(request, [&](ByteView bytes) {
-    check_size(text.size() + bytes.size());
-    text += as_text(bytes);
-  });
-  return text;
+  BodyText body;
+  ByteSource source = request.read_body;
+  if (request.body_bytes.value_or(UINT64_MAX) > kSmallUploadBytes) {
+    body.permit = std::make_unique<UploadPermit>(request);
+    source = std::bind_front(&UploadPermit::read_body, body.permit.get(), source);
+  }
+  const Buffer buffer = Buffer::allocate(kSmallUploadBytes);
+  while (const std::size_t count = source(buffer.get_view())) {
+    check_size(body.text.size() + count);
+    body.text += as_text(buffer.get_view().first(count));
+  }
+  return body;
 }
 
 HttpResponse make_json_response(const JsonWriter& document, unsigned status) {

@@ -5,6 +5,7 @@
 #include "api/overview.h"
 #include "api/parameters.h"
 #include "api/transfer_json.h"
+#include "api/upload_permit.h"
 #include "archive/published_files.h"
 #include "node/node_runtime.h"
 
@@ -34,9 +35,12 @@ struct ApiCall {
   static JsonWriter describe_paging(const CatalogPage& page);
 };
 
-void read_body_to_end(const HttpRequest& request, const ByteSink& sink);
+struct BodyText {
+  std::unique_ptr<UploadPermit> permit;  // Of a large body.
+  std::string text;
+};
 // Throws kInvalidArgument for a longer body, before reading it if its length is known.
-std::string read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes);
+BodyText read_body_text(const HttpRequest& request, std::uint64_t maximum_bytes);
 
 HttpResponse make_json_response(const Json& document, unsigned status = 200);
 HttpResponse make_json_response(const JsonWriter& document, unsigned status = 200);

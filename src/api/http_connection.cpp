@@ -15,6 +15,8 @@ namespace http = beast::http;
 constexpr std::size_t kBodyReadBytes = 128 * kKibibyte;
 constexpr std::uint32_t kMaximumHeaderBytes = 64 * kKibibyte;
 constexpr Duration kIdleTimeout = 60s;
+// For each buffer. A pipe that feeds a push may stall for hours, and TCP keep-alive detects a dead client.
+constexpr Duration kBodyReadTimeout = 24h;
 
 struct InvalidRequest {
   http::status status;
@@ -44,8 +46,6 @@ class Exchange {
   HttpRequest read_request() {
     stream_.set_read_timeout(kIdleTimeout);
     read_header();
-    // A pipe that feeds a push may stall for any time. TCP keep-alive detects a dead client.
-    stream_.set_read_timeout(std::nullopt);
     const auto& header = parser_.get();
     needs_continue_ = !is_http_1_0() && beast::iequals(header[http::field::expect], "100-continue");
     check_body_encoding();
@@ -59,6 +59,8 @@ class Exchange {
         .body_bytes = remaining_bytes_,
         .read_body = [this](MutableByteView bytes) { return read_body(bytes); },
         .is_connected = [this] { return stream_.is_connected(); },
+        .close_input = [this] { stream_.close_input(); },
+        .expects_continue = needs_continue_,
         .is_encrypted = stream_.is_encrypted()};
   }
 
@@ -136,6 +138,7 @@ class Exchange {
     if (std::exchange(needs_continue_, false)) {
       http::write(stream_, http::response<http::string_body>(http::status::continue_, 11));
     }
+    stream_.set_read_timeout(kBodyReadTimeout);
     beast::error_code error;
     const std::size_t count =
         remaining_bytes_ ? read_sized_body(bytes, error) : read_chunked_body(bytes, error);

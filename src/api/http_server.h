@@ -23,6 +23,8 @@ struct HttpRequest {
   // Fills the buffer unless the body ends. Throws kUnavailable if the connection ends before the body does.
   ByteSource read_body;
   std::function<bool()> is_connected;
+  std::function<void()> close_input;  // Makes read_body fail. Any thread may call it.
+  bool expects_continue = false;      // The client sends the body only once it is read.
   bool is_encrypted = false;
 };
 

@@ -34,9 +34,8 @@ void SocketStream::accept_tls(SSL_CTX* context) {
     throw boost::beast::system_error(error, "TLS handshake");
 }
 
-void SocketStream::set_read_timeout(std::optional<Duration> timeout) {
-  read_deadline_.reset();
-  if (timeout) read_deadline_ = std::chrono::steady_clock::now() + *timeout;
+void SocketStream::set_read_timeout(Duration timeout) {
+  read_deadline_ = std::chrono::steady_clock::now() + timeout;
 }
 
 void SocketStream::set_reset_on_close(bool should_reset) const {
@@ -53,6 +52,8 @@ bool SocketStream::is_reset() const {
   pollfd descriptor{.fd = socket_};
   return poll(&descriptor, 1, 0) > 0;
 }
+
+void SocketStream::close_input() const { shutdown(socket_, SHUT_RD); }
 
 void SocketStream::close_output() {
   if (tls_) {

@@ -25,10 +25,11 @@ class SocketStream {
   void accept_tls(SSL_CTX* context);  // Throws if the handshake fails.
   bool is_encrypted() const { return tls_ != nullptr; }
 
-  void set_read_timeout(std::optional<Duration> timeout);
+  void set_read_timeout(Duration timeout);
   void set_reset_on_close(bool should_reset) const;
   bool is_connected() const;
   bool is_reset() const;  // Unlike a client that has only closed its output, it awaits no response.
+  void close_input() const;
   void close_output();
   // Closing with unread input would reset the connection before the client has read the response.
   void discard_input();

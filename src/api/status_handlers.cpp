@@ -20,7 +20,8 @@ CatalogQuery parse_transfer_query(const ApiCall& call) {
 
 // Adds what depends on the time of the request. A status may predate a pause of this process, or be mirrored
 // from a gateway that has stopped.
-JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, CustodianDetail detail) {
+JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fleet, const ApiToken& token,
+                                     CustodianDetail detail) {
   const NodeSnapshot& snapshot = fleet.snapshot;
   update_lateness(status, snapshot.time);
   const std::vector<Pass> passes =
@@ -31,7 +32,7 @@ JsonWriter describe_current_transfer(TransferStatus status, const FleetView& fle
                                   status.reason.code == ReasonCode::kWaitingForContact && !passes.empty() &&
                                   passes.front().start <= snapshot.time;
   if (status.eta < snapshot.time || is_contact_overdue) status.eta.reset();
-  JsonWriter transfer = describe_transfer(status, fleet.get_node_name, detail);
+  JsonWriter transfer = describe_transfer(status, fleet.get_node_name, token, detail);
   if (get_reported_state(status) == TransferState::kFailed)
     transfer.add_field("abandon_command", fleet.format_abandon_command(status.id));
   if (is_final(status.state)) return transfer;
@@ -77,11 +78,11 @@ HttpResponse list_transfers(const ApiCall& call) {
   document.add_field("counts", describe_state_counts(overview.counts));
   document.add_field("problems", describe_problems(overview.problems, overview.get_node_name));
   if (!call.query.contains("before")) document.add_field("nodes", describe_node_states(overview));
-  return make_listing_response(std::move(document), "transfers", std::move(page.statuses),
-                               [overview = std::move(overview)](const TransferStatus& status) {
-                                 return describe_current_transfer(status, overview,
-                                                                  CustodianDetail::kByteCounts);
-                               });
+  return make_listing_response(
+      std::move(document), "transfers", std::move(page.statuses),
+      [overview = std::move(overview), token = call.token](const TransferStatus& status) {
+        return describe_current_transfer(status, overview, token, CustodianDetail::kByteCounts);
+      });
 }
 
 HttpResponse show_transfer(const ApiCall& call) {
@@ -98,7 +99,7 @@ HttpResponse show_transfer(const ApiCall& call) {
   }
   const FleetView fleet = collect_fleet_view(call);
   JsonWriter transfer =
-      describe_current_transfer(std::move(statuses.front()), fleet, CustodianDetail::kRanges);
+      describe_current_transfer(std::move(statuses.front()), fleet, call.token, CustodianDetail::kRanges);
   transfer.add_field("time", fleet.snapshot.time);
   return make_json_response(transfer);
 }
@@ -117,7 +118,7 @@ HttpResponse list_events(const ApiCall& call) {
   std::vector<JsonWriter> entries;
   for (const CatalogEvent& event : events) {
     if (!call.token.covers_stream(event.status.stream)) continue;
-    entries.emplace_back(describe_transfer(event.status, call.get_name_lookup()))
+    entries.emplace_back(describe_transfer(event.status, call.get_name_lookup(), call.token))
         .add_field("cursor", event.cursor);
   }
   JsonWriter document;

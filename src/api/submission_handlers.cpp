@@ -7,19 +7,33 @@
 namespace obt {
 namespace {
 
-// Whether the file's start compresses. An incompressible file that does not fit is refused without reading
-// it.
-bool has_compressible_start(InputStream& body, std::uint64_t size_bytes) {
-  constexpr std::size_t kSampleBytes = 16 * kKibibyte;
-  return size_bytes >= kSampleBytes && size_bytes <= kMaximumPayloadBytes &&
-         is_compressible(body.peek_bytes(kSampleBytes));
+constexpr std::size_t kSampleBytes = 16 * kKibibyte;
+
+// Reading the sample sends "100 Continue", so a refusal that holds for any content must precede it.
+PushStart begin_sampled_push(const ApiCall& call, InputStream& body, Submission submission) {
+  submission.is_compressible =
+      submission.size_bytes >= kSampleBytes && submission.size_bytes <= kMaximumPayloadBytes;
+  if (!submission.is_compressible) return begin_push(call, submission);
+  const auto read_sample = [&] {
+    submission.is_compressible = is_compressible(body.peek_bytes(kSampleBytes));
+  };
+  if (!call.request.expects_continue) {
+    read_sample();
+    return begin_push(call, submission);
+  }
+  PushStart start = begin_push(call, submission);
+  const auto* writer = std::get_if<std::shared_ptr<PushWriter>>(&start);
+  if (writer != nullptr) cancel_push_on_error(call, *writer, read_sample);
+  if (writer == nullptr || submission.is_compressible) return start;
+  call.node.run_on_engine([&](Engine& engine) { engine.cancel_push(*writer); });
+  return begin_push(call, submission);
 }
 
 // A retry succeeds only with the original content, because its caller may delete the source afterwards.
 void check_retried_push(InputStream& body, const TransferStatus& existing, const Submission& submission) {
   check_push_reply(existing, submission, /*sha256=*/std::nullopt);
   Sha256Hasher hasher;
-  for (Bytes chunk(kMebibyte); !body.is_at_end();)
+  for (Bytes chunk(kSmallUploadBytes / 4); !body.is_at_end();)
     hasher.append_bytes({chunk.data(), body.read_bytes(chunk)});
   check_push_reply(existing, submission, hasher.get_digest());
 }
@@ -49,7 +63,7 @@ TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::sh
 
 HttpResponse make_submission_response(const ApiCall& call, const TransferStatus& status,
                                       const std::string& notice = "") {
-  JsonWriter transfer = describe_transfer(status, call.get_name_lookup());
+  JsonWriter transfer = describe_transfer(status, call.get_name_lookup(), call.token);
   if (!notice.empty()) transfer.add_field("notice", notice);
   return make_json_response(transfer, status.state == TransferState::kRefused ? kRefusedHttpStatus : 200);
 }
@@ -60,8 +74,7 @@ HttpResponse push_file(const ApiCall& call) {
   Submission submission = read_submission(call, call.query, Direction::kPush);
   submission.size_bytes = call.request.body_bytes;
   InputStream body(call.request.read_body);
-  submission.is_compressible = has_compressible_start(body, submission.size_bytes.value_or(0));
-  const PushStart start = begin_push(call, submission);
+  const PushStart start = begin_sampled_push(call, body, submission);
   if (const auto* writer = std::get_if<std::shared_ptr<PushWriter>>(&start)) {
     const MonotonicTime start_time = std::chrono::steady_clock::now();
     const TransferStatus status = ingest_body(call, body, *writer, submission);

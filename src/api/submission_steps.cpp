@@ -69,9 +69,15 @@ void check_same_submission(const TransferStatus& status, Direction direction, co
   if (!path || !is_same_restore(status, *path)) throw_key_conflict(status, "name");
 }
 
-std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key) {
-  catalog.load_idempotency_key(key);
-  return catalog.find_by_idempotency_key(key);
+// The new keys of a token with prefixes belong to their stream, so that it neither sees nor takes those of
+// other streams. A retry with another token finds the first transfer in either scope.
+std::string select_key_scope(const ApiCall& call, const Submission& submission) {
+  std::string stream_key = fmt::format("@{}/{}", submission.stream, submission.idempotency_key);
+  if (find_by_key(call.node.get_catalog(), stream_key)) return stream_key;
+  if (!call.token.is_restricted()) return submission.idempotency_key;
+  const std::optional<TransferStatus> holder =
+      find_by_key(call.node.get_catalog(), submission.idempotency_key);
+  return holder && holder->stream == submission.stream ? submission.idempotency_key : stream_key;
 }
 
 // Loads the list of the key's pulls into memory, and gives the submission the key of the last one. The engine
@@ -123,7 +129,14 @@ Submission read_submission(const ApiCall& call, const QueryParameters& parameter
   if (direction == Direction::kPull && submission.keep_latest > 0)
     throw Error(ErrorCode::kInvalidArgument, "keep_latest applies only to pushes");
   submission.token_name = call.token.name;
+  submission.stream_prefixes = call.token.stream_prefixes;
+  if (!submission.idempotency_key.empty()) submission.idempotency_key = select_key_scope(call, submission);
   return submission;
+}
+
+std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key) {
+  catalog.load_idempotency_key(key);
+  return catalog.find_by_idempotency_key(key);
 }
 
 PushStart begin_push(const ApiCall& call, const Submission& submission) {

@@ -6,6 +6,7 @@
 
 namespace obt {
 
+std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::string& key);  // May block.
 // Parses `parameters`, and checks them against the token's stream prefixes.
 Submission read_submission(const ApiCall& call, const QueryParameters& parameters, Direction direction);
 PushStart begin_push(const ApiCall& call, const Submission& submission);

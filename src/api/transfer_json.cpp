@@ -1,6 +1,6 @@
 #include "api/transfer_json.h"
 
-#include "security/api_tokens.h"
+#include "manifest/restore_path.h"
 
 namespace obt {
 namespace {
@@ -30,7 +30,7 @@ Json describe_state_counts(CatalogCounts counts) {
 }
 
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
-                             CustodianDetail detail) {
+                             const ApiToken& token, CustodianDetail detail) {
   JsonWriter transfer;
   const std::optional<Content>& content = status.content;
   transfer.add_field("id", status.id);
@@ -57,7 +57,8 @@ JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup&
   if (content && content->base) {
     if (!is_pulled_base(content->base->sequence))
       transfer.add_field("base_sequence", content->base->sequence);
-    if (!content->base_origin.empty()) transfer.add_field("base_object", content->base_origin);
+    if (!content->base_origin.empty() && token.covers_stream(get_access_name(content->base_origin)))
+      transfer.add_field("base_object", content->base_origin);
   }
   transfer.add_field("custody_bytes", status.custody_bytes);
   transfer.add_field("eta", status.eta);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/json_writer.h"
+#include "security/api_tokens.h"
 #include "status/catalog.h"
 
 namespace obt {
@@ -15,6 +16,6 @@ Json describe_state_counts(CatalogCounts counts);
 
 enum class CustodianDetail { kByteCounts, kRanges };
 JsonWriter describe_transfer(const TransferStatus& status, const NodeNameLookup& get_node_name,
-                             CustodianDetail detail = CustodianDetail::kByteCounts);
+                             const ApiToken& token, CustodianDetail detail = CustodianDetail::kByteCounts);
 
 }  // namespace obt

@@ -13,6 +13,12 @@ constexpr std::array<std::uint64_t, 3> kSizeClassLimits{kSmallUploadBytes, kLarg
 constexpr Duration kSlowClientLag = 500ms;
 constexpr Duration kPermitCheckInterval = 250ms;
 
+// The last class is for unknown sizes.
+std::size_t find_size_class(std::optional<std::uint64_t> size_bytes) {
+  if (!size_bytes) return kSizeClassLimits.size() + 1;
+  return std::ranges::lower_bound(kSizeClassLimits, *size_bytes) - kSizeClassLimits.begin();
+}
+
 }  // namespace
 
 struct UploadPermit::SizeClass {
@@ -22,13 +28,18 @@ struct UploadPermit::SizeClass {
 };
 
 UploadPermit::SizeClass& UploadPermit::select_size_class(std::optional<std::uint64_t> size_bytes) {
-  static std::array<SizeClass, kSizeClassLimits.size() + 2> size_classes;  // The last is for unknown sizes.
-  if (!size_bytes) return size_classes.back();
-  return size_classes[std::ranges::lower_bound(kSizeClassLimits, *size_bytes) - kSizeClassLimits.begin()];
+  static std::array<SizeClass, kSizeClassLimits.size() + 2> size_classes;
+  return size_classes[find_size_class(size_bytes)];
 }
 
+// After the delegation, an exception runs the destructor.
 UploadPermit::UploadPermit(const HttpRequest& request)
-    : request_(request), size_class_(select_size_class(request.body_bytes)) {
+    : UploadPermit(request, select_size_class(request.body_bytes)) {
+  memory_.emplace(request, find_size_class(request.body_bytes));
+}
+
+UploadPermit::UploadPermit(const HttpRequest& request, SizeClass& size_class)
+    : request_(request), size_class_(size_class) {
   thread_count_ = std::max(1, count_usable_cores() / (wait_for_admission() + 1));
 }
 
@@ -61,7 +72,7 @@ UploadPermit::~UploadPermit() {
 
 std::size_t UploadPermit::read_body(const ByteSource& body, MutableByteView bytes) {
   set_reading(true);
-  const std::size_t count = body(bytes);
+  const std::size_t count = memory_->read_body(body, bytes);
   // A small file takes most of its memory after its last byte has arrived.
   if (set_reading(false) && count < bytes.size()) wait_for_admission();
   return count;

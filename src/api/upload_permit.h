@@ -1,10 +1,10 @@
-// Bounds the memory of concurrent uploads. An upload waits only for others of a similar size, and not for a
-// slow client.
+// Bounds the number of active uploads. An upload waits only for others of a similar size, and for a slow
+// client only if the memory of all uploads is at its limit.
 #pragma once
 
 #include <list>
 
-#include "api/http_server.h"
+#include "api/upload_memory.h"
 
 namespace obt {
 
@@ -26,6 +26,7 @@ class UploadPermit {
  private:
   struct SizeClass;
 
+  UploadPermit(const HttpRequest& request, SizeClass& size_class);
   static SizeClass& select_size_class(std::optional<std::uint64_t> size_bytes);
   int wait_for_admission();  // Returns the number of other active uploads.
   Duration compute_client_lag() const;
@@ -34,6 +35,7 @@ class UploadPermit {
   const HttpRequest& request_;
   SizeClass& size_class_;
   int thread_count_ = 1;
+  std::optional<UploadMemory> memory_;
   // The mutex of size_class_ guards the remaining members.
   bool is_reading_ = false;
   MonotonicTime update_time_;

@@ -20,4 +20,10 @@ struct RestorePath {
 std::optional<RestorePath> parse_restore_path(const std::string& object);
 std::string explain_unknown_push(const std::string& object);
 
+// What a token's prefixes must cover for a pull of `object`: the stream of a restore, or the name of a shard.
+inline std::string get_access_name(const std::string& object) {
+  const std::optional<RestorePath> path = parse_restore_path(object);
+  return path ? path->stream : object;
+}
+
 }  // namespace obt

@@ -302,7 +302,9 @@ std::vector<CatalogStream> Catalog::list_streams(const CatalogQuery& query) cons
   std::vector<CatalogStream> streams;
   run_on_current_database([&](CatalogDatabase& database) { streams = database.list_streams(query); },
                           Freshness::kAny);
-  std::erase_if(streams, [](const CatalogStream& stream) { return is_supply_stream(stream.name); });
+  std::erase_if(streams, [&](const CatalogStream& stream) {
+    return is_supply_stream(stream.name) || !query.matches_stream(stream.name);
+  });
   return streams;
 }
 

@@ -12,7 +12,9 @@ struct Submission {
   std::string name;                // The file name of a push, or the object name of a pull.
   std::uint32_t prefix_bytes = 0;  // As in Manifest.
   bool is_directory = false;
-  std::optional<std::uint64_t> size_bytes;  // Of a push; nullopt for standard input.
+  std::vector<std::string> stream_prefixes;  // Of its token. Empty: every stream.
+  std::optional<std::uint64_t> size_bytes;   // Of a push; nullopt for standard input.
+  std::shared_ptr<bool> has_batch_failed;  // Shared by the items of a batch. Only the loop's thread uses it.
   std::optional<WallTime> deadline;
   InfeasiblePolicy if_infeasible = InfeasiblePolicy::kQueue;
   std::int32_t priority = 0;

@@ -6,6 +6,7 @@ import pytest
 from archive_cluster import archive_cluster, remove_path  # noqa: F401
 from command_support import hash_file, read_tree
 from lab_support import wait_until
+from test_access import create_token
 from test_compression import DELTA_RATIO, FIXTURES, STANDALONE_RATIO, assert_archive_has, write_checkpoint
 
 DIRECTORY_ONLY = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
@@ -152,6 +153,22 @@ def test_first_push_after_a_pull_is_a_delta_that_survives_rm_and_a_fault(fleet, 
     fleet.start_nodes("archive-1")
     wait_until(lambda: fleet.get_status(push))
     assert_archive_has(fleet, push, second)
+
+
+@DIRECTORY_ONLY
+def test_token_with_prefixes_neither_uses_nor_sees_another_streams_base(fleet):
+    first, second = (write_checkpoint(fleet.directory, step) for step in (1, 2))
+    fleet.run_command("archive-1", "put", first, "model")
+    wait_for_pulled_base(fleet, wait_for_pull(fleet, request_pull(fleet, "model"), first))
+    fleet.kill_nodes("gs-01")
+    options = ("--role", "submit", "--stream-prefix", "job")
+    narrow_token = create_token(fleet, "sat-02", "narrow", *options)
+    wide_token = create_token(fleet, "sat-02", "wide", *options, "--stream-prefix", "restore")
+    push = fleet.run_json("sat-02", "push", second, "--stream", "job-1", **narrow_token)
+    assert push["compression_ratio"] == STANDALONE_RATIO
+    push = fleet.run_json("sat-02", "push", second, "--stream", "job-2", **wide_token)
+    assert fleet.get_status(push, "sat-02")["base_object"] == "model"
+    assert "base_object" not in fleet.run_json("sat-02", "status", push["id"], **narrow_token)
 
 
 @DIRECTORY_ONLY

@@ -94,7 +94,6 @@ void S3Response::check_success() const {
   if (error_code.empty()) return;
   ErrorCode code = is_transient(*this) || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
   if (is_missing()) code = ErrorCode::kNotFound;
-  if (status == 403) code = ErrorCode::kUnauthorized;
   throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);
 }
 

@@ -44,7 +44,7 @@ struct S3Response {
     return error_code.find("AccessDenied") != std::string::npos ||
            (status == 403 && error_code == "UnknownError");
   }
-  void check_success() const;  // Throws kNotFound, kUnauthorized, kUnavailable or kIo.
+  void check_success() const;  // Throws kNotFound, kUnavailable or kIo.
 };
 
 // Thread-safe.

@@ -29,7 +29,8 @@ void GroundRequests::add_request(Manifest manifest, const Submission& submission
                   std::move(error_callback),
                   loop_.get_time(),
                   submission.shard_sha256,
-                  operation_count_ + 1};
+                  operation_count_ + 1,
+                  submission.has_batch_failed};
   if (const auto pull = request.shard_sha256 ? std::nullopt : find_repeated_pull(request))
     return statuses_.reply_when_durable(pull->id, request.callback);
   requests_.push_back(std::move(request));
@@ -166,6 +167,8 @@ void GroundRequests::reject_request(const Request& request, bool may_be_logged) 
          has_key ? "repeat it with the same idempotency key"
                  : "once the store works, check with: obt status " + to_string(request.ticket.request.id)});
   }
+  if (request.has_batch_failed && std::exchange(*request.has_batch_failed, true))
+    return request.error_callback({ErrorCode::kUnavailable, "an earlier item of the batch was not accepted"});
   TransferStatus status = describe_manifest(request.ticket.request);
   status.state = TransferState::kRefused;
   status.reason = {ReasonCode::kStoreUnavailable, "the archive's store cannot record the request: " + cause};

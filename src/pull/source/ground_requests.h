@@ -39,7 +39,8 @@ class GroundRequests {
     MonotonicTime submission_time;
     std::optional<Sha256Digest> shard_sha256;
     std::uint64_t first_operation = 0;  // The first one that starts after the submission.
-    std::string wait_reason;            // Set while it waits for an earlier pull.
+    std::shared_ptr<bool> has_batch_failed;
+    std::string wait_reason;  // Set while it waits for an earlier pull.
     bool is_proposed = false;
     bool may_be_logged = false;  // By an earlier proposal.
   };

@@ -64,14 +64,14 @@ void BaseCache::remove_unknown_files() {
   }
 }
 
-std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
+std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest, const ApiToken& token,
                                                     std::optional<std::uint64_t> unreserved_bytes) {
   if (!context_.cluster.get_node(context_.self).uses_compression) return std::nullopt;
   EncodingPlan plan{.thread_count = encoder_thread_count_, .file_name = manifest.name};
   const std::uint64_t size_bytes = manifest.content->size_bytes;
   if (unreserved_bytes && size_bytes < kMinimumCopyBytes) return plan;
   if (policy_.is_suspended(manifest.stream, size_bytes)) return plan;
-  if (Copy* base = select_base(manifest, unreserved_bytes)) {
+  if (Copy* base = select_base(manifest, token, unreserved_bytes)) {
     add_dependent(manifest.id, *base);
     manifest.content->base = base->file;
     manifest.content->base_origin = base->origin;
@@ -86,11 +86,12 @@ std::optional<EncodingPlan> BaseCache::begin_upload(Manifest& manifest,
   return plan;
 }
 
-BaseCache::Copy* BaseCache::select_base(const Manifest& push, std::optional<std::uint64_t> unreserved_bytes) {
+BaseCache::Copy* BaseCache::select_base(const Manifest& push, const ApiToken& token,
+                                        std::optional<std::uint64_t> unreserved_bytes) {
   const std::vector<Copy*> own_copies = list_committed_copies(push.stream);
   const auto own_copy = std::ranges::find_if(own_copies, &Copy::is_ready);
   Copy* copy = own_copy == own_copies.end() ? nullptr : *own_copy;
-  if (Copy* pulled_copy = select_pulled_base(push, copy)) copy = pulled_copy;
+  if (Copy* pulled_copy = select_pulled_base(push, token, copy)) copy = pulled_copy;
   if (copy == nullptr) return nullptr;
   const std::uint64_t size_bytes = copy->file.size_bytes;
   const bool fits = required_bytes_ + size_bytes <= storage_.get_capacity_bytes() / kRequiredShareDivisor &&

@@ -7,6 +7,7 @@
 #include "manifest/base_key.h"
 #include "push/bases/base_policy.h"
 #include "push/source/push_writer.h"
+#include "security/api_tokens.h"
 #include "shards/pulled_bases.h"
 #include "status/catalog.h"
 
@@ -20,7 +21,8 @@ class BaseCache final : private StorageCache {
 
   // Sets the base that the content may use. Returns nullopt if the node does not compress. unreserved_bytes
   // is how much storage the payload may still need, if that is known.
-  std::optional<EncodingPlan> begin_upload(Manifest& manifest, std::optional<std::uint64_t> unreserved_bytes);
+  std::optional<EncodingPlan> begin_upload(Manifest& manifest, const ApiToken& token,
+                                           std::optional<std::uint64_t> unreserved_bytes);
   // Keeps the upload's copy if it can become a base, and says so in the content. The last two
   // parameters are those of BasePolicy::record_checkpoint().
   void commit_upload(Manifest& manifest, std::vector<IndexedBlock> index,
@@ -89,7 +91,8 @@ class BaseCache final : private StorageCache {
   void restore_copies(Ledger& ledger);
   void remove_unknown_files();
   std::vector<Copy*> list_committed_copies(const std::string& stream);  // The newest first.
-  Copy* select_base(const Manifest& push, std::optional<std::uint64_t> unreserved_bytes);
+  Copy* select_base(const Manifest& push, const ApiToken& token,
+                    std::optional<std::uint64_t> unreserved_bytes);
   bool is_missing_from_archive(const Copy& copy) const;
   void make_durable(const Copy& copy, std::vector<IndexedBlock> index);
   void store_record(const Copy& copy);
@@ -105,7 +108,7 @@ class BaseCache final : private StorageCache {
   void add_pulled_copy(const Manifest& request);
   void fill_pulled_copy(Copy& copy, const Path& visible_path);
   std::uint64_t allocate_pulled_number();
-  Copy* select_pulled_base(const Manifest& push, const Copy* own_base);
+  Copy* select_pulled_base(const Manifest& push, const ApiToken& token, const Copy* own_base);
   void retire_replaced_base(const TransferId& push_id);
   bool may_use_pulled_base(const BaseKey& key) const;
 

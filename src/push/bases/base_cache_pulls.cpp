@@ -107,7 +107,8 @@ std::uint64_t BaseCache::allocate_pulled_number() {
 
 // A stream that has its own base takes only a later pull of its series, as after a rollback. Any other stream
 // prefers a pull of its series, then one of a similar size, and then the newest.
-BaseCache::Copy* BaseCache::select_pulled_base(const Manifest& push, const Copy* own_base) {
+BaseCache::Copy* BaseCache::select_pulled_base(const Manifest& push, const ApiToken& token,
+                                               const Copy* own_base) {
   const auto is_in_series = [&](const Copy& copy) {
     const std::optional<RestorePath> path = parse_restore_path(copy.origin);
     return copy.stream == kPulledBaseStream + push.stream || (path && path->stream == push.stream);
@@ -127,6 +128,10 @@ BaseCache::Copy* BaseCache::select_pulled_base(const Manifest& push, const Copy*
   Copy* selected_copy = nullptr;
   for (auto& [id, copy] : copies_) {
     if (!copy.is_pulled() || !copy.is_ready() || (own_base != nullptr && !is_rollback(copy))) continue;
+    // The size of a delta tells how similar the push is to its base, so the token must be able to read that.
+    if (!token.covers_stream(copy.stream.substr(std::string_view(kPulledBaseStream).size())) &&
+        !token.covers_stream(get_access_name(copy.origin)))
+      continue;
     if (selected_copy == nullptr || get_rank(copy) > get_rank(*selected_copy)) selected_copy = &copy;
   }
   return selected_copy;

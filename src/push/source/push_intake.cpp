@@ -47,7 +47,8 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
 PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manifest manifest) {
   std::optional<std::uint64_t> unreserved_bytes = submission.size_bytes;
   if (unreserved_bytes) *unreserved_bytes -= manifest.content->payload_bytes;
-  std::optional<EncodingPlan> plan = bases_.begin_upload(manifest, unreserved_bytes);
+  std::optional<EncodingPlan> plan =
+      bases_.begin_upload(manifest, {.stream_prefixes = submission.stream_prefixes}, unreserved_bytes);
   auto writer =
       std::make_shared<PushWriter>(context_.store.begin_ingest(manifest.get_descriptor()), *manifest.content,
                                    std::move(plan), /*is_reserved=*/unreserved_bytes == 0);

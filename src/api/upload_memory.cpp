@@ -1,0 +1,81 @@
+#include "api/upload_memory.h"
+
+#include <algorithm>
+#include <list>
+
+namespace obt {
+namespace {
+
+// An upload buffers its body up to this size. A stalled `put` was measured at 25 MB.
+constexpr std::uint64_t kMaximumBufferedBytes = 23 * kMebibyte;
+constexpr std::uint64_t kOverheadBytes = kMebibyte;
+constexpr std::uint64_t kBudgetBytes = 576 * kMebibyte;
+constexpr std::uint64_t kGuaranteedClassBytes = 48 * kMebibyte;  // So that no size class excludes another.
+constexpr Duration kCheckInterval = 250ms;
+
+std::mutex budget_mutex;
+std::condition_variable release_condition;
+std::list<UploadMemory*> uploads;
+
+}  // namespace
+
+UploadMemory::UploadMemory(const HttpRequest& request, std::size_t size_class, Duration stall_timeout)
+    : request_(request),
+      size_class_(size_class),
+      size_bytes_(std::min(request.body_bytes.value_or(UINT64_MAX), kMaximumBufferedBytes) + kOverheadBytes) {
+  std::unique_lock lock(budget_mutex);
+  while (!fits_budget()) {
+    if (!request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    cancel_longest_stall(stall_timeout);
+    release_condition.wait_for(lock, kCheckInterval);
+  }
+  uploads.push_back(this);
+}
+
+UploadMemory::~UploadMemory() {
+  const std::scoped_lock lock(budget_mutex);
+  uploads.remove(this);
+  release_condition.notify_all();
+}
+
+std::size_t UploadMemory::read_body(const ByteSource& body, MutableByteView bytes) {
+  set_read_start_time(std::chrono::steady_clock::now());
+  try {
+    const std::size_t count = body(bytes);
+    set_read_start_time(MonotonicTime::max());
+    return count;
+  } catch (...) {
+    set_read_start_time(MonotonicTime::max());
+    throw;
+  }
+}
+
+bool UploadMemory::fits_budget() const {
+  std::uint64_t total_bytes = size_bytes_;
+  std::uint64_t class_bytes = size_bytes_;
+  for (const UploadMemory* upload : uploads) {
+    total_bytes += upload->size_bytes_;
+    if (upload->size_class_ == size_class_) class_bytes += upload->size_bytes_;
+  }
+  return total_bytes <= kBudgetBytes || class_bytes <= kGuaranteedClassBytes;
+}
+
+void UploadMemory::cancel_longest_stall(Duration stall_timeout) {
+  if (std::ranges::any_of(uploads, &UploadMemory::is_cancelled_)) return;  // Its memory may suffice.
+  UploadMemory* upload = std::ranges::min(uploads, {}, &UploadMemory::read_start_time_);
+  if (upload->read_start_time_ > std::chrono::steady_clock::now() - stall_timeout) return;
+  upload->is_cancelled_ = true;
+  upload->request_.close_input();
+}
+
+void UploadMemory::set_read_start_time(MonotonicTime time) {
+  const std::scoped_lock lock(budget_mutex);
+  read_start_time_ = time;
+  if (is_cancelled_) {
+    throw Error(
+        ErrorCode::kUnavailable,
+        "the upload stalled while others waited for its memory, so it is cancelled; nothing was stored");
+  }
+}
+
+}  // namespace obt
