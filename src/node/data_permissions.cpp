@@ -33,9 +33,15 @@ void remove_shared_write(const NodeConfig& node) {
   remove_permissions(node.data_directory, kSharedWrite);  // Last, so that an interrupted walk is repeated.
 }
 
+// Either path may lead through symbolic links.
 bool contains_path(const Path& directory, const Path& path) {
-  const Path relative_path = path.lexically_normal().lexically_relative(directory.lexically_normal());
-  return !relative_path.empty() && *relative_path.begin() != "..";
+  std::error_code ignored_error;  // The store need not exist.
+  for (Path ancestor : {path.lexically_normal(), fs::weakly_canonical(path, ignored_error)}) {
+    for (; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
+      if (fs::equivalent(directory, ancestor, ignored_error)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
