@@ -13,7 +13,8 @@ The unit's state file had a new path. Its new user cannot read the CA's certific
 
 ## Fix
 
-The unit moves the old state file before it starts, the recipe copies the certificate, and the store is recognized by its inode.
+The unit moves the old state file before it starts, the recipe copies the certificate, and the store is recognized by its inode. The manual also sets `DynamicUser=no`
+with `User=`, because the implied `RemoveIPC` could delete the job's shared memory; that is from reading, and was not run.
 
 ## Cost
 

@@ -25,7 +25,9 @@ A rule now only reads names and times (`completion_rules.cpp`), and one `Assesso
 a grid whose bounds come from the exact file of rank 0. A gap waits, and without a recorded count the previous save is the evidence.
 
 DeepSpeed's source shows that `mp_world_size` does count pipeline stages when DeepSpeed runs the pipeline (`PipelineParallelGrid`), unlike the
-tester's imitation. The imitation is still handled, because its first save has more files than it records.
+tester's imitation. The imitation is still handled, because its first save has more files than it records. The source also shows that experts form no full grid
+with `mp_rank` unless expert tensor parallelism is on. The first version of this fix waited for that grid; now each expert needs only as many files as any other.
+Neither DeepSpeed nor Transformers was run for this fix, because they could not be installed.
 
 ## Cost
 

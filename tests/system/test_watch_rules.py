@@ -99,6 +99,19 @@ def test_expert_files_do_not_hide_a_slow_rank(training):
     assert training.watch_once(*DEEPSPEED) == ["tag"]
 
 
+def test_experts_need_not_be_split_among_tensor_parallel_ranks(training):
+    content = create_torch_bytes(dp_world_size=1, mp_world_size=2, num_experts=[2])
+    formats = (
+        "layer_0_expert_{0}_mp_rank_0{0}_model",
+        "expp_rank_{0}_mp_rank_0{0}_optim",
+        "mp_rank_0{}_model",
+    )
+    for rank in (0, 1):
+        training.write_files("tag", {text.format(rank) + "_states.pt": content for text in formats})
+    training.write_files("", {"latest": b"tag"})
+    assert training.watch_once(*DEEPSPEED) == ["tag"]
+
+
 def test_slow_stage_is_awaited_although_the_recorded_size_omits_it(training):
     def save_second_stage(tag):
         files = ("mp_rank_01_model_states.pt", "zero_pp_rank_0_mp_rank_01_optim_states.pt")

@@ -18,6 +18,8 @@ struct RankFamily {
   std::vector<std::string> size_keys;
   std::vector<std::string> source_names;  // The alternatives for rank 0's file that has the keys.
   std::uint64_t minimum_count = 1;
+  // Only the first index has every value. Without expert tensor parallelism, one mp_rank has each expert.
+  bool is_sparse = false;
 };
 
 const std::vector<std::string> kModelStateNames = {"mp_rank_00_model_states.pt",
@@ -28,8 +30,12 @@ const RankFamily kRankFamilies[] = {
     {"zero_pp_rank_#_mp_rank_#_model_states.pt", {"dp_world_size", "mp_world_size"}, kModelStateNames},
     {"zero_pp_rank_#_mp_rank_#_optim_states.pt", {"dp_world_size", "mp_world_size"}, kModelStateNames},
     {"bf16_zero_pp_rank_#_mp_rank_#_optim_states.pt", {"dp_world_size", "mp_world_size"}, kModelStateNames},
-    {"layer_0_expert_#_mp_rank_#_model_states.pt", {"num_experts", "mp_world_size"}, kModelStateNames},
-    {"expp_rank_#_mp_rank_#_optim_states.pt", {"", "mp_world_size"}, kModelStateNames},
+    {"layer_0_expert_#_mp_rank_#_model_states.pt",
+     {"num_experts", "mp_world_size"},
+     kModelStateNames,
+     1,
+     true},
+    {"expp_rank_#_mp_rank_#_optim_states.pt", {"", "mp_world_size"}, kModelStateNames, 1, true},
 };
 
 struct RankFile {
@@ -99,9 +105,18 @@ class FamilyCheck {
       std::uint64_t size = std::max(recorded_size, family_.minimum_count);
       for (const RankFile& file : files_) size = std::max(size, file.indexes[dimension] + 1);
       is_count_recorded_ = is_count_recorded_ && size == recorded_size;
-      count *= std::min<std::uint64_t>(size, UINT32_MAX);
+      count *= family_.is_sparse && dimension > 0 ? count_files_per_first_index()
+                                                  : std::min<std::uint64_t>(size, UINT32_MAX);
     }
     return count;
+  }
+
+  std::uint64_t count_files_per_first_index() const {
+    std::map<std::uint64_t, std::uint64_t> counts;
+    std::uint64_t maximum_count = 0;
+    for (const RankFile& file : files_)
+      maximum_count = std::max(maximum_count, ++counts[file.indexes.front()]);
+    return maximum_count;
   }
 
   const RankFile* find_stale_file(FileTime previous_write_time, RankReport& report) const {
