@@ -95,6 +95,7 @@ paths:
         - {name: prefix, in: query, schema: {type: string}}
         - {name: name, in: query, schema: {type: string}, description: Only this shard. 404 if it does not exist.}
         - {name: deleted, in: query, schema: {type: boolean}, description: "List the deletions instead, oldest first, with `deletion_time`."}
+        - {name: verify, in: query, schema: {type: boolean}, description: "With `name`: read all of the shard's stored data. 404 if that is lost or damaged."}
       responses:
         "200":
           description: "`shards` has the reply of `POST /v1/shards` for each."

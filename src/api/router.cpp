@@ -29,7 +29,7 @@ const Route kRoutes[] = {
     {"POST", "/v1/pushes", push_file, list_submission_parameters({"directory", "keep_latest"})},
     {"POST", "/v1/pulls", pull_shard, list_submission_parameters({"node", "prefix"})},
     {"POST", "/v1/batches", submit_batch},
-    {"GET", "/v1/shards", show_shards, {"prefix", "name", "deleted"}},
+    {"GET", "/v1/shards", show_shards, {"prefix", "name", "deleted", "verify"}},
     {"GET", "/v1/shards/content", download_shard, {"name"}},
     {"POST", "/v1/shards/delete", delete_shard, {"name"}},
     {"POST", "/v1/shards/prune", prune_shards, {"prefix", "keep", "older_than", "dry_run"}},

@@ -49,7 +49,7 @@ std::vector<ShardEntry> select_payloads(ObjectStore& store, std::vector<ShardEnt
   std::vector<BlockingJob> jobs;
   jobs.reserve(shards.size());
   for (ShardEntry& shard : shards)
-    jobs.emplace_back([&] { shard.content = select_recompressed_content(store, shard.content); });
+    jobs.emplace_back([&] { shard.content = find_recompressed_content(store, shard.content); });
   store.run_jobs(jobs);
   return shards;
 }
@@ -59,6 +59,20 @@ ShardEntry get_named_shard(const ApiCall& call) {
   validate_object_name(object);
   if (std::optional<ShardEntry> shard = find_shard_entry(get_store(call), object)) return *std::move(shard);
   throw Error(ErrorCode::kNotFound, "the archive has no shard '{}'", object);
+}
+
+ShardUsage read_shard_usage(const ApiCall& call) {
+  ShardUsageReader get_usage;
+  call.node.run_on_engine([&](Engine& engine) { get_usage = engine.create_shard_usage_reader(); });
+  return get_usage();
+}
+
+HttpResponse verify_shard(const ApiCall& call) {
+  const ShardEntry shard = get_named_shard(call);
+  if (!is_shard_intact(get_store(call), shard))
+    throw Error(ErrorCode::kNotFound, "the archive has lost the data of shard '{}': put it again",
+                shard.object);
+  return make_shard_listing({}, select_payloads(get_store(call), {shard}));
 }
 
 HttpResponse list_deleted_shards(const ApiCall& call) {
@@ -107,6 +121,7 @@ HttpResponse put_shard(const ApiCall& call) {
 
 HttpResponse show_shards(const ApiCall& call) {
   if (get_boolean_parameter(call.query, "deleted")) return list_deleted_shards(call);
+  if (get_boolean_parameter(call.query, "verify")) return verify_shard(call);
   std::vector<ShardEntry> shards = call.query.contains("name")
                                        ? std::vector{get_named_shard(call)}
                                        : list_prefixed_shards(call, get_parameter(call.query, "prefix"));
@@ -128,7 +143,8 @@ HttpResponse delete_shard(const ApiCall& call) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
-  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now());
+  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now(),
+                [&] { return read_shard_usage(call); });
   return make_json_response(describe_shard(shard));
 }
 
@@ -152,8 +168,8 @@ HttpResponse prune_shards(const ApiCall& call) {
   for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     delete_shards(get_store(call),
-                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)),
-                  time);
+                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
+                  [&] { return read_shard_usage(call); });
   }
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;

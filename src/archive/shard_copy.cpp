@@ -1,154 +1,261 @@
+// The destination gets the source's versions in addition to its own, each after its payload. So a shard
+// leaves it only through a later version or a record of its deletion, whatever the source has lost.
 #include "archive/shard_copy.h"
 
 #include <ranges>
 
-#include "object_store/record_format.h"
-#include "shards/shard_records.h"
-#include "shards/shard_store.h"
+#include "shards/legacy_shards.h"
+#include "shards/shard_deletion.h"
+#include "shards/shard_locations.h"
+#include "shards/shard_sweeper.h"
+#include "shards/shard_versions.h"
 
 namespace obt {
 namespace {
 
-// The records that can be replaced or removed. The shard index is omitted, because gateways rebuild it.
-KeyList list_mutable_records(ObjectStore& store) {
-  std::map<std::string, int> depths;
-  for (const std::string& key : list_keys(store, "shards", 1)) depths[key] = 1;
-  for (const Path& key : {Path(kShardDataKey), Path(kShardWritersKey), Path(kShardIndexKey),
-                          Path(kShardIndexersKey), Path(kShardLockKey).parent_path()})
-    depths.erase(key);
-  KeyList keys;
-  for (const auto& [key, depth] : depths)
-    std::ranges::move(list_keys(store, key, depth), std::back_inserter(keys));
-  std::ranges::sort(keys);
-  return keys;
-}
+constexpr int kMaximumAttemptCount = 20;  // For a name that is replaced faster than it is copied.
 
-KeyList list_sorted_children(ObjectStore& store, const std::string& key) {
-  KeyList keys = list_keys(store, key, 1);
-  std::ranges::sort(keys);
-  return keys;
-}
-
-// The objects that the record at `key` names, if it is a shard's location.
-KeyList list_located_keys(ObjectStore& store, const std::string& key) {
-  if (!key.starts_with(kShardLocationsKey)) return {};
-  const auto location = load_intact_record<LocationRecord>(store, key);
-  if (!location || location->payload_key.empty()) return {};
-  return {location->payload_key, location->chain_key};
-}
+// Gateways remove the children of these keys without a record. None holds a name or content.
+constexpr std::array kTransientParentKeys{kShardJobsKey, kPulledBasesKey, kShardRetirementsKey,
+                                          kShardSequenceKey};
+constexpr std::array kOtherParentKeys{kShardCheckpointsKey, kShardDeltasKey, kShardRecompressedKey,
+                                      kShardDeletionsKey};
 
 class ShardCopier {
  public:
   explicit ShardCopier(StoreCopier& copier) : copier_(copier) {}
 
-  // A shard's records are read before its data is listed, and written after that is copied.
-  void mirror_shards() {
+  void copy_shards() {
+    // Gateways index the legacy names when they start.
     for (const std::string& key : list_keys(destination_, kShardIndexersKey, 1))
       destination_.remove_record(key);
-    const KeyList record_keys = list_mutable_records(source_);
-    std::map<std::string, Bytes> changed_records;
-    std::map<std::string, std::string> location_keys;  // By the key of a payload or chain.
-    visit_in_parallel(record_keys, kRecordThreadCount, [&](const std::string& key) {
-      std::optional<Bytes> bytes = source_.read_record(key);
-      if (!bytes) return;
-      const KeyList data_keys = list_located_keys(source_, key);
-      const bool is_changed = bytes != destination_.read_record(key);
-      const std::scoped_lock lock(mutex_);
-      for (const std::string& data_key : data_keys) location_keys[data_key] = key;
-      if (is_changed) changed_records[key] = *std::move(bytes);
-    });
-    for (const auto& [key, error] : copy_shard_data(location_keys)) {
-      changed_records.erase(location_keys.at(key));
-      // Otherwise it was just collected or replaced.
-      if (std::ranges::count(list_located_keys(source_, location_keys.at(key)), key) > 0)
-        copier_.report_error(key, Error(ErrorCode::kMalformedData, "{}", error));
-    }
-    const auto changed_keys = std::views::keys(changed_records);
-    visit_in_parallel(
-        {changed_keys.begin(), changed_keys.end()}, kRecordThreadCount,
-        [&](const std::string& key) { destination_.replace_record(key, changed_records.at(key)); });
-    if (source_.list_children(kShardNamesKey).empty() && !location_keys.empty() &&
-        !destination_.list_children(kShardNamesKey).empty())
-      return copier_.report_error(kShardNamesKey,
-                                  Error(ErrorCode::kNotFound, "it is empty, although shard data remains"));
-    remove_unused_records(subtract_keys(list_mutable_records(destination_), record_keys));
-    remove_unused_data(subtract_keys(list_sorted_children(destination_, kShardDataKey),
-                                     list_sorted_children(source_, kShardDataKey)));
+    const std::map<std::string, NameVersions> names = list_all_names(source_);
+    const auto name_hashes = std::views::keys(names);
+    visit_in_parallel({name_hashes.begin(), name_hashes.end()}, kRecordThreadCount,
+                      std::bind_front(&ShardCopier::copy_name, this));
+    copy_unnamed_payloads();
+    for (const char* parent_key : kOtherParentKeys) copy_children(parent_key);
+    for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
+    if (names.empty() && source_.list_children(kShardDeletionsKey).empty())
+      return;  // It may have lost shards/.
+    copier_.run_job(kShardDeletionsKey, [&] { apply_legacy_deletions(names); });
+    copier_.run_job("shards", [this] { remove_obsolete_keys(); });
   }
 
  private:
-  // Returns an error for each key of location_keys that is absent or damaged in the source.
-  std::map<std::string, std::string> copy_shard_data(
-      const std::map<std::string, std::string>& location_keys) {
-    const KeyList source_data = list_sorted_children(source_, kShardDataKey);
-    std::map<std::string, std::string> errors;
-    for (const auto& [key, location_key] : location_keys) {
-      if (!std::ranges::binary_search(source_data, Path(key).parent_path().native()))
-        errors[key] = source_.format_location(key) + " does not exist";
+  // The collector may remove a version while it is copied, so an error counts only if it repeats for one
+  // version.
+  void copy_name(const std::string& name_hash) {
+    NameState state;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const NameState previous_state = state;
+      const std::optional<Error> error = copier_.try_job([&] {
+        const NameVersions versions = list_name_versions(source_, name_hash);
+        state = read_durable_states(source_, {{name_hash, versions}}).at(name_hash);
+        if (state == NameState()) return;
+        require_no_later_version(name_hash, state);
+        state.entry ? copy_entry(*state.entry) : copy_tombstone(name_hash, state.version);
+        if (!state.version.empty()) copy_replaced_inline_payloads(name_hash, versions, state.version);
+      });
+      if (!error) return;
+      if (attempt_count == 1 || (state != previous_state && attempt_count < kMaximumAttemptCount)) continue;
+      const std::string subject =
+          state.entry ? fmt::format("shard '{}'", state.entry->object) : "a shard's name";
+      return copier_.report_error(subject, Error(error->get_code(), "{}: {}", subject, error->what()));
     }
-    const auto copy_children = [&](const std::string& parent_key) {
-      for (const std::string& key : list_keys(source_, parent_key, 1)) {
-        const bool is_located = location_keys.contains(key);
-        // A location is named after its payload's SHA-256.
-        ObjectDescriptor descriptor{key};
-        if (is_located && key.ends_with("/payload"))
-          std::ranges::copy(parse_hex(Path(location_keys.at(key)).filename().native()),
-                            descriptor.sha256.begin());
-        const std::optional<Error> error = copier_.try_job([&] { copier_.copy_object(descriptor); });
-        const std::scoped_lock lock(mutex_);
-        if (error && is_located) errors[key] = error->what();
-      }
+  }
+
+  // Otherwise a restore would not give the source's version. Legacy records have only their times.
+  void require_no_later_version(const std::string& name_hash, const NameState& state) const {
+    const NameVersions versions = list_name_versions(destination_, name_hash);
+    bool has_later_version = versions.upper_bound(state.version) != versions.end() &&
+                             read_name_state(destination_, name_hash, versions).version > state.version;
+    if (versions.empty() && state.version <= kLegacyVersion) {
+      const std::optional<ShardEntry> entry =
+          state.entry ? state.entry
+                      : load_record<ShardEntry>(
+                            source_, format_version_key(name_hash, state.version, kTombstoneSuffix));
+      const auto copied_entry =
+          load_intact_record<ShardEntry>(destination_, join_key(kShardNamesKey, name_hash));
+      has_later_version = entry && copied_entry && copied_entry->put_time > entry->put_time;
+    }
+    if (has_later_version)
+      throw Error(ErrorCode::kAlreadyExists,
+                  "the destination has a later put or deletion of it: repeat that at the source, or copy to "
+                  "an empty store");
+  }
+
+  Bytes read_source_record(const std::string& key) const {
+    std::optional<Bytes> record = source_.read_record(key);
+    if (!record) throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(key));
+    unwrap_record(source_.format_location(key), *record);
+    return *std::move(record);
+  }
+
+  void write_changed_record(const std::string& key, const Bytes& record) const {
+    if (copier_.read_intact_record(destination_, key) != record) copier_.write_record(key, record);
+  }
+
+  void copy_entry(const ShardEntry& entry) {
+    const std::string key = format_entry_key(entry);
+    const Bytes bytes = read_source_record(key);
+    auto record = decode_record<NameRecord>(key, bytes);  // A legacy record may have been replaced since.
+    if (!record.is_inline) copy_payload(record.content.payload_sha256);
+    if (entry.version.empty()) return write_changed_record(key, bytes);
+    if (copier_.read_intact_record(destination_, key) == bytes) return;
+    exclude_outdated_gateways(destination_);
+    if (destination_.find_absent_objects({key}).empty()) return destination_.replace_record(key, bytes);
+    write_shard_version(destination_, entry, std::move(record.inline_payload));
+  }
+
+  void copy_tombstone(const std::string& name_hash, const std::string& version) const {
+    const std::string key = format_version_key(name_hash, version, kTombstoneSuffix);
+    const Bytes record = read_source_record(key);
+    const auto write_tombstone = [&] {
+      exclude_outdated_gateways(destination_);
+      write_changed_record(key, record);
     };
-    visit_in_parallel(subtract_keys(source_data, list_sorted_children(destination_, kShardDataKey)),
-                      kObjectThreadCount, copy_children);
-    return errors;
+    if (try_write(write_tombstone)) return;
+    remove_name_records(destination_, decode_record<ShardEntry>(key, record), {});
+    write_tombstone();
   }
 
-  // A location that a name still needs has vanished from the source, so it stays in the destination.
-  void remove_unused_records(const KeyList& keys) {
-    std::set<std::string> unused_keys(keys.begin(), keys.end());
-    if (std::ranges::any_of(keys,
-                            [](const std::string& key) { return key.starts_with(kShardLocationsKey); })) {
-      visit_in_parallel(subtract_keys(list_sorted_children(destination_, kShardNamesKey), keys),
-                        kRecordThreadCount, [&](const std::string& key) {
-                          const auto entry = load_intact_record<ShardEntry>(destination_, key);
-                          const std::scoped_lock lock(mutex_);
-                          if (entry) unused_keys.erase(format_location_key(entry->content.payload_sha256));
-                        });
+  // Pending pulls may need them after a move.
+  void copy_replaced_inline_payloads(const std::string& name_hash, const NameVersions& versions,
+                                     const std::string& current_version) const {
+    KeyList keys{join_key(kShardNamesKey, name_hash)};
+    for (const auto& [version, records] : versions) {
+      if (records.has_put && (version < current_version || records.has_tombstone))
+        keys.push_back(format_version_key(name_hash, version, kPutRecordSuffix));
     }
-    for (const std::string& key : unused_keys) destination_.remove_record(key);
-  }
-
-  // So does data that a location still names.
-  void remove_unused_data(const KeyList& parent_keys) {
-    if (parent_keys.empty()) return;
-    std::set<std::string> unused_keys(parent_keys.begin(), parent_keys.end());
-    visit_in_parallel(list_keys(destination_, kShardLocationsKey, 1), kRecordThreadCount,
-                      [&](const std::string& key) {
-                        const KeyList data_keys = list_located_keys(destination_, key);
-                        const std::scoped_lock lock(mutex_);
-                        for (const std::string& data_key : data_keys)
-                          unused_keys.erase(Path(data_key).parent_path());
-                      });
-    for (const std::string& parent_key : unused_keys) {
-      for (const std::string& key : list_keys(destination_, parent_key, 1)) destination_.remove_object(key);
+    for (const std::string& key : keys) {
+      const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+      if (record && decode_record<ShardEntry>(key, *record).is_inline) write_changed_record(key, *record);
     }
   }
 
-  static KeyList subtract_keys(const KeyList& minuend, const KeyList& subtrahend) {
-    KeyList difference;
-    std::ranges::set_difference(minuend, subtrahend, std::back_inserter(difference));
-    return difference;
+  // On return, the copy that the destination's readers prefer is intact.
+  void copy_payload(const Sha256Digest& sha256) {
+    PayloadPartition& partition = payload_partitions_.at(sha256.front() % payload_partitions_.size());
+    const std::scoped_lock lock(partition.mutex);
+    const CondemnedKeys condemned = load_condemned_keys(destination_);  // By another copy.
+    if (partition.verified_digests.contains(sha256) && is_payload_retained(destination_, sha256, condemned))
+      return;
+    KeyList keys = list_location_keys(destination_, sha256);
+    const auto intact_key = std::ranges::find_if(
+        keys, [&](const std::string& key) { return is_destination_copy_intact(key, sha256, condemned); });
+    std::string copied_key;
+    if (intact_key == keys.end()) {
+      read_any_copy(source_, sha256, [&](const std::string& key, const LocationRecord& location) {
+        copy_location(key, location, sha256);
+        copied_key = key;
+      });
+    }
+    for (const std::string& key : std::ranges::subrange(keys.begin(), intact_key)) {
+      if (key != copied_key && key != keys.back()) remove_location(destination_, key);
+    }
+    partition.verified_digests.insert(sha256);
   }
+
+  // A failed request says nothing about a remote object's bytes.
+  bool is_destination_copy_intact(const std::string& key, const Sha256Digest& sha256,
+                                  const CondemnedKeys& condemned) const {
+    bool is_intact = false;
+    const std::optional<Error> error = copier_.try_job([&] {
+      const auto location = load_record<LocationRecord>(destination_, key);
+      if (!location || !is_location_retained(destination_, key, condemned)) return;
+      verify_copy(destination_, *location, sha256);
+      is_intact = true;
+    });
+    if (error && !is_data_lost(*error) && destination_.is_remote()) throw Error(*error);
+    return is_intact;
+  }
+
+  void copy_location(const std::string& key, const LocationRecord& location, const Sha256Digest& sha256) {
+    if (key.starts_with(kShardCopiesKey)) exclude_outdated_gateways(destination_);
+    if (!location.is_inline()) {
+      copier_.copy_object({location.payload_key, sha256});
+      copier_.copy_object(
+          {location.chain_key, compute_chain_sha256(destination_, location.payload_key, sha256)});
+    }
+    write_changed_record(key, encode_record(location));
+  }
+
+  // Those of pending pulls, deltas and recompression. No shard is lost with one, and the collector may be
+  // removing it.
+  void copy_unnamed_payloads() {
+    KeyList keys;
+    const LocationKeys locations = list_all_locations(source_);
+    for (const KeyList& copy_keys : std::views::values(locations)) keys.push_back(copy_keys.front());
+    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+      const Sha256Digest sha256 = parse_digest(parse_revision_name(Path(key).filename())->digest);
+      const std::optional<Error> error = copier_.try_job([&] { copy_payload(sha256); });
+      if (error && !is_data_lost(*error)) copier_.report_error(key, *error);
+    });
+  }
+
+  void copy_children(const char* parent_key) {
+    visit_in_parallel(list_keys(source_, parent_key, 1), kRecordThreadCount, [&](const std::string& key) {
+      copier_.run_job(key, [&] {
+        const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
+        record ? write_changed_record(key, *record) : copier_.copy_record(key);
+      });
+    });
+  }
+
+  // Release 0.3.0 leaves no tombstone.
+  void apply_legacy_deletions(const std::map<std::string, NameVersions>& source_names) const {
+    KeyList name_hashes = list_legacy_names(destination_);
+    std::erase_if(name_hashes,
+                  [&](const std::string& name_hash) { return source_names.contains(name_hash); });
+    if (name_hashes.empty()) return;
+    for (const std::string& key : list_keys(source_, kShardDeletionsKey, 1)) {
+      const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
+      for (const ShardEntry& entry : deletion.entries) {
+        if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object))) continue;
+        const auto copied_entry = load_intact_record<ShardEntry>(destination_, format_name_key(entry.object));
+        if (copied_entry && (*copied_entry == entry || copied_entry->put_time < entry.put_time))
+          destination_.remove_record(format_name_key(entry.object));
+      }
+    }
+  }
+
+  // Content goes if no name of the destination uses it, and the source no longer has it.
+  void remove_obsolete_keys() {
+    const auto is_in_source = [&](const std::string& key) {
+      return source_.find_absent_objects({key}).empty();
+    };
+    for (const std::string parent_key : kTransientParentKeys) {
+      KeyList keys = list_keys(destination_, parent_key, 1);
+      if (parent_key == kShardSequenceKey && !keys.empty()) keys.pop_back();
+      visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
+        if (!is_in_source(key)) destination_.remove_record(key);
+      });
+    }
+    const auto get_usage = [&] {
+      ShardUsage usage;
+      for (const auto& [sha256, keys] : list_all_locations(source_)) usage.payload_digests.insert(sha256);
+      return usage;
+    };
+    if (const std::optional<Error> error =
+            copier_.try_job([&] { sweep_unused_keys(destination_, get_usage, is_in_source); }))
+      throw Error(error->get_code(), "cannot remove unused content from {}: {}",
+                  destination_.format_location("shards"), error->what());
+  }
+
+  struct PayloadPartition {
+    std::mutex mutex;  // Names can share a payload, which one thread copies.
+    std::set<Sha256Digest> verified_digests;
+  };
 
   StoreCopier& copier_;
   ObjectStore& source_ = copier_.get_source();
   ObjectStore& destination_ = copier_.get_destination();
-  std::mutex mutex_;
+  std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
 };
 
 }  // namespace
 
-void copy_shards(StoreCopier& copier) { ShardCopier(copier).mirror_shards(); }
+void copy_shards(StoreCopier& copier) { ShardCopier(copier).copy_shards(); }
 
 }  // namespace obt

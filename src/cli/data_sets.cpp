@@ -14,6 +14,16 @@ namespace {
 
 constexpr std::size_t kPullsPerBatch = 1000;
 
+// After any error the file is put again, which repairs the shard or reports the cause.
+bool is_stored_intact(ApiClient& client, const Json& shard) {
+  try {
+    return client.list_shards({{"name", shard["object"]}, {"verify", "true"}}).at(0)["sha256"] ==
+           shard["sha256"];
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 bool has_shard_content(const Path& path, const Json& shard) {
@@ -42,7 +52,9 @@ ExitStatus put_data_set(ClientSession& session, const Path& directory, std::stri
   run_shard_jobs(session, "Put", files.size(), [&](ApiClient& client, std::size_t index) {
     const Path path = directory / files[index].path;
     const std::string object = prefix + files[index].path;
-    if (shards.contains(object) && has_shard_content(path, shards.at(object))) return;
+    if (shards.contains(object) && has_shard_content(path, shards.at(object)) &&
+        is_stored_intact(client, shards.at(object)))
+      return;
     const Upload upload = open_upload(path);
     client.put_shard(object, /*is_directory=*/false, upload.size_bytes, upload.source);
     ++stored_count;

@@ -112,6 +112,9 @@ class NodeEngine final : public Engine {
     }
     get_endpoint("abandon").abandon_predecessors(request, std::move(callback), std::move(error_callback));
   }
+  ShardUsageReader create_shard_usage_reader() override {
+    return get_role<GatewayRole>("rm", "an archive node").get_shard_collector().create_usage_reader();
+  }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));
   }

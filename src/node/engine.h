@@ -13,6 +13,8 @@
 
 namespace obt {
 
+struct ShardUsage;
+
 struct EngineEnvironment {
   const ClusterConfig& cluster;
   NodeId self;
@@ -84,6 +86,8 @@ class Engine {
   // The payload of a pending transfer. Throws kNotFound unless this node holds all of it. Null if it is
   // empty.
   virtual std::shared_ptr<PayloadReader> open_payload(const TransferId& id, const Content& content) = 0;
+  // Archive nodes only: see ShardCollector::create_usage_reader().
+  virtual std::function<ShardUsage()> create_shard_usage_reader() = 0;
   // Archive nodes only: see ArchiveMonitor::accept_store().
   virtual void accept_store(EventLoop::Completion completion) = 0;
   virtual bool is_store_rolled_back() const = 0;

@@ -34,6 +34,7 @@ class GatewayRole final : public TransferEndpoint {
   void abandon_predecessors(const Abandonment& request, StatusCallback callback,
                             ErrorCallback error_callback) override;
   SourceTracker& get_sources() { return sources_; }
+  const ShardCollector& get_shard_collector() const { return shard_collector_; }
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }
@@ -132,10 +133,14 @@ class GatewayRole final : public TransferEndpoint {
       shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
-  ShardCollector shard_collector_{
-      agent_.context, agent_.peers, agent_.ledger, catalog_, shards_.get_object_store(), [this] {
-        return is_catching_up();
-      }};
+  ShardCollector shard_collector_{agent_.context,
+                                  agent_.peers,
+                                  agent_.ledger,
+                                  catalog_,
+                                  pulls_,
+                                  payloads_,
+                                  shards_.get_object_store(),
+                                  [this] { return is_catching_up(); }};
   CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
   CommandDispatcher commands_;
   FleetMirror mirror_;

@@ -100,7 +100,7 @@ std::optional<Bytes> GuardedStore::read_record(const std::string& key) {
 }
 
 void GuardedStore::sync_records(const std::string& key) {
-  run_operation([&] { store_->sync_records(key); });
+  run_read([&] { store_->sync_records(key); });
 }
 
 void GuardedStore::remove_record(const std::string& key) {
@@ -117,7 +117,11 @@ std::vector<std::string> GuardedStore::list_children(const std::string& key) {
 
 std::vector<std::string> GuardedStore::list_prefixed_children(const std::string& key,
                                                               const std::string& name_prefix) {
-  return run_operation([&] { return store_->list_prefixed_children(key, name_prefix); });
+  return run_read([&] {
+    std::vector<std::string> names = store_->list_prefixed_children(key, name_prefix);
+    if (names.empty()) confirm_absence();
+    return names;
+  });
 }
 
 std::unique_ptr<ObjectWriter> GuardedStore::begin_object(const std::string& staging_name,

@@ -64,8 +64,33 @@ void decode_file_range(const CheckpointRecord& checkpoint, const DecodingSources
 
 }  // namespace
 
+void store_checkpoint(ObjectStore& store, const CheckpointRecord& checkpoint, const ShardWriteGuard& guard) {
+  const Sha256Digest& sha256 = checkpoint.content.sha256;
+  if (guard.needs_legacy_keys())
+    return store.replace_record(format_checkpoint_key(sha256), encode_record(checkpoint));
+  create_revision_record(store, kShardCheckpointsKey, format_hex(sha256), encode_record(checkpoint));
+}
+
+std::vector<std::string> list_checkpoint_keys(ObjectStore& store, const Sha256Digest& sha256) {
+  std::vector<std::string> keys = list_revision_keys(store, kShardCheckpointsKey, format_hex(sha256));
+  keys.push_back(format_checkpoint_key(sha256));
+  return keys;
+}
+
+// The collector may replace a listed record by a later one.
+std::optional<CheckpointRecord> find_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
+  for (std::vector<std::string> tried_keys;;) {
+    std::vector<std::string> keys = list_checkpoint_keys(store, sha256);
+    if (keys == tried_keys) return std::nullopt;
+    for (const std::string& key : keys) {
+      if (auto record = load_intact_record<CheckpointRecord>(store, key)) return record;
+    }
+    tried_keys = std::move(keys);
+  }
+}
+
 CheckpointRecord load_checkpoint(ObjectStore& store, const Sha256Digest& sha256) {
-  auto record = load_record<CheckpointRecord>(store, format_checkpoint_key(sha256));
+  std::optional<CheckpointRecord> record = find_checkpoint(store, sha256);
   if (!record)
     throw Error(ErrorCode::kNotFound, "the store has no checkpoint with sha256={}", format_hex(sha256));
   return *std::move(record);

@@ -22,7 +22,7 @@ std::string format_task_key(const EncodingTask& task) {
 std::optional<EncodingBase> open_held_base(ObjectStore& store, const HeldBase& base, int thread_count) {
   const BaseFile& file = base.file;
   try {
-    if (store.read_record(format_checkpoint_key(file.sha256)) || !parse_restore_path(base.origin))
+    if (find_checkpoint(store, file.sha256) || !parse_restore_path(base.origin))
       return open_checkpoint(store, load_checkpoint(store, file.sha256));
     const RangeReader reader = store.open_range_reader({base.origin, file.sha256, file.is_directory});
     return EncodingBase{index_file(create_range_source(reader, file.size_bytes, thread_count), file.sha256),
@@ -35,9 +35,9 @@ std::optional<EncodingBase> open_held_base(ObjectStore& store, const HeldBase& b
 }
 
 // A damaged record is replaced. An intact one stays, because pulls may have its content.
-void create_task_record(ObjectStore& store, const std::string& key, const auto& record) {
-  const Bytes bytes = encode_record(record);
-  if (!store.create_record(key, bytes) && !load_intact_record<std::decay_t<decltype(record)>>(store, key))
+void create_delta_record(ObjectStore& store, const std::string& key, const Content& delta) {
+  const Bytes bytes = encode_record(delta);
+  if (!store.create_record(key, bytes) && !load_intact_record<Content>(store, key))
     store.replace_record(key, bytes);
 }
 
@@ -58,9 +58,11 @@ void store_restore_payload(ObjectStore& store, const EncodingTask& task, std::op
   content.can_be_base = !encoded.index.empty();
   request_collection(store, {{file.origin, content}});  // No name refers to the payload.
   if (task.base) {
-    create_task_record(store, format_task_key(task), content);
-  } else {
-    create_task_record(store, format_task_key(task), CheckpointRecord{content, std::move(encoded.index)});
+    create_delta_record(store, format_task_key(task), content);
+  } else if (const auto stored = find_checkpoint(store, file.sha256);
+             !stored || stored->content.payload_sha256 == content.payload_sha256) {
+    // A sweep may have condemned the equal record. One with another payload stays, because pulls may have it.
+    store_checkpoint(store, {content, std::move(encoded.index)}, guard);
   }
   spdlog::info("event=restore_encoded origin={} size_bytes={} payload_bytes={} is_delta={}", file.origin,
                content.size_bytes, content.payload_bytes, content.base.has_value());
@@ -77,7 +79,7 @@ void run_encoding_task(ObjectStore& store, const EncodingTask& task, int thread_
   if (base || !task.base) return store_restore_payload(store, task, std::move(base), thread_count);
   if (task.is_repair) return;
   run_encoding_task(store, {task.file}, thread_count);
-  create_task_record(store, format_task_key(task), load_checkpoint(store, task.file.sha256).content);
+  create_delta_record(store, format_task_key(task), load_checkpoint(store, task.file.sha256).content);
 }
 
 }  // namespace
@@ -91,7 +93,7 @@ std::optional<Content> find_encoded_content(ObjectStore& store, const EncodingTa
   std::optional<Content> content;
   if (task.base) {
     content = load_intact_record<Content>(store, key);
-  } else if (const auto checkpoint = load_intact_record<CheckpointRecord>(store, key)) {
+  } else if (const auto checkpoint = find_checkpoint(store, task.file.sha256)) {
     content = checkpoint->content;
   }
   if (!content) return std::nullopt;

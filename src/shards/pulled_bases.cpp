@@ -1,12 +1,10 @@
 #include "shards/pulled_bases.h"
 
 #include "shards/checkpoint_reader.h"
-#include "shards/shard_write_guard.h"
+#include "shards/shard_sweep.h"
 
 namespace obt {
 namespace {
-
-constexpr const char* kPulledBasesKey = "shards/pulled_bases";
 
 std::string format_pulled_base_key(const std::string& owner_name, const BaseKey& key) {
   return join_key(kPulledBasesKey, format_base_label(key.sequence, key.sha256) + '+' + owner_name);
@@ -14,16 +12,20 @@ std::string format_pulled_base_key(const std::string& owner_name, const BaseKey&
 
 }  // namespace
 
-// The collector creates its lock and then lists the claims, so either it sees this claim or the guard sees
-// it.
+// The claim is a reference as in shard_sweep.h. The guard detects the collector of an outdated gateway.
 bool claim_pulled_base(ObjectStore& store, const std::string& owner_name, const PulledBase& claim) {
   store.create_record(format_pulled_base_key(owner_name, claim.get_key()), encode_record(claim));
-  const std::string checkpoint_key = format_checkpoint_key(claim.base.file.sha256);
-  const auto checkpoint = load_intact_record<CheckpointRecord>(store, checkpoint_key);
-  if (!checkpoint) return false;
-  ShardWriteGuard(store).protect_keys(
-      {checkpoint_key, format_location_key(checkpoint->content.payload_sha256)});
-  return open_pulled_base(store, claim.base.file) != nullptr;
+  const Sha256Digest& sha256 = claim.base.file.sha256;
+  const CondemnedKeys condemned = load_condemned_keys(store);
+  for (const std::string& key : list_checkpoint_keys(store, sha256)) {
+    const auto checkpoint = load_intact_record<CheckpointRecord>(store, key);
+    if (!checkpoint) continue;
+    const Sha256Digest& payload_sha256 = checkpoint->content.payload_sha256;
+    ShardWriteGuard(store).protect_keys({format_checkpoint_key(sha256), format_location_key(payload_sha256)});
+    return !condemned.has_key(key) && is_payload_retained(store, payload_sha256, condemned) &&
+           open_pulled_base(store, claim.base.file) != nullptr;
+  }
+  return false;
 }
 
 std::optional<PulledBase> find_pulled_base(ObjectStore& store, const std::string& owner_name,

@@ -1,22 +1,11 @@
-// Mark and sweep of the payloads, chains, checkpoint records and deltas that no name and no pull refers to.
-// See journal/shard-collection.md.
+// Mark and sweep of the replaced versions, and of the payloads, checkpoint records and deltas that no name
+// and no pull refers to. Any number of collectors may run at once. See journal/shard-versions.md.
 #pragma once
 
 #include "shards/shard_deletion.h"
+#include "shards/shard_sweeper.h"
 
 namespace obt {
-
-// What the fleet's pulls need, whether or not it still has a name.
-struct ShardUsage {
-  std::set<Sha256Digest> file_digests;
-  std::set<Sha256Digest> payload_digests;
-  std::set<std::string> unresolved_objects;  // Their pulls may yet receive any retired content of the name.
-  // The checkpoints that nodes may offer as bases, by the name under which they were pulled. Each is kept
-  // while that name exists.
-  std::multimap<std::string, Sha256Digest> possible_bases;
-
-  void add_content(const Content& content);
-};
 
 // Methods block and throw Error. Not thread-safe.
 class ShardCollection {
@@ -24,10 +13,11 @@ class ShardCollection {
   explicit ShardCollection(ObjectStore& store) : store_(store) {}
 
   // Finishes what was left by this gateway's earlier processes, and by gateways not in active_gateways.
-  void recover_interrupted_work(const std::set<std::string>& active_gateways);
+  // Returns false if an outdated gateway delays a part of that.
+  bool recover_interrupted_work(const std::set<std::string>& active_gateways);
   // Deletes what was unused both in the previous pass and in this one. The interval between two passes lets
-  // a pull that has just resolved a name appear in get_usage().
-  void run_pass(const std::function<ShardUsage()>& get_usage);
+  // downloads of a replaced shard end.
+  void run_pass(const ShardUsageReader& get_usage);
 
   bool has_candidates() const { return !candidate_keys_.empty(); }
   bool has_retirements() const { return !retirements_.empty(); }
@@ -35,20 +25,9 @@ class ShardCollection {
   void discard_candidates();
 
  private:
-  struct Scan {
-    std::set<std::string> unused_keys;
-    std::set<Sha256Digest> retained_digests;  // Of the files that only ShardUsage retains.
-    std::set<std::string> base_objects;       // The keys of ShardUsage::possible_bases that exist.
-    std::set<std::string> finished_retirements;
-    bool has_unfinished_deletion = false;
-  };
-
-  bool is_scan_due(const std::function<ShardUsage()>& get_usage) const;
+  bool is_scan_due(const ShardUsageReader& get_usage) const;
   void add_unresolved_contents(ShardUsage& usage) const;
-  Scan scan_store(const std::function<ShardUsage()>& get_usage);
-  void classify_retirements(const std::map<std::string, ShardEntry>& entries, Scan& scan) const;
-  void remove_keys(const std::vector<std::string>& keys);
-  void release_lock();
+  bool remove_finished_retirements(const std::map<std::string, ShardEntry>& entries);
 
   ObjectStore& store_;
   std::map<std::string, Retirement> retirements_;
@@ -56,7 +35,7 @@ class ShardCollection {
   std::set<Sha256Digest> retained_digests_;
   std::set<std::string> base_objects_;
   bool is_scan_outdated_ = false;
-  bool may_hold_lock_ = false;
+  ShardSweeper sweeper_{store_};
 };
 
 }  // namespace obt

@@ -4,22 +4,83 @@
 
 #include <numeric>
 
-#include "shards/shard_records.h"
+#include "shards/legacy_shards.h"
+#include "shards/shard_sweeper.h"
+#include "shards/shard_versions.h"
 
 namespace obt {
+namespace {
+
+// The tombstone names the version, so it never hides a later put. Legacy entries have only their fields.
+void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
+  if (entry.version.empty() && load_record<ShardEntry>(store, format_name_key(entry.object)) != entry) return;
+  store.create_record(format_tombstone_key(entry), encode_record(entry));
+}
+
+// Returns false if a name remains.
+bool delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
+                            const ShardUsageReader& get_usage) {
+  const ShardUsage usage = get_usage();
+  std::atomic<bool> are_all_removed = true;
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(entries.size());
+  for (const ShardEntry& entry : entries) {
+    jobs.emplace_back([&] {
+      if (!remove_name_records(store, entry, usage)) are_all_removed = false;
+    });
+  }
+  store.run_jobs(jobs);
+  sweep_unused_keys(store, get_usage);
+  return are_all_removed;
+}
+
+}  // namespace
 
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries) {
   store.create_record(join_key(kShardRetirementsKey, store.create_staging_name()),
                       encode_record(Retirement{std::move(replaced_entries)}));
 }
 
-void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time) {
+void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
+                   const ShardUsageReader& get_usage) {
   OBT_CHECK(!entries.empty());
+  require_upgraded_gateways(store);
   const std::string name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
-  store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
-  finish_shard_deletion(store, name, deletion);
+  const auto record_deletion = [&] {
+    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+    finish_shard_deletion(store, name, deletion);
+  };
+  if (!try_write(record_deletion)) {
+    if (!delete_without_records(store, entries, get_usage)) {
+      record_deletion();
+    } else if (!try_write(record_deletion)) {
+      spdlog::warn("event=shard_deletion_not_recorded error=\"the store is still full\"");
+    }
+  }
   spdlog::info("event=shards_deleted count={} first={}", entries.size(), entries.front().object);
+}
+
+// The lowest version goes first, so that none of them decides the name meanwhile.
+bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage) {
+  const std::string name_hash = compute_name_hash(entry.object);
+  std::vector<std::string> keys{format_name_key(entry.object)};
+  for (const auto& [version, records] : list_name_versions(store, name_hash)) {
+    if (version > entry.version || !records.has_put) continue;
+    for (const std::string_view suffix : {kIntentRecordSuffix, kPutRecordSuffix})
+      keys.push_back(format_version_key(name_hash, version, suffix));
+  }
+  std::set<std::string> index_keys;
+  for (const std::string& key : keys) {
+    const std::optional<ShardEntry> stored_entry = load_intact_record<ShardEntry>(store, key);
+    if (!stored_entry || stored_entry->object.empty()) continue;
+    if (stored_entry->is_inline && usage.payload_digests.contains(stored_entry->content.payload_sha256))
+      return false;
+    index_keys.insert(format_index_key(*stored_entry));
+  }
+  keys.insert(keys.end(), index_keys.begin(), index_keys.end());
+  for (const std::string& key : keys) store.remove_record(key);
+  return true;
 }
 
 void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
@@ -28,10 +89,9 @@ void finish_shard_deletion(ObjectStore& store, const std::string& name, const Re
   std::vector<BlockingJob> jobs;
   jobs.reserve(deletion.entries.size());
   for (const ShardEntry& entry : deletion.entries) {
-    jobs.emplace_back([&] { remove_shard_name(store, entry); });
+    jobs.emplace_back([&] { create_tombstone(store, entry); });
   }
   store.run_jobs(jobs);
-  store.sync_records(kShardNamesKey);
   store.create_record(history_key, encode_record(deletion));
 }
 
@@ -47,8 +107,13 @@ std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards,
                                               const ShardRetentionRule& rule) {
   std::vector<std::size_t> indexes(shards.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(indexes, {}, [&](std::size_t index) { return shards[index].put_time; });
-  indexes.resize(indexes.size() - std::min<std::size_t>(indexes.size(), rule.kept_count));
+  std::ranges::stable_sort(indexes, {}, [&](std::size_t index) {
+    return std::pair(get_put_number(shards[index]), shards[index].put_time);
+  });
+  std::size_t expired_count = indexes.size() - std::min<std::size_t>(indexes.size(), rule.kept_count);
+  // The shards without put_time are first, in no known order. If the rule keeps one, it may be any.
+  if (expired_count < indexes.size() && !shards[indexes[expired_count]].put_time) expired_count = 0;
+  indexes.resize(expired_count);
   std::ranges::sort(indexes);
   std::vector<ShardEntry> expired_shards;
   for (const std::size_t index : indexes) {

@@ -1,6 +1,7 @@
 // Deletes the names of shards. ShardCollection deletes their content once nothing uses it.
 #pragma once
 
+#include "shards/shard_scan.h"
 #include "shards/shard_store.h"
 
 namespace obt {
@@ -20,13 +21,20 @@ struct ShardRetentionRule {
 
 void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_entries);
 
-// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash.
-void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time);
+// Records the deletion first, so that finish_shard_deletion() can repeat it after a crash. Throws
+// kUnavailable while an outdated gateway shares the store. In a full store, it first removes the names and
+// the content that get_usage() does not need.
+void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
+                   const ShardUsageReader& get_usage);
+// Deletes `entry` and the earlier versions of its name without a write. Does nothing, and returns false, if
+// one of their records has a payload of `usage`.
+bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const ShardUsage& usage);
 // `name` is a child of shards/retirements. An entry that has been put again is kept.
 void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion);
 std::vector<Retirement> list_shard_deletions(ObjectStore& store);  // The oldest is first.
 
-// Keeps the order of `shards`. A shard without put_time is not known to precede put_before.
+// Keeps the order of `shards`. A shard without put_time is not known to precede put_before, or another such
+// shard.
 std::vector<ShardEntry> select_expired_shards(std::vector<ShardEntry> shards, const ShardRetentionRule& rule);
 
 }  // namespace obt

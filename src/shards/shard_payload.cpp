@@ -5,8 +5,8 @@
 #include "content/payload/payload_decoder.h"
 #include "content/zstd_stream.h"
 #include "manifest/hash_chain.h"
+#include "shards/shard_locations.h"
 #include "shards/shard_names.h"
-#include "shards/shard_records.h"
 
 namespace obt {
 namespace {
@@ -74,7 +74,13 @@ class PayloadUpload {
                         format_checkpoint_key(content.sha256), format_recompressed_key(content.sha256)});
     store_.run_jobs(std::to_array<BlockingJob>(
         {[this] { payload_.expose_object(); }, [this] { chain_.expose_object(); }}));
-    replace_location(content, {payload_.get_key(), chain_.get_key()});
+    // Readers prefer the new copy to an equal one, so putting a shard again repairs it.
+    const LocationRecord location{payload_.get_key(), chain_.get_key()};
+    if (guard.needs_legacy_keys()) {
+      store_.replace_record(format_location_key(content.payload_sha256), encode_record(location));
+    } else if (create_location(store_, content.payload_sha256, location)) {
+      guard.request_later_collection();
+    }
     return encoded;
   }
 
@@ -85,28 +91,17 @@ class PayloadUpload {
     for (const ChainState& state : chain_builder_.take_begin_states()) chain_.append_bytes(state);
   }
 
-  // The new copy replaces an equal one, so putting a shard again repairs it.
-  void replace_location(const Content& content, const LocationRecord& location) {
-    const std::string key = format_location_key(content.payload_sha256);
-    const auto previous_location = load_intact_record<LocationRecord>(store_, key);
-    store_.replace_record(key, encode_record(location));
-    if (!previous_location || previous_location->is_inline()) return;
-    store_.remove_object(previous_location->payload_key);
-    store_.remove_object(previous_location->chain_key);
-  }
-
   ObjectStore& store_;
   SequentialUpload payload_{store_, "payload"};
   SequentialUpload chain_{store_, "chain"};
   HashChainBuilder chain_builder_{kMinimumSegmentBytes};
 };
 
-LocationRecord load_location(ObjectStore& store, const Content& content, const std::string& object) {
+void read_any_location(ObjectStore& store, const Content& content, const std::string& object,
+                       const CopyReader& read_copy) {
   if (std::optional<Bytes> payload = find_inline_payload(store, object, content))
-    return {.inline_payload = *std::move(payload)};
-  const auto location = load_record<LocationRecord>(store, format_location_key(content.payload_sha256));
-  if (location) return *location;
-  throw Error(ErrorCode::kNotFound, "the store has no shard with sha256={}", format_hex(content.sha256));
+    return read_copy(format_name_key(object), {.inline_payload = *std::move(payload)});
+  read_any_copy(store, content.payload_sha256, read_copy);
 }
 
 void read_located_range(ObjectStore& store, const LocationRecord& location, std::uint64_t offset,
@@ -130,9 +125,8 @@ ChainState read_chain_state(ObjectStore& store, const LocationRecord& location, 
   return state;
 }
 
-Fragment read_located_fragment(ObjectStore& store, const Content& content,
+Fragment read_located_fragment(ObjectStore& store, const LocationRecord& location, const Content& content,
                                const PayloadDescriptor& descriptor, Range range, const std::string& object) {
-  const LocationRecord location = load_location(store, content, object);
   const auto read_state = [&](std::uint64_t boundary) {
     if (boundary == 0) return kInitialChainState;
     return boundary < content.payload_bytes ? read_chain_state(store, location, boundary)
@@ -152,7 +146,55 @@ Fragment read_located_fragment(ObjectStore& store, const Content& content,
   return fragment;
 }
 
+// Reads one copy, and continues in another if the collector removes that. Thread-safe.
+class PayloadReader {
+ public:
+  PayloadReader(ObjectStore& store, Content content, const std::string& object)
+      : store_(store), content_(std::move(content)) {
+    read_any_location(
+        store_, content_, object,
+        [&](const std::string& /*key*/, const LocationRecord& location) { set_location(location); });
+  }
+
+  void read_range(std::uint64_t offset, MutableByteView bytes) {
+    try {
+      return read_located_range(store_, *get_location(), offset, bytes);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+    read_any_copy(store_, content_.payload_sha256,
+                  [&](const std::string& /*key*/, const LocationRecord& location) {
+                    read_located_range(store_, location, offset, bytes);
+                    set_location(location);
+                  });
+  }
+
+ private:
+  std::shared_ptr<const LocationRecord> get_location() {
+    const std::scoped_lock lock(mutex_);
+    return location_;
+  }
+
+  void set_location(const LocationRecord& location) {
+    const std::scoped_lock lock(mutex_);
+    location_ = std::make_shared<LocationRecord>(location);
+  }
+
+  ObjectStore& store_;
+  const Content content_;
+  std::mutex mutex_;
+  std::shared_ptr<const LocationRecord> location_;
+};
+
 }  // namespace
+
+void verify_shard_payload(ObjectStore& store, const Content& content, const std::string& object) {
+  LocationRecord preferred_location;
+  read_any_location(store, content, object, [&](const std::string& /*key*/, const LocationRecord& location) {
+    preferred_location = location;
+  });
+  verify_copy(store, preferred_location, content.payload_sha256);
+}
 
 EncodedFile store_shard_payload(ObjectStore& store, const ByteSource& source, EncoderOptions options,
                                 Content& content, ShardWriteGuard& guard) {
@@ -167,7 +209,7 @@ EncodedShard store_encoded_shard(ObjectStore& store, const ShardEncoder& encoder
 }
 
 RangeReader open_shard_payload(ObjectStore& store, const Content& content, const std::string& object) {
-  return std::bind_front(read_located_range, std::ref(store), load_location(store, content, object));
+  return std::bind_front(&PayloadReader::read_range, std::make_shared<PayloadReader>(store, content, object));
 }
 
 ByteSource open_shard_file(ObjectStore& store, const Content& content, const std::string& object) {
@@ -189,13 +231,11 @@ Fragment read_payload_fragment(ObjectStore& store, const Content& content,
     throw Error(ErrorCode::kInvalidArgument, "range [{}, {}) is not whole segments of a payload of {} bytes",
                 range.begin, range.end, content.payload_bytes);
   }
-  try {
-    return read_located_fragment(store, content, descriptor, range, object);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-  }
-  // A concurrent put of equal content has replaced the location.
-  return read_located_fragment(store, content, descriptor, range, object);
+  std::optional<Fragment> fragment;
+  read_any_location(store, content, object, [&](const std::string& /*key*/, const LocationRecord& location) {
+    fragment = read_located_fragment(store, location, content, descriptor, range, object);
+  });
+  return std::move(fragment).value();
 }
 
 }  // namespace obt

@@ -7,7 +7,7 @@
 #include "content/containers/input_stream.h"
 #include "shards/shard_deletion.h"
 #include "shards/shard_payload.h"
-#include "shards/shard_records.h"
+#include "shards/shard_sweep.h"
 
 namespace obt {
 namespace {
@@ -52,7 +52,7 @@ class Recompression {
     spdlog::debug("event=shard_recompressed sha256={} put_payload_bytes={} payload_bytes={}",
                   format_hex(content_.sha256), content_.payload_bytes, smallest_payload_bytes_);
     // The collector has deleted the shard's content meanwhile, and does not know the new payload.
-    if (!store_.read_record(format_location_key(content_.payload_sha256))) request_collection(store_, {});
+    if (!is_payload_retained(store_, content_.payload_sha256, {})) request_collection(store_, {});
   }
 
  private:
@@ -132,13 +132,21 @@ void run_recompression_job(ObjectStore& store, const RecompressionJob& job, int 
   store.remove_record(format_job_key(job));
 }
 
-Content select_recompressed_content(ObjectStore& store, const Content& content) {
+Content find_recompressed_content(ObjectStore& store, const Content& content) {
   if (!can_recompress(content)) return content;
   auto result = load_intact_record<Content>(store, format_recompressed_key(content.sha256));
   if (!result || result->payload_bytes >= content.payload_bytes) return content;
   result->is_directory = content.is_directory;
   result->can_be_base = content.can_be_base;
   return *result;
+}
+
+// A late request can create the record again after its payload was collected.
+Content select_recompressed_content(ObjectStore& store, const Content& content) {
+  Content result = find_recompressed_content(store, content);
+  const bool is_usable =
+      result == content || is_payload_retained(store, result.payload_sha256, load_condemned_keys(store));
+  return is_usable ? result : content;
 }
 
 }  // namespace obt

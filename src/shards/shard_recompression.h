@@ -22,7 +22,9 @@ std::set<RecompressionJob> list_recompression_jobs(ObjectStore& store);
 // Stores a smaller payload if there is one, and removes the job. Throws kUnavailable after a stop request.
 void run_recompression_job(ObjectStore& store, const RecompressionJob& job, int thread_count,
                            const std::stop_token& stop_token = {});
-// The same file with the smallest payload that the store has for it.
+// The same file with the smallest payload that the store has recorded for it.
+Content find_recompressed_content(ObjectStore& store, const Content& content);
+// That result if its payload exists and is not being collected, and otherwise `content`.
 Content select_recompressed_content(ObjectStore& store, const Content& content);
 
 }  // namespace obt

@@ -10,20 +10,57 @@
 
 namespace obt {
 
+inline constexpr const char* kShardVersionsKey = "shards/versions";
+inline constexpr const char* kShardCopiesKey = "shards/copies";
+// The legacy forms of those two, and the lock of the legacy collector. See legacy_shards.h.
 inline constexpr const char* kShardNamesKey = "shards/names";
 inline constexpr const char* kShardLocationsKey = "shards/locations";
+inline constexpr const char* kShardLockKey = "shards/collector/lock";
+
 inline constexpr const char* kShardDataKey = "shards/data";
 inline constexpr const char* kShardCheckpointsKey = "shards/checkpoints";
 inline constexpr const char* kShardDeltasKey = "shards/deltas";
 inline constexpr const char* kShardIndexKey = "shards/index";
 inline constexpr const char* kShardIndexersKey = "shards/indexers";
+inline constexpr const char* kShardSequenceKey = "shards/sequence";
+inline constexpr const char* kShardLookupsKey = "shards/lookups";
 inline constexpr const char* kShardJobsKey = "shards/jobs";
 inline constexpr const char* kShardRecompressedKey = "shards/recompressed";
-inline constexpr const char* kShardLockKey = "shards/collector/lock";
-// The children of these three are staging names, which identify the process that wrote them.
+inline constexpr const char* kPulledBasesKey = "shards/pulled_bases";
+// The children of these four are staging names, which identify the process that wrote them.
+inline constexpr const char* kShardSweepsKey = "shards/sweeps";
 inline constexpr const char* kShardWritersKey = "shards/writers";
 inline constexpr const char* kShardRetirementsKey = "shards/retirements";
 inline constexpr const char* kShardDeletionsKey = "shards/deletions";
+
+inline constexpr std::size_t kDigestDigitCount = 2 * sizeof(Sha256Digest);
+
+using GatewayNames = std::set<std::string>;
+
+struct ShardEntry {
+  std::string object;
+  Content content;
+  std::optional<WallTime> put_time;  // Absent in records from before version 0.3.0.
+  bool is_inline = false;            // The name record contains the payload.
+  std::string version;               // A revision. Empty in a legacy record.
+
+  bool operator==(const ShardEntry&) const = default;
+  OBT_FIELDS(object, content, put_time, is_inline, kRetiredField<Bytes>, version)
+  OBT_VERSION_1_FIELDS(object, content)
+};
+
+// It extends ShardEntry, so that listings and the collector keep no payloads in memory.
+struct NameRecord {
+  std::string object;
+  Content content;
+  std::optional<WallTime> put_time;
+  bool is_inline = false;
+  Bytes inline_payload;
+  std::string version;
+
+  OBT_FIELDS(object, content, put_time, is_inline, inline_payload, version)
+  OBT_VERSION_1_FIELDS(object, content)
+};
 
 struct LocationRecord {
   std::string payload_key;
@@ -52,9 +89,39 @@ inline bool is_data_lost(const Error& error) {
          error.get_code() == kInvalidArgument;
 }
 
+bool try_write(const BlockingJob& write);  // Returns false if `write` throws kStorageExhausted.
+
 // The name is hashed, so that "a" and "a/b" can both be objects in a directory store.
+inline std::string compute_name_hash(const std::string& object) {
+  return format_hex(compute_sha256(as_bytes(object)));
+}
+
+// A revision is a number in 16 hexadecimal digits, '-' and a staging name. It makes a key unique, and orders
+// the records of one digest, whose last key components are DIGEST-REVISION. That of a legacy record is
+// DIGEST.
+struct RevisionName {
+  std::string digest;
+  std::string revision;
+};
+
+std::string create_revision(ObjectStore& store, std::uint64_t number);
+std::uint64_t parse_revision_number(std::string_view revision);  // 0 if `revision` is empty.
+std::optional<RevisionName> parse_revision_name(const std::string& name);
+Sha256Digest parse_digest(std::string_view digits);  // `digits` is a RevisionName::digest.
+// These two block. The keys are those with a revision, the highest first.
+std::vector<std::string> list_revision_keys(ObjectStore& store, const std::string& parent_key,
+                                            const std::string& digest);
+void create_revision_record(ObjectStore& store, const std::string& parent_key, const std::string& digest,
+                            ByteView record);
+
+// A directory store reads a whole directory to list a prefix, so large ones are split by the digest's first
+// byte.
+std::string format_partition_key(const std::string& parent_key, const std::string& digest);
+std::vector<std::string> list_partitioned_children(ObjectStore& store,
+                                                   const std::string& parent_key);  // Blocks.
+
 inline std::string format_name_key(const std::string& object) {
-  return join_key(kShardNamesKey, format_hex(compute_sha256(as_bytes(object))));
+  return join_key(kShardNamesKey, compute_name_hash(object));
 }
 
 inline std::string format_location_key(const Sha256Digest& payload_sha256) {

@@ -7,10 +7,11 @@
 #include "content/containers/input_stream.h"
 #include "content/payload/payload_decoder.h"
 #include "shards/checkpoint_reader.h"
+#include "shards/legacy_shards.h"
 #include "shards/shard_deletion.h"
 #include "shards/shard_payload.h"
 #include "shards/shard_recompression.h"
-#include "shards/shard_records.h"
+#include "shards/shard_versions.h"
 
 namespace obt {
 namespace {
@@ -59,18 +60,30 @@ Content load_or_store_delta(ObjectStore& store, const Content& content, const Ba
   return load_record<Content>(store, key).value_or(content);
 }
 
+// A version would hide the legacy record. One exists, or another put may create one, once the upgrade has
+// ended.
+std::optional<ShardEntry> commit_beside_outdated_gateways(ObjectStore& store, const ShardEntry& entry,
+                                                          const ShardWriteGuard& guard) {
+  if (!list_outdated_gateways(store).empty()) {
+    std::optional<ShardEntry> replaced_entry = replace_legacy_name(store, entry);
+    if (!list_outdated_gateways(store).empty() &&
+        list_name_versions(store, compute_name_hash(entry.object)).empty())
+      return replaced_entry;
+  }
+  return commit_shard_version(store, entry, {}, &guard);
+}
+
 // Returns the entry that it has replaced.
-std::optional<ShardEntry> commit_shard(ObjectStore& store, ShardEntry& entry, EncodedShard encoded) {
+std::optional<ShardEntry> commit_shard(ObjectStore& store, ShardEntry& entry, EncodedShard encoded,
+                                       const ShardWriteGuard& guard) {
   Content& content = entry.content;
   content.can_be_base = !encoded.file.index.empty();
-  if (content.can_be_base) {
-    store.replace_record(format_checkpoint_key(content.sha256),
-                         encode_record(CheckpointRecord{content, std::move(encoded.file.index)}));
-  }
+  if (content.can_be_base) store_checkpoint(store, {content, std::move(encoded.file.index)}, guard);
   if (encoded.is_zstd_stream ||
       encoded.file.zstd_body_bytes > kMinimumRecompressibleFraction * content.payload_bytes)
     request_recompression(store, content);
-  return replace_shard_name(store, entry);
+  return guard.needs_legacy_keys() ? commit_beside_outdated_gateways(store, entry, guard)
+                                   : commit_shard_version(store, entry, {}, &guard);
 }
 
 Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEncoder& encoder) {
@@ -88,9 +101,10 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
     entry.content = checkpoint;
     encoded = {std::move(file)};
   }
-  const std::optional<ShardEntry> previous_entry = commit_shard(store, entry, std::move(encoded));
+  const std::optional<ShardEntry> previous_entry =
+      commit_shard(store, entry, std::move(encoded), checkpoint_guard ? *checkpoint_guard : *guard);
   guard.reset();
-  if (previous_entry && previous_entry->content.payload_sha256 != entry.content.payload_sha256) {
+  if (previous_entry) {
     request_collection(store, {*previous_entry});
   } else if (is_encoded_twice) {
     request_collection(store, {});
@@ -100,10 +114,12 @@ Content store_shard(ObjectStore& store, const ShardUpload& upload, const ShardEn
 
 Content store_small_shard(ObjectStore& store, const ShardUpload& upload, ByteView bytes) {
   const BufferedShard shard = encode_small_shard(bytes);
-  if (upload.may_inline && shard.encoded.file.index.empty()) {
+  if (upload.may_inline && shard.encoded.file.index.empty() && list_outdated_gateways(store).empty()) {
     ShardEntry entry{upload.object, {.is_directory = upload.is_directory}, upload.time, /*is_inline=*/true};
     describe_shard_payload(entry.content, shard.encoded, shard.payload.size(), compute_sha256(shard.payload));
-    if (create_shard_name(store, entry, shard.payload)) return entry.content;
+    if (const std::optional<ShardEntry> previous_entry = commit_shard_version(store, entry, shard.payload))
+      request_collection(store, {*previous_entry});
+    return entry.content;
   }
   return store_shard(store, upload, [&](const PayloadSink& sink) {
     sink.append_bytes(shard.payload);
@@ -156,11 +172,25 @@ std::optional<Content> find_shard(ObjectStore& store, const std::string& object)
     return record ? std::optional(select_recompressed_content(store, record->content)) : std::nullopt;
   }
   const std::string stream = *Path(object).begin();
-  auto record = load_record<CheckpointRecord>(
-      store, join_key(kShardCheckpointsKey, stream.substr(stream.rfind('-') + 1)));
+  const std::optional<RevisionName> name = parse_revision_name(stream.substr(stream.rfind('-') + 1));
+  std::optional<CheckpointRecord> record =
+      name ? find_checkpoint(store, parse_digest(name->digest)) : std::nullopt;
   if (!record) return std::nullopt;
   record->content.is_directory = false;  // A retained base is not unpacked.
   return record->content;
+}
+
+bool is_shard_intact(ObjectStore& store, const ShardEntry& entry) {
+  try {
+    verify_shard_payload(store, entry.content, entry.object);
+    if (const Content content = find_recompressed_content(store, entry.content); content != entry.content)
+      verify_shard_payload(store, content);
+    return !entry.content.can_be_base || find_checkpoint(store, entry.content.sha256);
+  } catch (const Error& error) {
+    if (!is_data_lost(error) && error.get_code() != ErrorCode::kIo) throw;
+    spdlog::warn("event=shard_damaged object={} error=\"{}\"", entry.object, error.what());
+    return false;
+  }
 }
 
 Content select_delta(ObjectStore& store, const Content& content, const BaseFile& base, int thread_count) {

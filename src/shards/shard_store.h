@@ -24,6 +24,9 @@ Content select_delta(ObjectStore& store, const Content& content, const BaseFile&
 Fragment read_shard_fragment(ObjectStore& store, const Content& content, const PayloadDescriptor& descriptor,
                              Range range, const std::string& object = "");
 
+// Reads and checks every payload that a put of the shard would store again.
+bool is_shard_intact(ObjectStore& store, const ShardEntry& entry);
+
 // Decodes `range` of the file. A compressed payload is read from its start. The caller checks the hash.
 void read_shard_file(ObjectStore& store, const Content& content, Range range, const ByteSink& sink,
                      const std::string& object = "");

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shards/legacy_shards.h"
 #include "shards/shard_deletion.h"
 #include "shards/shard_records.h"
 
@@ -10,8 +11,10 @@ namespace obt {
 ShardWriteGuard::~ShardWriteGuard() {
   if (record_key_.empty()) return;
   try {
-    if (std::uncaught_exceptions() > 0) request_collection(store_, {});  // No name may refer to the payload.
+    // After an exception, no name may refer to the payload.
+    if (std::uncaught_exceptions() > 0) request_collection(store_, {});
     store_.remove_record(record_key_);
+    if (should_request_collection_) request_collection(store_, {});
   } catch (const Error& error) {
     spdlog::warn("{} remains until this node restarts: {}", record_key_, error.what());
   }
@@ -21,6 +24,8 @@ void ShardWriteGuard::protect_keys(const std::vector<std::string>& keys) {
   OBT_CHECK(record_key_.empty());
   record_key_ = join_key(kShardWritersKey, store_.create_staging_name());
   store_.create_record(record_key_, encode_record(WriterRecord{keys}));
+  needs_legacy_keys_ = !list_outdated_gateways(store_).empty();
+  if (!needs_legacy_keys_) return;
   while (const auto lock = load_record<CollectorLock>(store_, kShardLockKey)) {
     const auto is_locked = [&](const std::string& key) {
       return std::ranges::count(lock->key_hashes, compute_crc32c(as_bytes(key))) > 0;
@@ -34,5 +39,7 @@ void ShardWriteGuard::protect_keys(const std::vector<std::string>& keys) {
         get_staging_owner(lock->owner));
   }
 }
+
+bool ShardWriteGuard::has_record() const { return store_.read_record(record_key_).has_value(); }
 
 }  // namespace obt

@@ -1,6 +1,9 @@
-// Mutual exclusion between the writers of shards on all gateways and the collector. A writer creates its
-// WriterRecord and then reads the CollectorLock. The collector creates the lock and then reads the
-// WriterRecords. So at least one of the two sees the other, however long either is paused.
+// Keeps the collector from deleting what a writer has stored and no record refers to yet. The collector
+// removes the WriterRecord of a decommissioned gateway, which may only be paused, so a put also follows
+// shard_sweep.h.
+//
+// The collector of release 0.3.0 creates the CollectorLock and then reads the WriterRecords. While one may
+// run, a writer creates its record and then reads that lock.
 #pragma once
 
 #include "object_store/object_store.h"
@@ -8,7 +11,7 @@
 namespace obt {
 
 struct WriterRecord {
-  std::vector<std::string> keys;  // The collector must not delete these.
+  std::vector<std::string> keys;  // A legacy key also stands for every revision of its digest.
 
   OBT_FIELDS(keys)
 };
@@ -33,11 +36,17 @@ class ShardWriteGuard {
 
   // Call it once, before writing `keys`. Throws kUnavailable if the collector keeps one of them locked.
   void protect_keys(const std::vector<std::string>& keys);
+  // These follow protect_keys().
+  bool has_record() const;  // Blocks. False once a collector has taken this gateway for decommissioned.
+  bool needs_legacy_keys() const { return needs_legacy_keys_; }  // An outdated gateway shares the store.
+  void request_later_collection() { should_request_collection_ = true; }
 
  private:
   ObjectStore& store_;
   const LockWaiter wait_for_lock_;
   std::string record_key_;
+  bool needs_legacy_keys_ = false;
+  bool should_request_collection_ = false;
 };
 
 inline std::string get_staging_owner(const std::string& staging_name) {

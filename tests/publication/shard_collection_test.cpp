@@ -2,8 +2,9 @@
 
 #include "content/memory_codec.h"
 #include "publication/backend_test.h"
+#include "shards/shard_locations.h"
 #include "shards/shard_recompression.h"
-#include "shards/shard_records.h"
+#include "shards/shard_versions.h"
 
 namespace obt {
 namespace {
@@ -41,7 +42,8 @@ class ShardCollectionTest : public BackendTest {
   }
 
   void delete_shard(const std::string& object) {
-    delete_shards(*store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s));
+    delete_shards(*store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s),
+                  [this] { return usage; });
   }
 
   void run_passes(int pass_count = 3) {
@@ -68,9 +70,9 @@ TEST_P(ShardCollectionTest, DeletesReplacedContentInTheSecondPass) {
   EXPECT_EQ(read_text(old_content), "old");
   run_passes(1);
   EXPECT_THAT(store->list_children(kShardDataKey), SizeIs(2));
-  EXPECT_THAT(store->list_children(kShardLocationsKey), SizeIs(1));
+  EXPECT_THAT(list_all_locations(*store), SizeIs(1));
   EXPECT_EQ(read_text(new_content), "new");
-  for (const char* key : {kShardRetirementsKey, kShardWritersKey, "shards/collector"})
+  for (const char* key : {kShardRetirementsKey, kShardWritersKey, kShardSweepsKey})
     EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
 }
 
@@ -119,26 +121,51 @@ TEST_P(ShardCollectionTest, KeepsABaseAndItsDeltaOnlyWhileANodeMayUseThem) {
 
   usage = {.possible_bases = {{"model", target.sha256}}};
   run_passes();
-  for (const char* key : {kShardDataKey, kShardLocationsKey, kShardCheckpointsKey, kShardDeltasKey})
+  EXPECT_THAT(list_all_locations(*store), IsEmpty());
+  for (const char* key : {kShardDataKey, kShardCheckpointsKey, kShardDeltasKey})
     EXPECT_THAT(store->list_children(key), IsEmpty()) << key;
 }
 
-TEST_P(ShardCollectionTest, PutOfLockedContentFailsOrWaitsInsteadOfLosingIt) {
-  put_bytes("a", as_bytes("content"));
+TEST_P(ShardCollectionTest, PutOfContentThatIsBeingDeletedKeepsItsOwnCopy) {
+  const Content content = put_bytes("a", as_bytes("content"));
   delete_shard("a");
   run_passes(1);
   // get_usage() runs after the pass has read the names.
   collection->run_pass([this] {
-    EXPECT_THAT([this] { put_bytes("b", as_bytes("content")); },
-                throws_error(ErrorCode::kUnavailable, "archive node a is deleting"));
-    put_bytes("c", as_bytes("other content"));
+    put_bytes("b", as_bytes("content"));
     return usage;
   });
-  EXPECT_FALSE(find_shard(*store, "b"));
-  const Content content = put_bytes("b", as_bytes("content"));
   run_passes();
   EXPECT_EQ(read_text(content), "content");
-  EXPECT_EQ(count_payloads(), 2);
+  EXPECT_EQ(count_payloads(), 1);
+}
+
+TEST_P(ShardCollectionTest, PutOfContentThatAnOutdatedCollectorHasLockedFails) {
+  store->create_record(join_key(kShardIndexersKey, "old"), wrap_record({}));
+  const std::string key = format_location_key(put_bytes("a", as_bytes("content")).payload_sha256);
+  store->create_record(kShardLockKey, encode_record(CollectorLock{"old+1", {compute_crc32c(as_bytes(key))}}));
+  EXPECT_THAT([this] { put_bytes("b", as_bytes("content")); },
+              throws_error(ErrorCode::kUnavailable, "archive node old is deleting"));
+  EXPECT_FALSE(find_shard(*store, "b"));
+}
+
+TEST_P(ShardCollectionTest, DeletionSparesALaterPut) {
+  put_bytes("a", as_bytes("content"));
+  const std::vector<ShardEntry> entries = list_shards(*store, "");
+  put_bytes("a", as_bytes("content"));
+  delete_shards(*store, entries, WallTime(1s), [this] { return usage; });
+  run_passes();
+  EXPECT_EQ(read_text(find_shard(*store, "a").value()), "content");
+}
+
+TEST_P(ShardCollectionTest, RetentionKeepsTheLastPutAfterTheClockHasSteppedBack) {
+  for (int index = 20; index > 0; --index) {
+    put_bytes(std::to_string(index), as_bytes("content"), WallTime(index * 1h));
+    const std::vector<ShardEntry> expired_shards = select_expired_shards(list_shards(*store, ""), {1});
+    EXPECT_THAT(expired_shards, SizeIs(20 - index));
+    EXPECT_EQ(std::ranges::count(expired_shards, std::to_string(index), &ShardEntry::object), 0);
+  }
+  EXPECT_THAT(store->list_children(kShardSequenceKey), SizeIs(8));
 }
 
 TEST_P(ShardCollectionTest, KeepsTheKeysOfAPausedWriterUntilItsGatewayIsDecommissioned) {
@@ -171,7 +198,7 @@ TEST_P(ShardCollectionTest, RestartFinishesARecordedDeletionAndReleasesTheLock) 
 
 TEST_P(ShardCollectionTest, DeletesUnlocatedObjectsOnlyIfEveryShardHasItsLocation) {
   const Content content = put_bytes("a", as_bytes("content"));
-  store->remove_record(format_location_key(content.payload_sha256));
+  store->remove_record(list_location_keys(*store, content.payload_sha256).front());
   request_collection(*store, {});
   run_passes();
   EXPECT_EQ(count_payloads(), 1);
@@ -182,10 +209,10 @@ TEST_P(ShardCollectionTest, DeletesUnlocatedObjectsOnlyIfEveryShardHasItsLocatio
 
 TEST_P(ShardCollectionTest, DeletesNothingWhileANameIsDamaged) {
   const Content content = put_bytes("a", as_bytes("content"));
-  store->replace_record(format_name_key("a"), as_bytes("damaged"));
+  store->replace_record(format_entry_key(find_shard_entry(*store, "a").value()), as_bytes("damaged"));
   request_collection(*store, {});
   for (int index = 0; index < 3; ++index)
-    EXPECT_THAT([this] { run_passes(1); }, throws_error(ErrorCode::kMalformedData, "shards/names/"));
+    EXPECT_THAT([this] { run_passes(1); }, throws_error(ErrorCode::kMalformedData, "shards/versions/"));
   EXPECT_EQ(read_text(content), "content");
 }
 
@@ -226,7 +253,7 @@ TEST_P(ShardCollectionTest, PullKeepsAnInlinePayloadWhoseNameIsReplacedOrDeleted
           read_shard_fragment(*store, content, descriptor, {kMinimumSegmentBytes, bytes.size()}, "a");
       return std::string(as_text(fragment.data.get_view()));
     };
-    EXPECT_THAT(store->list_children(kShardLocationsKey), IsEmpty());
+    EXPECT_THAT(list_all_locations(*store), IsEmpty());
     EXPECT_TRUE(read_second_segment() == as_text(bytes).substr(kMinimumSegmentBytes));
     usage.add_content(content);
     if (is_replaced) put_inline("a", as_bytes("new"));
@@ -235,7 +262,7 @@ TEST_P(ShardCollectionTest, PullKeepsAnInlinePayloadWhoseNameIsReplacedOrDeleted
     EXPECT_TRUE(read_second_segment() == as_text(bytes).substr(kMinimumSegmentBytes));
     usage = {};
     run_passes();
-    EXPECT_THAT(store->list_children(kShardLocationsKey), IsEmpty());
+    EXPECT_THAT(read_second_segment, throws_error(ErrorCode::kNotFound, "no shard payload"));
   }
 }
 
@@ -254,6 +281,12 @@ TEST(ShardRetentionTest, SelectsByCountAndAge) {
   EXPECT_THAT(select_names({0, WallTime(3s)}), ElementsAre("b", "d"));
   EXPECT_THAT(select_names({2, WallTime(9s)}), ElementsAre("b"));
   EXPECT_THAT(select_names({5}), IsEmpty());
+}
+
+TEST(ShardRetentionTest, KeepsEveryShardWithoutATimeIfItMustKeepOne) {
+  const std::vector<ShardEntry> shards{{"a"}, {"b"}, {"c", {}, WallTime(1s)}};
+  EXPECT_THAT(select_expired_shards(shards, {2}), IsEmpty());
+  EXPECT_THAT(select_expired_shards(shards, {1}), SizeIs(2));
 }
 
 }  // namespace

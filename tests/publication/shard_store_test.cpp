@@ -3,8 +3,9 @@
 #include "content/zstd_stream.h"
 #include "manifest/hash_chain.h"
 #include "publication/backend_test.h"
+#include "shards/shard_collection.h"
 #include "shards/shard_recompression.h"
-#include "shards/shard_records.h"
+#include "shards/shard_versions.h"
 
 namespace obt {
 namespace {
@@ -105,7 +106,7 @@ TEST_P(ShardStoreTest, ListsAPrefixWithoutReadingOtherNames) {
   const std::vector<std::string> names{"a", "a &<b>", "a/b", "a/b/c", "ab", long_name + "1", long_name + "2"};
   for (const std::string& name : names) put_shard(*archive, name, as_bytes(name));
   put_shard(*archive, "other", {});
-  store->replace_record(format_name_key("other"), as_bytes("damaged"));
+  store->replace_record(format_entry_key(find_shard_entry(*store, "other").value()), as_bytes("damaged"));
   for (const std::string& prefix :
        std::vector<std::string>{"a", "a/", "a/b/", "a &", "b", "x", long_name + "2"}) {
     std::vector<std::string> expected_names = names;
@@ -146,6 +147,9 @@ TEST_P(ShardStoreTest, StoresEqualContentOnceAndRepairsIt) {
   EXPECT_THAT([&] { read_payload(*archive, content); },
               throws_error(ErrorCode::kMalformedData, "put the shard again"));
   EXPECT_EQ(put_shard(*archive, "a/b", as_bytes("content")), content);
+  EXPECT_EQ(as_text(read_payload(*archive, content)), "content");
+  ShardCollection collection(*store);
+  for (int index = 0; index < 2; ++index) collection.run_pass([] { return ShardUsage(); });
   EXPECT_EQ(as_text(read_payload(*archive, content)), "content");
   EXPECT_THAT(store->list_children("shards/data"), testing::SizeIs(2));  // One payload and its chain.
 }

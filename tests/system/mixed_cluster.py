@@ -12,10 +12,11 @@ class MixedCluster(ArchiveCluster):
 
     def __init__(self, directory, minio=None):
         self.upgraded_nodes = set()
+        self.tool_binary = OLD_OBT
         super().__init__(directory, minio)
 
     def run_tool(self, *arguments, **options):
-        return super().run_tool(*arguments, **{"binary": OLD_OBT} | options)
+        return super().run_tool(*arguments, **{"binary": self.tool_binary} | options)
 
     def select_binary(self, node):
         return {} if node in self.upgraded_nodes else {"binary": OLD_OBT}

@@ -79,14 +79,14 @@ def test_damage_to_a_shard_is_reported_and_spares_its_backup(cluster, tmp_path):
     payload.write_text("x")
     assert "corrupt" in copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"][0]
     shutil.rmtree(payload.parent)
-    assert "does not exist" in copy_archive(cluster, tmp_path / "backup", expected_status=1)["errors"][0]
-    shutil.rmtree(cluster.store / "shards/locations")
+    assert "does not exist" in copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"][0]
+    shutil.rmtree(cluster.store / "shards/copies")
     copy_archive(cluster, tmp_path / "backup")
     assert read_tree(tmp_path / "backup/shards") == expected_tree
 
-    shutil.rmtree(cluster.store / "shards")  # As after `obt rm` and a collection.
+    shutil.rmtree(cluster.store / "shards")
     copy_archive(cluster, tmp_path / "backup")
-    assert not list(tmp_path.glob("backup/shards/data/*/*"))
+    assert read_tree(tmp_path / "backup/shards") == expected_tree
 
 
 @on_directory_store

@@ -123,7 +123,7 @@ def test_renamed_node_continues_its_streams_and_its_files_keep_the_former_name(c
 @on_directory_store
 def test_put_repairs_a_damaged_shard_record(cluster, tmp_path):
     cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
-    [record] = cluster.store.glob("shards/locations/*")
+    [record] = cluster.store.glob("shards/copies/*/*")
     record.write_bytes(bytes(100))
     cluster.run_command("archive-1", "put", tmp_path / "shard", "shard")
     cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))

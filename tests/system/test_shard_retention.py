@@ -59,7 +59,7 @@ def test_collection_spares_the_content_of_pending_pulls(archive_cluster, tmp_pat
     cluster.run_command("archive-1", "put", write_random_file(tmp_path / "new"), "replaced")
     cluster.kill_nodes("archive-1")
     cluster.start_nodes("archive-1")
-    wait_until(lambda: len(list(cluster.store.glob("shards/locations/*"))) == 3)
+    wait_until(lambda: len(list(cluster.store.glob("shards/copies/*/*"))) == 3)
 
     cluster.start_nodes("gs-01")
     for name, pull in pulls.items():

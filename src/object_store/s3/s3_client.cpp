@@ -63,6 +63,12 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   response.error_message = fmt::format("HTTP {} {}", response.status, error.child_value("Message"));
 }
 
+// The codes are those of a bucket's quota in MinIO and in Ceph.
+bool is_storage_exhausted(const S3Response& response) {
+  return response.status == 507 || response.error_code == "XMinioAdminBucketQuotaExceeded" ||
+         response.error_code == "QuotaExceeded";
+}
+
 bool is_transient(const S3Response& response) {
   return response.status == 0 || response.status == 429 ||
          (response.status >= 500 && response.status != 501) || response.error_code == "InternalError" ||
@@ -94,6 +100,7 @@ void S3Response::check_success() const {
   if (error_code.empty()) return;
   ErrorCode code = is_transient(*this) || status == kConflict ? ErrorCode::kUnavailable : ErrorCode::kIo;
   if (is_missing()) code = ErrorCode::kNotFound;
+  if (is_storage_exhausted(*this)) code = ErrorCode::kStorageExhausted;
   throw Error(code, "{} failed: {}: {}", request_line, error_code, error_message);
 }
 

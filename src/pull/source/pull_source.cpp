@@ -230,6 +230,13 @@ bool PullSource::has_read_logs() const {
       nodes_, [](const auto& item) { return item.second.issuer.get_follower().has_reached_end(); });
 }
 
+std::map<std::string, LogPosition> PullSource::get_log_positions() const {
+  std::map<std::string, LogPosition> positions;
+  for (const auto& [orbital_node, node] : nodes_)
+    positions[node.issuer.get_follower().get_log().get_key()] = node.issuer.get_follower().get_position();
+  return positions;
+}
+
 bool PullSource::may_serve_pulls(NodeId orbital_node) const {
   const auto node = nodes_.find(orbital_node);
   return node != nodes_.end() && node->second.issuer.get_follower().is_at_end() &&

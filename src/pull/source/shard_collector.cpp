@@ -2,6 +2,7 @@
 
 #include "archive/restore_claims.h"
 #include "custody/custody_policy.h"
+#include "pull/source/lookup_markers.h"
 #include "shards/pulled_bases.h"
 
 namespace obt {
@@ -59,12 +60,15 @@ std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog) 
 }
 
 ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger,
-                               const Catalog& catalog, ObjectStore& store,
+                               const Catalog& catalog, const PullSource& pulls,
+                               const PayloadPlanner& payloads, ObjectStore& store,
                                std::function<bool()> is_catching_up)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
       catalog_(catalog),
+      pulls_(pulls),
+      payloads_(payloads),
       store_(store),
       is_catching_up_(std::move(is_catching_up)),
       collection_(store) {
@@ -82,12 +86,13 @@ void ShardCollector::start_pass() {
     is_collector = is_collector && gateway >= context_.self;
     if (gateway != context_.self && !peers_.is_open(gateway)) silent_gateway = gateway;
   }
-  const auto run_pass = [=, this, usage = list_ledger_usage()] {
-    if (active_gateways != recovered_gateways_) collection_.recover_interrupted_work(active_gateways);
-    recovered_gateways_ = active_gateways;
-    if (is_collector && silent_gateway == kNoNode)
-      return collection_.run_pass(
-          [&] { return add_claimed_usage(store_, add_catalog_usage(catalog_, usage)); });
+  ShardUsageReader get_usage = [this] { return add_claimed_usage(store_, add_catalog_usage(catalog_, {})); };
+  if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
+  const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
+    if (is_collector) remove_obsolete_lookup_markers(store_, positions);
+    if (active_gateways != recovered_gateways_ && collection_.recover_interrupted_work(active_gateways))
+      recovered_gateways_ = active_gateways;
+    if (is_collector && silent_gateway == kNoNode) return collection_.run_pass(get_usage);
     collection_.discard_candidates();
     if (is_collector) collection_.load_retirements();
   };
@@ -115,13 +120,22 @@ void ShardCollector::update_problem(NodeId silent_gateway, const std::optional<E
                                    context_.get_name(context_.self))});
 }
 
-// The catalog follows the ledger with a delay. Only a pass that may delete keys needs this scan.
+ShardUsageReader ShardCollector::create_usage_reader() const {
+  return [this, ledger_usage = list_ledger_usage(), positions = pulls_.get_log_positions()] {
+    ShardUsage usage = ledger_usage;
+    add_logged_usage(store_, positions, usage);
+    return add_claimed_usage(store_, add_catalog_usage(catalog_, std::move(usage)));
+  };
+}
+
+// The catalog follows the ledger with a delay.
 ShardUsage ShardCollector::list_ledger_usage() const {
   ShardUsage usage;
-  if (!collection_.has_candidates()) return usage;
   for (const auto& [id, entry] : ledger_.get_entries()) {
     const Content* content = entry.direction == Direction::kPull ? entry.find_content() : nullptr;
     if (content != nullptr && content->origin.empty()) usage.add_content(*content);
+    if (const std::optional<PlannedPull> pull = payloads_.find_plan(entry))
+      add_ticket_usage({.content = pull->file, .payload_plan = pull->plan}, usage);
   }
   return usage;
 }

@@ -3,6 +3,8 @@
 
 #include "custody/ledger.h"
 #include "messaging/peer_table.h"
+#include "pull/source/payload_planner.h"
+#include "pull/source/pull_source.h"
 #include "shards/shard_collection.h"
 #include "status/catalog.h"
 
@@ -14,7 +16,11 @@ std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog);
 class ShardCollector {
  public:
   ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger, const Catalog& catalog,
-                 ObjectStore& store, std::function<bool()> is_catching_up);
+                 const PullSource& pulls, const PayloadPlanner& payloads, ObjectStore& store,
+                 std::function<bool()> is_catching_up);
+
+  // Any thread may call the result, which covers every pull that was looked up before that call.
+  ShardUsageReader create_usage_reader() const;
 
  private:
   void start_pass();
@@ -25,6 +31,8 @@ class ShardCollector {
   const PeerTable& peers_;
   const Ledger& ledger_;
   const Catalog& catalog_;
+  const PullSource& pulls_;
+  const PayloadPlanner& payloads_;
   ObjectStore& store_;
   const std::function<bool()> is_catching_up_;
   // A worker thread owns the next two members during a pass.

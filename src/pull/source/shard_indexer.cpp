@@ -1,5 +1,7 @@
 #include "pull/source/shard_indexer.h"
 
+#include "shards/legacy_shards.h"
+
 namespace obt {
 namespace {
 
@@ -17,7 +19,10 @@ JobAttempt ShardIndexer::prepare_indexing() {
   const GatewayNames gateways = list_gateway_names(context_.cluster);
   job_.schedule_attempt(gateways == indexed_gateways_ ? kGatewayCheckInterval : kStoreCheckInterval);
   if (gateways == indexed_gateways_ || !is_store_ready_()) return {};
-  return {[this, name = context_.get_name(context_.self)] { index_shards(store_, name); },
+  return {[this, gateways, name = context_.get_name(context_.self)] {
+            register_upgraded_gateway(store_, name, gateways);
+            index_shards(store_, name);
+          },
           [this, gateways] { indexed_gateways_ = gateways; }};
 }
 

@@ -1,4 +1,4 @@
-// Indexes the shards that gateways of earlier versions have put, at start-up and when the gateways change.
+// Registers this gateway as upgraded and completes the shard index, at start-up and when the gateways change.
 #pragma once
 
 #include "core/retried_job.h"

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "config/removed_node.h"
+#include "pull/source/lookup_markers.h"
 #include "shards/shard_recompression.h"
 
 namespace obt {
@@ -258,6 +259,8 @@ void TicketIssuer::propose_refusals(PullRecord& record) const {
 }
 
 void TicketIssuer::complete_record(PullRecord& record) const {
+  create_lookup_marker(shards_.get_object_store(), follower_.get_log().get_key(),
+                       follower_.get_position().next_index, record);
   std::vector<IssuedTicket*> new_tickets;  // No gateway has sent their content.
   for (IssuedTicket& ticket : record.tickets) {
     if (!ticket.content) new_tickets.push_back(&ticket);

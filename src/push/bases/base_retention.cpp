@@ -1,7 +1,7 @@
 #include "push/bases/base_retention.h"
 
 #include "manifest/restore_path.h"
-#include "shards/shard_records.h"
+#include "shards/shard_names.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -77,7 +77,7 @@ std::optional<UnknownDeltaScope> find_logged_release(const TransferStatus& newes
 bool is_origin_deleted(ObjectStore& store, const Catalog& catalog, const std::string& origin) {
   if (const std::optional<RestorePath> path = parse_restore_path(origin))
     return catalog.list_files({path->node_name, Direction::kPush, path->stream}, UINT64_MAX, 1).empty();
-  return !store.read_record(format_name_key(origin));
+  return !has_shard_name(store, origin);
 }
 
 // Only one process uses each key, and never after it has released it. So every claim is a candidate.

@@ -1,0 +1,16 @@
+# Shards could not be deleted from a full store
+
+Found by the `operator` and `connectors` testers, models.
+
+**Symptom.** `rm` and `prune` of shards failed on a full store. On MinIO, so did those of files.
+
+**Cause.** A deletion and a collection each began with a write. HTTP 507 was not recognized as a full store.
+
+**Fix.** If that write fails for lack of space, the gateway removes the records of the selected versions, sweeps the content that no name and no
+pull needs, and then records the deletion. A sweep proceeds without its record. A put stays safe, because it checks after its intent that its
+writer record still exists. HTTP 507 and the quota errors of MinIO and Ceph mean a full store; only the first was tested.
+
+**Cost.** If the store is still full, the deletion has no record: backups keep the shard, and a late repetition of its put could list it again.
+A base that a node claims during an unrecorded sweep may be deleted, which that node handles like any lost base.
+
+**Tests.** `test_deletion_frees_a_full_store` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.

@@ -1,0 +1,155 @@
+"""Shards in an S3 store that two gateways share, with requests that are late, repeated or refused."""
+
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from archive_cluster import ArchiveCluster, remove_path
+from command_support import write_random_file
+from lab_support import wait_until
+from s3_support import FaultyProxy, send_request
+from shard_support import INLINE_BYTES, LARGE_BYTES, list_payloads, put_shard, read_shards
+
+
+@pytest.fixture
+def proxy(minio):
+    with FaultyProxy(minio.port, [None]) as server:
+        yield server
+
+
+@pytest.fixture
+def cluster(minio, proxy, tmp_path):
+    """sat-01 does not run. archive-1 is the collector."""
+    cluster = ArchiveCluster(tmp_path, minio)
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace(f':{minio.port}"', f':{proxy.server_port}"'))
+    try:
+        cluster.start_nodes("gs-01", "archive-1", "archive-2")
+        yield cluster
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+
+
+@contextmanager
+def delay_request(proxy, method, key_part, action):
+    """Runs the block while the first matching request of action() has not reached the store."""
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def intercept_request(request, body):
+        if request.command == method and key_part in request.path and not is_held.is_set():
+            is_held.set()
+            is_released.wait()
+
+    proxy.intercept_request = intercept_request
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(action)
+        try:
+            assert is_held.wait(60)
+            yield future
+        finally:
+            is_released.set()
+        future.result()
+
+
+def receive_pull(cluster, pull):
+    cluster.start_nodes("sat-01")
+    return Path(cluster.run_json("archive-2", "wait", pull["id"], "--timeout", 60)["path"]).read_bytes()
+
+
+def wait_for_collection(cluster):
+    wait_until(lambda: not list(cluster.store.glob("shards/retirements/*")), timeout_s=120)
+
+
+@pytest.mark.parametrize("size_bytes", [INLINE_BYTES, LARGE_BYTES])
+def test_prune_spares_a_put_that_follows_its_selection(proxy, cluster, size_bytes):
+    put_shard(cluster, "set/a", size_bytes)
+    with delay_request(
+        proxy,
+        "PUT",
+        ".deleted",
+        lambda: cluster.run_command("archive-1", "prune", "shards/set/", "--keep", 0),
+    ):
+        content = put_shard(cluster, "set/a", size_bytes, "archive-2")
+    assert read_shards(cluster, "set/") == {"set/a": content}
+
+
+def test_late_deletion_of_the_collector_spares_a_put_of_equal_content(proxy, cluster):
+    content = put_shard(cluster, "a")
+    with delay_request(
+        proxy, "DELETE", "/payload", lambda: cluster.run_command("archive-1", "rm", "shards/a")
+    ):
+        put_shard(cluster, "a", node="archive-2", content=content)
+    wait_for_collection(cluster)
+    assert read_shards(cluster) == {"a": content}
+    assert len(list_payloads(cluster.store)) == 1
+
+
+def test_repeated_requests_undo_no_later_change(proxy, cluster):
+    requests = []
+
+    def record_request(request, body):
+        if request.command in ("PUT", "DELETE") and "/shards/" in request.path:
+            requests.append((request.command, request.path, body, dict(request.headers)))
+
+    proxy.intercept_request = record_request
+    content = os.urandom(LARGE_BYTES)
+    for name in ("set/a", "set/a", "set/b"):
+        put_shard(cluster, name, content=content)
+    cluster.run_command("archive-1", "rm", "shards/set/a", "shards/set/b")
+    earlier_requests = requests.copy()
+    put_shard(cluster, "set/a", node="archive-2", content=content)
+    wait_for_collection(cluster)
+    for request in earlier_requests:
+        send_request(cluster.minio.port, *request)
+        assert read_shards(cluster, "set/") == {"set/a": content}, request[:2]
+
+
+def test_pull_whose_ticket_is_late_gets_content_that_exists(proxy, cluster):
+    put_shard(cluster, "a")
+    arguments = ("archive-2", "pull", "a", "--stream", "s", "--to", "sat-01", "--idempotency-key", "k")
+    with delay_request(
+        proxy, "PUT", "/pulls/sat-01/", lambda: cluster.run_command(*arguments, expected_status=None)
+    ):
+        content = put_shard(cluster, "a")
+        wait_for_collection(cluster)
+    [pull] = cluster.run_json(*arguments)["transfers"]
+    assert receive_pull(cluster, pull) == content
+
+
+@pytest.mark.parametrize("stays_full", [False, True])
+def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
+    expected_shards = {"kept": put_shard(cluster, "kept")}
+    put_shard(cluster, "set/shared", content=expected_shards["kept"])
+    put_shard(cluster, "set/small", INLINE_BYTES)
+    put_shard(cluster, "set/large")
+    pulled_content = put_shard(cluster, "set/pulled")
+    [pull] = cluster.run_json("archive-2", "pull", "set/pulled", "--stream", "s", "--to", "sat-01")[
+        "transfers"
+    ]
+
+    def refuse_write(request, body):
+        if request.command == "PUT" and (stays_full or len(list_payloads(cluster.store)) > 2):
+            return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        return None
+
+    wait_for_collection(cluster)
+    proxy.intercept_request = refuse_write
+    cluster.run_command("archive-2", "prune", "shards/set/", "--keep", 0)
+    assert len(list_payloads(cluster.store)) == 2
+    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == (0 if stays_full else 4)
+    assert read_shards(cluster) == expected_shards
+    proxy.intercept_request = lambda request, body: None
+    assert receive_pull(cluster, pull) == pulled_content
+
+
+def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):
+    path = write_random_file(tmp_path / "set/a", LARGE_BYTES)
+    for _ in range(2):
+        remove_path(cluster.store / "shards/data")
+        assert "1 stored" in cluster.run_command("archive-1", "put", path.parent, "set", "--each").stdout
+    assert "0 stored" in cluster.run_command("archive-1", "put", path.parent, "set", "--each").stdout
+    assert read_shards(cluster) == {"set/a": path.read_bytes()}

@@ -1,0 +1,65 @@
+"""The shards of release 0.3.0, while its gateways are upgraded one at a time."""
+
+import pytest
+from backup_support import copy_archive, restore_on_empty_gateway
+from lab_support import OBT, OLD_OBT, wait_until
+from mixed_cluster import MixedCluster, requires_old_release
+from shard_support import INLINE_BYTES, LARGE_BYTES, list_payloads, put_shard, read_shards
+
+pytestmark = requires_old_release
+GATEWAYS = ("archive-1", "archive-2")
+
+
+@pytest.fixture(params=["directory", "s3"])
+def cluster(request, tmp_path):
+    cluster = MixedCluster(tmp_path, request.getfixturevalue("minio") if request.param == "s3" else None)
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    try:
+        cluster.start_nodes("gs-01", *GATEWAYS)
+        wait_until(lambda: len(list(cluster.store.glob("shards/indexers/*"))) == 2)
+        yield cluster
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+
+
+def put_both_sizes(cluster, prefix, node="archive-1"):
+    names = {f"{prefix}/{size_bytes}": size_bytes for size_bytes in (INLINE_BYTES, LARGE_BYTES)}
+    return {name: put_shard(cluster, name, size_bytes, node) for name, size_bytes in names.items()}
+
+
+@pytest.mark.parametrize(("new_gateway", "old_gateway"), [GATEWAYS, GATEWAYS[::-1]])
+def test_both_releases_share_the_shards(cluster, new_gateway, old_gateway):
+    expected_shards = put_both_sizes(cluster, "set/kept") | put_both_sizes(cluster, "set/replaced")
+    put_both_sizes(cluster, "deleted")
+    cluster.upgrade_nodes(new_gateway)
+    for writer, reader in [(new_gateway, old_gateway), (old_gateway, new_gateway)]:
+        expected_shards |= put_both_sizes(cluster, "set/replaced", writer)
+        expected_shards |= put_both_sizes(cluster, f"set/{writer}", writer)
+        assert read_shards(cluster, "set/", reader) == expected_shards
+    prune = (new_gateway, "prune", "shards/deleted/", "--keep", 0)
+    assert f"{old_gateway} last ran release 0.3.0" in cluster.run_command(*prune, expected_status=None).stderr
+
+    cluster.upgrade_nodes(old_gateway)
+    wait_until(lambda: cluster.run_command(*prune, expected_status=None).returncode == 0)
+    expected_shards |= put_both_sizes(cluster, "set/replaced")
+    wait_until(lambda: not list(cluster.store.glob("shards/retirements/*")), timeout_s=120)
+    assert read_shards(cluster) == read_shards(cluster, "set/", "archive-2") == expected_shards
+    assert len(list_payloads(cluster.store)) == 5  # One small shard is not inline.
+
+
+def test_backup_of_the_release_is_continued(cluster, tmp_path):
+    backup = tmp_path / "backup"
+    expected_shards = put_both_sizes(cluster, "kept")
+    for prefix in ("replaced", "deleted-before", "deleted-after"):
+        put_both_sizes(cluster, prefix)
+    copy_archive(cluster, backup, binary=OLD_OBT)
+    cluster.run_command("archive-1", "prune", "shards/deleted-before/", "--keep", 0)
+    cluster.upgrade_nodes(*GATEWAYS)
+    wait_until(lambda: len(list(cluster.store.glob("shards/indexers/*+upgraded"))) == 2)
+    cluster.run_command("archive-1", "prune", "shards/deleted-after/", "--keep", 0)
+    expected_shards |= put_both_sizes(cluster, "replaced")
+    cluster.tool_binary = OBT
+    copy_archive(cluster, backup)
+    cluster.kill_nodes("archive-2")
+    restore_on_empty_gateway(cluster, backup)
+    assert read_shards(cluster) == expected_shards
