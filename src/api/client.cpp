@@ -33,6 +33,8 @@ std::string find_ca_bundle(const ClusterConfig& cluster, const NodeConfig& node)
 }
 
 // Throws the error that the response reports.
+constexpr unsigned kPreconditionFailedStatus = 412;
+
 std::string take_response_body(HttpResult result, std::string_view path) {
   if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
   const Json document = Json::parse(result.body, nullptr, false);
@@ -160,10 +162,14 @@ Json ApiClient::list_shards(const QueryParameters& query) {
 void ApiClient::download_content(const Json& file, std::uint64_t offset, const ByteSink& sink) {
   if (file.contains("object")) {
     // The node decodes a compressed shard from its start, before it can send the bytes at `offset`.
-    perform_call({.target = {"/v1/shards/content", {{"name", file["object"]}}},
-                  .sink = sink,
-                  .response_offset = offset,
-                  .stall_timeout = kResponseTimeout + std::chrono::seconds(offset / kMebibyte)});
+    const HttpCall call{.target = {"/v1/shards/content", {{"name", file["object"]}}},
+                        .sink = sink,
+                        .response_offset = offset,
+                        .stall_timeout = kResponseTimeout + std::chrono::seconds(offset / kMebibyte),
+                        .expected_entity_tag = file["sha256"].dump()};
+    HttpResult result = http_.perform_call(call);
+    if (result.status == kPreconditionFailedStatus) throw ShardReplacedError(file["object"], offset);
+    take_response_body(std::move(result), call.target.path);
     return;
   }
   perform_call({.target = {get_transfer_path(file["id"]) + "/content"},

@@ -11,6 +11,16 @@ namespace obt {
 // The token is in the fragment, which a browser does not send.
 std::string format_dashboard_url(const ClusterConfig& cluster, const NodeConfig& node);
 
+// Thrown by ApiClient::download_content() before it passes on any byte of the new version.
+struct ShardReplacedError : Error {
+  ShardReplacedError(const std::string& object, std::uint64_t offset)
+      : Error(ErrorCode::kNotFound, "shard '{}' was replaced after {} bytes of its download: fetch it again",
+              object, offset),
+        is_partial(offset > 0) {}
+
+  bool is_partial;
+};
+
 // Keeps one connection alive and reconnects as needed. Not thread-safe: use one client for each thread.
 // Methods block, return the response document, and throw the node's Error, or kUnavailable if the node is
 // unreachable or the connection breaks. A refusal is not an error: it is a transfer in state "refused".

@@ -199,6 +199,8 @@ HttpResult HttpClient::perform_call(const HttpCall& call) {
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
   if (call.response_offset > 0)
     curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", call.response_offset).c_str());
+  if (!call.expected_entity_tag.empty())
+    curl_slist_append(headers.get(), ("If-Match: " + call.expected_entity_tag).c_str());
   if (call.source) configure_upload(handle, call.body_bytes, headers.get());
 
   const CURLcode result = curl_easy_perform(handle);

@@ -15,6 +15,7 @@ struct HttpCall {
   ByteSink sink;                            // If set, it receives the body of a successful response.
   std::uint64_t response_offset = 0;        // Requests the response body from this offset on.
   std::optional<Duration> stall_timeout;    // The longest wait for the next bytes of the response.
+  std::string expected_entity_tag;          // For If-Match, unless it is empty.
 };
 
 struct HttpResult {

@@ -68,7 +68,7 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
   try {
     store.replace_record(key, encode_record(record));
   } catch (const Error& error) {  // An unfinished record only makes a gateway repeat the removals.
-    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
   }
 }
 
@@ -291,9 +291,13 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
     }
     return;
   }
+  LogPosition end;
   LogSegment<DeletionRecord> segment;
-  for (bool has_freed_space = false; !segment.is_appended;) {
-    const LogPosition end = apply_new_deletions();
+  // After a lost response, append_record() reads this very record.
+  for (bool has_freed_space = false; segment.records.empty() || segment.is_restarted ||
+                                     segment.records.front().ids != record.ids ||
+                                     segment.records.front().keys != record.keys;) {
+    end = apply_new_deletions();
     require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
     try {
       segment = deletions_->append_record(end, record);
@@ -304,7 +308,7 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
     }
   }
   apply_new_deletions();
-  finish_deletion(*store_, deletions_->format_key(segment.end.next_index - 1), std::move(record));
+  finish_deletion(*store_, deletions_->format_key(end.next_index), std::move(record));
   // A gateway that has restored a missing file meanwhile may have read the log before this record.
   for (const TransferStatus& file : files) {
     if (file.is_missing && confirm_returned_file(*store_, file)) store_->remove_object(format_file_key(file));

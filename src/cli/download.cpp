@@ -159,7 +159,12 @@ void move_download(const Path& staged_path, const Path& destination, RenameMode 
 Path stage_download(ApiClient& client, const Json& transfer, DownloadDirectory& staging) {
   client.set_cancellation_check([&] { return staging.is_interrupted(); });
   Path file_path = staging.get_path() / transfer["sha256"].get<std::string>();
-  complete_file(client, transfer, staging, file_path);
+  try {
+    complete_file(client, transfer, staging, file_path);
+  } catch (const Error&) {
+    client.set_cancellation_check([] { return false; });  // The client outlives `staging`.
+    throw;
+  }
   client.set_cancellation_check([] { return false; });
   if (transfer["is_directory"] != true) return file_path;
   PosixFileSystem file_system;

@@ -12,14 +12,28 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kSelectorRoot = "shards/";
+constexpr int kMaximumFetchAttemptCount = 20;
 
 struct ShardsOptions {
   std::string prefix;
   bool is_deleted = false;
 };
 
-Json get_shard(ClientSession& session, const std::string& name) {
-  return session.client.get_json("/v1/shards", {{"name", name}})["shards"].at(0);
+Json get_shard(ApiClient& client, const std::string& name) {
+  return client.get_json("/v1/shards", {{"name", name}})["shards"].at(0);
+}
+
+// Calls fetch_version() again if the shard is replaced meanwhile. Standard output cannot be rewound.
+void fetch_current_version(ApiClient& client, Json shard, bool can_rewind,
+                           const std::function<void(const Json&)>& fetch_version) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return fetch_version(shard);
+    } catch (const ShardReplacedError& error) {
+      if ((error.is_partial && !can_rewind) || attempt_count == kMaximumFetchAttemptCount) throw;
+    }
+    shard = get_shard(client, shard["object"]);
+  }
 }
 
 std::string format_deletions(const char* verb, const Json& shards) {
@@ -36,8 +50,7 @@ ExitStatus fetch_data_set(ClientSession& session, const std::string& prefix, con
   if (shards.empty()) throw Error(ErrorCode::kNotFound, "the archive has no shard below {}", prefix);
   std::atomic<std::size_t> fetched_count = 0;
   std::atomic<std::size_t> conflict_count = 0;
-  run_shard_jobs(session, "Fetched", shards.size(), [&](ApiClient& client, std::size_t index) {
-    const Json& shard = shards[index];
+  const auto fetch_version = [&](ApiClient& client, const Json& shard) {
     const std::string relative_path = shard["object"].get<std::string>().substr(prefix.size());
     validate_object_name(relative_path);
     const Path path = directory / relative_path;
@@ -54,6 +67,10 @@ ExitStatus fetch_data_set(ClientSession& session, const std::string& prefix, con
     }
     download_to_path(client, shard, path, should_replace ? RenameMode::kReplace : RenameMode::kNoReplace);
     ++fetched_count;
+  };
+  run_shard_jobs(session, "Fetched", shards.size(), [&](ApiClient& client, std::size_t index) {
+    fetch_current_version(client, shards[index], /*can_rewind=*/true,
+                          std::bind_front(fetch_version, std::ref(client)));
   });
   const std::size_t unchanged_count = shards.size() - fetched_count - conflict_count;
   session.print_result({{"destination", directory},
@@ -95,7 +112,11 @@ ExitStatus print_shards(ClientSession& session, const std::string& prefix, bool 
 ExitStatus fetch_shards(ClientSession& session, const std::string& name, const Path& destination,
                         bool should_replace) {
   if (name.empty() || name.ends_with('/')) return fetch_data_set(session, name, destination, should_replace);
-  return fetch_file(session, get_shard(session, name), Path(name).filename(), destination, should_replace);
+  fetch_current_version(session.client, get_shard(session.client, name), destination != "-",
+                        [&](const Json& shard) {
+                          fetch_file(session, shard, Path(name).filename(), destination, should_replace);
+                        });
+  return ExitStatus::kSuccess;
 }
 
 ExitStatus remove_shards(ClientSession& session, const std::vector<std::string>& selectors) {
@@ -108,7 +129,7 @@ ExitStatus remove_shards(ClientSession& session, const std::vector<std::string>&
     if (name->empty() || name->ends_with('/'))
       throw UsageError(fmt::format(
           "selector '{0}' is a prefix; `obt prune {0} --keep 0` deletes the shards below it", selector));
-    names.insert(get_shard(session, *name)["object"].get<std::string>());
+    names.insert(get_shard(session.client, *name)["object"].get<std::string>());
   }
   Json shards = Json::array();
   for (const std::string& name : names)

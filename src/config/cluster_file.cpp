@@ -39,6 +39,18 @@ std::uint64_t parse_archive_id(std::string_view text) {
   return id;
 }
 
+// An S3 key has at most 1,024 bytes, and PREFIX/recovered/NODE/STREAM/ID/NAME is the longest.
+void require_name_fits_store(const std::string& node_name, const std::string& store) {
+  constexpr std::string_view kScheme = "s3://";
+  constexpr std::size_t kMaximumPrefixAndNameBytes = 469;
+  if (!store.starts_with(kScheme)) return;
+  const std::size_t prefix_bytes = store.size() - std::min(store.find('/', kScheme.size()), store.size());
+  if (prefix_bytes + node_name.size() <= kMaximumPrefixAndNameBytes) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "with a store prefix of {} bytes, a node name has at most {} bytes", prefix_bytes,
+              kMaximumPrefixAndNameBytes - std::min(prefix_bytes, kMaximumPrefixAndNameBytes));
+}
+
 std::string format_archive_id(std::uint64_t id) { return fmt::format("id = \"{:016x}\"", id); }
 
 class ClusterReader {
@@ -103,8 +115,9 @@ class ClusterReader {
                                       "storage_bytes", "backhaul_mbps", "space_address", "ground_address",
                                       "transmit", "compression", "traffic_weight"});
     NodeConfig node;
-    node.name = section.parse_required("name", [](const std::string& name) {
+    node.name = section.parse_required("name", [this](const std::string& name) {
       validate_node_name(name);
+      require_name_fits_store(name, config_.archive.store);
       return name;
     });
     node.id = section.parse_required("id", parse_node_id);

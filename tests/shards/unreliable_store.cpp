@@ -18,7 +18,7 @@ void TaskScheduler::run_tasks() {
     std::vector<std::jthread> threads;
     for (Task& task : tasks_) {
       threads.emplace_back([&] {
-        task.permit.acquire();
+        wait_until_current(task);
         task.body();
         task.has_ended = true;
         resume_next_task();
@@ -40,7 +40,7 @@ void TaskScheduler::sleep_for(std::uint64_t step_count) {
   Task& task = *current_task_;
   task.wake_step = step_ + step_count;
   resume_next_task();
-  task.permit.acquire();
+  wait_until_current(task);
 }
 
 void TaskScheduler::add_late_request(std::function<void()> request) {
@@ -63,8 +63,14 @@ void TaskScheduler::resume_next_task() {
   for (Task& task : tasks_) {
     if (!task.has_ended && task.wake_step <= step_) ready_tasks.push_back(&task);
   }
+  const std::scoped_lock lock(mutex_);
   current_task_ = random_.draw_element(ready_tasks);
-  current_task_->permit.release();
+  current_task_->resumption.notify_one();
+}
+
+void TaskScheduler::wait_until_current(Task& task) {
+  std::unique_lock lock(mutex_);
+  task.resumption.wait(lock, [&] { return current_task_ == &task; });
 }
 
 void UnreliableStore::begin_request() {

@@ -1,8 +1,9 @@
 // Runs tasks in an order that a seed determines, over a store that repeats, delays and loses requests.
 #pragma once
 
+#include <condition_variable>
 #include <list>
-#include <semaphore>
+#include <mutex>
 #include <thread>
 
 #include "object_store/object_store.h"
@@ -27,16 +28,18 @@ class TaskScheduler {
  private:
   struct Task {
     std::function<void()> body;
-    std::binary_semaphore permit{0};
+    std::condition_variable resumption;
     std::uint64_t wake_step = 0;
     bool has_ended = false;
   };
 
   void apply_late_requests(std::uint64_t end_step);
   void resume_next_task();
+  void wait_until_current(Task& task);
 
   SeededRandom& random_;
   std::list<Task> tasks_;
+  std::mutex mutex_;  // For current_task_.
   Task* current_task_ = nullptr;
   std::multimap<std::uint64_t, std::function<void()>> late_requests_;  // By step.
   std::uint64_t step_ = 0;

@@ -99,7 +99,7 @@ class FaultyHandler(BaseHTTPRequestHandler):
             self.close_connection = True
             return None
         if fault == "ignore_condition" and status == 412:
-            status = 200
+            status, headers, content = 200, [("ETag", '"0"'), ("Content-Length", 0)], b""
         return self.send_document(status, headers, content)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay_request

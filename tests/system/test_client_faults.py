@@ -45,7 +45,10 @@ def start_faulty_proxy(cluster, node, select_fault):
             status, body = 403, b'{"error": "the proxy forbids it"}'
             if fault != "forbid":
                 connection = open_connection(cluster, node)
-                status, body = send_request(connection, self.command, self.path, request_body, headers)
+                condition = {"If-Match": self.headers.get("If-Match", "*")}
+                status, body = send_request(
+                    connection, self.command, self.path, request_body, headers | condition
+                )
             self.close_connection = fault is not None
             if fault != "disconnect":
                 self.send_response(status)
@@ -180,3 +183,28 @@ def test_destination_of_get_is_never_empty(cluster, tmp_path):
 def test_deadline_with_two_readings_is_rejected(cluster, date_format):
     deadline = time.strftime(date_format)
     cluster.run_command("sat-01", "pull", "shard", "--stream", "s", "--deadline", deadline, expected_status=2)
+
+
+@pytest.mark.parametrize(("selector", "destination"), [("set/a", "-"), ("set/a", "a"), ("set/", ".")])
+@pytest.mark.parametrize("fault", [None, "truncate"])
+def test_download_of_a_shard_that_is_replaced_mixes_no_versions(
+    cluster, tmp_path, selector, destination, fault
+):
+    paths = []
+
+    def select_fault(path):
+        if "/content" not in path:
+            return None
+        paths.append(path)
+        if len(paths) == (2 if fault else 1):
+            cluster.run_command("archive-1", "put", tmp_path / "new", "set/a")
+        return fault if len(paths) == 1 else None
+
+    for name in ("old", "new"):
+        (tmp_path / name).write_text(name * 2)
+    cluster.run_command("archive-1", "put", tmp_path / "old", "set/a")
+    must_fail = bool(fault) and destination == "-"
+    with start_faulty_proxy(cluster, "archive-1", select_fault) as run:
+        result = run("get", f"shards/{selector}", destination, cwd=tmp_path, expected_status=int(must_fail))
+    content = result.stdout if destination == "-" else (tmp_path / "a").read_text()
+    assert (content, "was replaced" in result.stderr) == (("old", True) if must_fail else ("newnew", False))

@@ -4,14 +4,17 @@ import base64
 import hashlib
 import json
 import os
+import signal
 import subprocess
 import sys
 from xml.etree import ElementTree
 
 import pytest
+from archive_cluster import ArchiveCluster
 from command_support import push_path, write_random_file
 from lab_support import wait_until
 from s3_support import BUCKET, FaultyProxy, format_archive_settings
+from shard_support import put_shard, read_shards
 from test_s3_archive import read_startup_error
 
 
@@ -157,3 +160,32 @@ def test_versioned_bucket_keeps_hidden_versions_of_deleted_files_only(minio, sta
     push_path(cluster, write_random_file(tmp_path / "spilled", 5_000_000), "--timeout", 60)
     publish_and_replace(cluster, tmp_path)
     wait_until(lambda: list_hidden_versions(minio) == {"fleet/objects/sat-01/checkpoints/00000002/model"})
+
+
+def test_credential_process_may_leave_a_background_process(minio, tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, minio)
+    document = {"AccessKeyId": "obt-test", "SecretAccessKey": os.environ["MINIO_ROOT_PASSWORD"]}
+    command = f"sleep 300 2>/dev/null & echo $! >>{tmp_path}/pids; echo '{json.dumps(document)}'"
+    (tmp_path / "credentials").write_text(f"[fleet]\ncredential_process = {command}\n")
+    use_shared_files(monkeypatch, tmp_path, "fleet")
+    try:
+        cluster.run_tool("archive", "copy", tmp_path / "backup", timeout=50)
+    finally:
+        for pid in (tmp_path / "pids").read_text().split():
+            os.kill(int(pid), signal.SIGKILL)
+
+
+def test_longest_prefix_leaves_room_for_every_key(minio, tmp_path):
+    cluster = ArchiveCluster(tmp_path, minio)
+    cluster.remove_archive_id()
+    text = cluster.cluster_file.read_text().replace("/fleet", f"/{'p' * 179}/{'p' * 179}")
+    cluster.cluster_file.write_text(text.replace('"sat-01"', f'"{"n" * 110}"'))
+    assert "at most 109 bytes" in cluster.run_tool("archive", "format", expected_status=None).stderr
+    cluster.cluster_file.write_text(text)
+    cluster.format_store()
+    try:
+        cluster.start_nodes("archive-1")
+        name = "a/" * 383 + "aa"
+        assert {name: put_shard(cluster, name)} == read_shards(cluster, "a/" * 200)
+    finally:
+        cluster.kill_nodes(*cluster.processes)

@@ -129,3 +129,38 @@ def test_short_page_of_versions_does_not_undo_a_deletion(minio, proxy, start_clu
     start_cluster(settings=format_archive_settings(proxy.server_port))  # It deletes its probes.
     wait_until(lambda: len(deleted_ids) >= 2 and not list_hidden_versions(minio))
     assert [version_id in marker_ids for version_id in deleted_ids[:2]] == [False, True]
+
+
+def test_page_of_a_proxy_does_not_confirm_a_write(proxy, cluster, tmp_path):
+    paths = answer_requests(proxy, lambda request: request.path.endswith(".put"), 200, "<html>OK</html>")
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard", 1000), "shard")
+    assert paths and len(cluster.run_json("archive-1", "shards")["shards"]) == 1
+
+
+def test_deletion_record_stays_if_a_policy_denies_its_overwrite(proxy, cluster, tmp_path):
+    publish_file(cluster, tmp_path)
+    proxy.is_denied = lambda request: "If-Match" in request.headers
+    paths = answer_requests(
+        proxy, lambda request: request.command == "DELETE" and "/deletions/" in request.path, 503, ""
+    )
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    assert not paths and not cluster.run_json("archive-1", "ls")["files"]
+
+
+@pytest.mark.parametrize("header", ["If-None-Match", "If-Match"])
+def test_deletion_has_one_record_after_a_lost_response(minio, proxy, start_cluster, tmp_path, header):
+    enable_versioning(minio)
+    cluster = start_cluster(settings=format_archive_settings(proxy.server_port))
+    publish_file(cluster, tmp_path)
+    responses = []
+
+    def intercept_request(request, body):
+        if responses or "/deletions/" not in request.path or header not in request.headers:
+            return None
+        responses.append(request.forward_request(body))
+        return request.create_response(504, "")
+
+    proxy.intercept_request = intercept_request
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    assert responses and len(list(minio.directory.glob("data/*/fleet/deletions/*"))) == 1
+    assert not [key for key in list_hidden_versions(minio) if "/deletions/" in key]

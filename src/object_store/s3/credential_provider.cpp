@@ -54,15 +54,17 @@ Profile read_profile() {
 }
 
 std::string run_credential_process(const std::string& command) {
-  // The child inherits the node's blocked SIGTERM, so the timeout needs SIGKILL too.
+  // The child inherits the node's blocked SIGTERM, so the timeout needs SIGKILL too. A null byte ends the
+  // output, because a background process of the command may keep the pipe open.
   const std::string shell_command =
-      fmt::format("timeout -k 1 {} sh -c '{}' </dev/null", kProcessTimeoutSeconds,
-                  boost::replace_all_copy(command, "'", "'\\''"));
+      fmt::format(R"(timeout -k 1 {} sh -c '{}' </dev/null; status=$?; printf '\0'; exit $status)",
+                  kProcessTimeoutSeconds, boost::replace_all_copy(command, "'", "'\\''"));
   FILE* pipe = popen(shell_command.c_str(), "re");  // NOLINT(cert-env33-c): the setting is a command line.
   if (pipe == nullptr)
     throw Error(ErrorCode::kUnavailable, "cannot start credential_process: {}", std::strerror(errno));
-  std::string output(kMaximumProcessOutputBytes, '\0');
-  output.resize(fread(output.data(), 1, output.size(), pipe));
+  std::string output;
+  for (int byte = fgetc(pipe); byte > 0 && output.size() < kMaximumProcessOutputBytes; byte = fgetc(pipe))
+    output += static_cast<char>(byte);
   const int status = pclose(pipe);
   if (status == 0) return output;
   throw Error(ErrorCode::kInvalidArgument, "credential_process of profile {} {}", get_profile_name(),

@@ -46,6 +46,13 @@ void set_method_options(CURL* handle, const S3Request& request) {
   curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
 }
 
+// A proxy may answer with a page of its own and the status 200. The callers of other requests parse a result.
+bool is_object_response(const S3Request& request, const S3Response& response) {
+  if (request.method == "DELETE") return response.body.empty();
+  if (request.key.empty() || (request.method == "GET" && request.query.contains("uploadId"))) return true;
+  return response.headers.contains("etag") && (request.method != "PUT" || response.body.empty());
+}
+
 void parse_response(CURL* handle, const S3Request& request, S3Response& response) {
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
   for (curl_header* header = nullptr; (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header));) {
@@ -53,7 +60,13 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   }
   // CompleteMultipartUpload, a POST, and UploadPartCopy may report an error in the body of a 200 response.
   const bool has_success_status = response.status / 100 == 2;
-  if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) return;
+  if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) {
+    if (is_object_response(request, response)) return;
+    response.error_code = "InternalError";
+    response.error_message = fmt::format(
+        "HTTP {} has an unexpected body or no ETag, so it is not from the S3 service", response.status);
+    return;
+  }
   pugi::xml_document document;
   if (!document.load_string(response.body.c_str())) document.reset();  // A part of a document says nothing.
   const pugi::xml_node error = document.child("Error");

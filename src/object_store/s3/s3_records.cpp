@@ -36,7 +36,8 @@ void S3Records::replace_record(const std::string& key, ByteView bytes) {
   std::string etag;
   for (int conflict_count = 0; conflict_count < kMaximumConflictCount; ++conflict_count) {
     const S3Response response = put_object(key, bytes, etag);
-    if (!etag.empty() && response.is_denied()) {
+    // While a record of this log is deleted, another gateway could append at its index.
+    if (!etag.empty() && response.is_denied() && !has_root(key, {"deletions"})) {
       if (recreate_record(key, bytes)) return;
     } else if (response.status != kPreconditionFailed && !response.is_missing()) {
       response.check_success();
@@ -46,7 +47,7 @@ void S3Records::replace_record(const std::string& key, ByteView bytes) {
     S3Response current = client_.send_request({"GET", key});
     if (!current.is_missing()) {
       current.check_success();
-      if (current.body == as_text(bytes)) return;
+      if (current.body == as_text(bytes)) return remove_noncurrent_versions(key, current);
     }
     etag = current.is_missing() ? "" : current.headers["etag"];
   }
