@@ -25,7 +25,7 @@ a duration needs a unit, and a deadline that reads as a compact date is rejected
 
 ## Cost
 
-An STK section that repeats its header needs its title again; the warning names the table.
+An STK section that repeats its header needs its title again, unless its access numbers continue; the warning names the table.
 
 ## Test
 

@@ -25,4 +25,4 @@ Skipping such a checkpoint would lose it, and pushing the newest again after it 
 
 ## Test
 
-`test_copy_of_an_older_checkpoint_is_not_pushed`, `test_delayed_checkpoint_is_archived_without_becoming_latest` and others in `tests/system/test_watch_rules.py`.
+`test_copy_of_an_older_checkpoint_does_not_become_latest`, `test_delayed_checkpoint_is_archived_without_becoming_latest` and others in `tests/system/test_watch_rules.py`.

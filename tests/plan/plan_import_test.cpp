@@ -184,5 +184,13 @@ TEST_F(PlanImportTest, RejectsDeeplyNestedJson) {
                "nested");
 }
 
+TEST_F(PlanImportTest, StkTableContinuesAfterARepeatedHeader) {
+  options.roles = {{"N7", Role::kOrbital}};
+  const std::string header = "Access,Start Time (EpSec),Stop Time (EpSec)\n";
+  EXPECT_THAT(
+      import_text("stk", "N7-To-Kiruna\n" + header + "1,1,2\n" + header + "2,3,4\n" + header + "1,5,6\n"),
+      ElementsAre("N7 Kiruna 1 2 600 10", "N7 Kiruna 3 4 600 10", "node station 5 6 600 10"));
+}
+
 }  // namespace
 }  // namespace obt

@@ -16,6 +16,7 @@ def test_watch_service_has_no_rights_of_the_node():
     settings = read_unit_settings("obt-watch@.service")
     assert settings.keys().isdisjoint({"User", "Group", "SupplementaryGroups"})
     assert settings["DynamicUser"] == "yes"
+    assert settings["AmbientCapabilities"] == settings["CapabilityBoundingSet"] == "CAP_LEASE"
 
 
 def test_each_watch_service_has_its_own_state_directory():

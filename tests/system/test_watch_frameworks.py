@@ -26,7 +26,6 @@ def test_temporary_names_wait_for_their_rename(training):
 def test_equal_marker_times_are_ordered_by_step(training):
     for name in ("step-10000", "step-9900"):
         write_checkpoint(training.path / name, 1000)
-        os.utime(training.path / name / "weights.pt", (1000, 1000))
     assert training.watch_once("--marker", "DONE") == ["step-9900", "step-10000"]
 
 

@@ -196,15 +196,76 @@ def test_new_subdirectory_is_no_deletion(training):
 
 @pytest.mark.parametrize("copy_options", ["-a", "-r"])
 @pytest.mark.parametrize("arguments", [MARKER, ("--pattern", "*.ckpt")])
-def test_copy_of_an_older_checkpoint_is_not_pushed(training, arguments, copy_options):
+def test_copy_of_an_older_checkpoint_does_not_become_latest(training, arguments, copy_options):
     for name in ("1.ckpt", "2.ckpt"):
         save_marked(training, name) if arguments == MARKER else training.write_files(
             "", {name: create_torch_bytes(name=name)}
         )
     assert training.watch_once(*arguments) == ["1.ckpt", "2.ckpt"]
     subprocess.run(["cp", copy_options, "1.ckpt", "best.ckpt"], cwd=training.path, check=True)
-    assert training.watch_once(*arguments) == []
+    assert training.watch_once(*arguments) == ([] if copy_options == "-a" else ["best.ckpt"])
     assert "best.ckpt equals 1.ckpt" in training.messages
+    assert [path.name for path in training.list_archived_paths()] == ["1.ckpt", "2.ckpt"]
+
+
+def test_copy_whose_marker_came_first_is_recognized(training):
+    for name in ("step-1", "step-2"):
+        save_marked(training, name)
+    training.watch_once(*MARKER)
+    for name in ("DONE", "model.pt", "optimizer.pt"):
+        training.write_files("best", {name: (training.path / "step-1" / name).read_bytes()})
+    assert training.watch_once(*MARKER) == ["best"]
+    assert [path.name for path in training.list_archived_paths("s.late")] == ["best"]
+
+
+def test_copy_of_a_superseded_push_is_archived(training):
+    training.cluster.run_command("sat-01", "inhibit")
+    arguments = ("--pattern", "*.pt", "--keep-latest", 1)
+    training.write_files("", {name: create_torch_bytes(name=name) for name in ("1.pt", "2.pt")})
+    assert training.watch_once(*arguments) == ["1.pt", "2.pt"]
+    shutil.copy2(training.path / "1.pt", training.path / "final.pt")
+    assert training.watch_once(*arguments) == ["final.pt"]
+
+
+def test_restored_content_and_an_export_are_new_checkpoints(training):
+    for label in ("best", "diverged", "best", "last"):
+        save_marked(training, "current", label)
+        assert training.watch_once(*MARKER) == ["current"]
+    training.write_files("export", {"config.json": b"{}"})
+    save_marked(training, "export", "best")
+    assert training.watch_once(*MARKER) == ["export"]
+    assert len(training.list_archived_paths()) == 5
+
+
+def test_chmod_does_not_finish_a_crashed_overwrite(training):
+    save_marked(training, "current", "first")
+    training.write_files("current", {"model.pt": create_torch_bytes(label="second")})
+    subprocess.run(["chmod", "-R", "a+rX", training.path], check=True)
+    assert training.watch_once(*MARKER) == []
+
+
+def test_final_model_waits_for_its_tokenizer_and_omits_a_database(training):
+    contents = {"tokenizer.model": b"1", "mlflow.db": b"1"}
+    training.write_files("", contents | {"model.safetensors": SAFETENSORS_BYTES})
+    training.write_files("", {"training_args.bin": TORCH_BYTES})
+    training.write_files("", contents)
+    with (training.path / "tokenizer.json").open("w"):
+        assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
+    with (training.path / "mlflow.db").open("a"):
+        assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+
+
+def test_checkpoint_that_keeps_changing_holds_later_ones_back_only_briefly(training):
+    for name, time_s in (("step-1", 1000), ("step-2", 2000)):
+        save_marked(training, name)
+        for path in (training.path / name).iterdir():
+            os.utime(path, (time_s, time_s))
+    command = ["sh", "-c", "while :; do echo; sleep 0.1; done"]
+    with (training.path / "step-1/growing").open("w") as file, subprocess.Popen(command, stdout=file) as job:
+        try:
+            assert training.watch_once(*MARKER, expected_status=5) == ["step-2"]
+        finally:
+            job.kill()
 
 
 def test_saves_that_differ_only_in_text_are_no_copies(training, tmp_path):
@@ -331,3 +392,13 @@ def test_state_of_0_3_0_causes_no_repeated_or_missed_push(training):
 def test_file_in_an_unknown_format_is_not_pushed_after_its_writer_crashed(training):
     training.write_files("", {"model.state": b"the first half"})
     assert training.watch_once("--pattern", "*.state") == []
+
+
+@pytest.mark.xfail(strict=True, reason="an orbital node does not know what the archive has deleted")
+def test_copy_with_the_times_of_a_deleted_checkpoint_is_archived(training):
+    training.write_files("", {name: create_torch_bytes(name=name) for name in ("1.pt", "2.pt")})
+    training.watch_once("--pattern", "*.pt")
+    training.list_archived_paths()
+    training.cluster.run_command("archive-1", "rm", "sat-01/s/1")
+    shutil.copy2(training.path / "1.pt", training.path / "final.pt")
+    assert training.watch_once("--pattern", "*.pt") == ["final.pt"]

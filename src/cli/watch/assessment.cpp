@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cstring>
 #include <ranges>
 
 #include "cli/watch/file_names.h"
@@ -114,7 +115,7 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
   if (!inspection.undeclared_reason.empty() && !(was_whole && inspection.tracked_tree))
     return {kUnfinished, inspection.undeclared_reason};
   ReadinessReport content_finding = check_file_contents(inspection);
-  if (!content_finding.is_ready()) return content_finding;
+  if (!content_finding.is_ready() && content_finding.readiness != kSettling) return content_finding;
   if (ReadinessReport finding = check_uncommitted_files(inspection); !finding.is_ready()) {
     // A save that replaces a file leaves fewer committed files than a whole checkpoint has.
     if (finding.readiness != kUndecided ||
@@ -122,11 +123,12 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
       return finding;
   }
   for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
-    if (earlier == nullptr || earlier->identity != checkpoint.identity || !earlier->is_certainly_whole ||
-        inspection.tree.is_single_file() || inspection.save_time > earlier->save_time)
+    if (earlier == nullptr || earlier->identity != checkpoint.identity || inspection.tree.is_single_file() ||
+        inspection.save_time > earlier->save_time)
       continue;
-    const auto file = inspection.tree.find_state_file([&](const Path&, const FileMetadata& metadata) {
-      return metadata.write_time > std::max(earlier->write_time, inspection.commit_time);
+    const auto file = inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
+      return metadata.write_time > std::max(earlier->write_time, inspection.commit_time) &&
+             (earlier->is_certainly_whole || !may_follow_marker(path));
     });
     if (file && !has_only_gained_files(checkpoint, *earlier))
       return {kUnfinished,
@@ -141,7 +143,7 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
   if (!was_whole &&
       (is_recent(change_time, inspection.settle_time) || is_recent(commit_time, inspection.settle_time)))
     return {kSettling, "it has just changed"};
-  return finding.reason.empty() ? content_finding : finding;
+  return finding.reason.empty() || !content_finding.is_ready() ? content_finding : finding;
 }
 
 ReadinessReport Assessor::check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const {
@@ -255,8 +257,20 @@ const SaveRecord* Assessor::find_newer_push(const Checkpoint& checkpoint) const 
     if (own_record != nullptr && own_record->identity == checkpoint.identity &&
         save_time <= own_record->save_time)
       return &record > own_record || own_record->kind != Kind::kPushed;
+    if (checkpoint.inspection.is_marker_oldest && record.run == checkpoint.run &&
+        mask_numbers(record.name) == mask_numbers(checkpoint.name) &&
+        strverscmp(record.name.c_str(), checkpoint.name.c_str()) < 0)
+      return false;
     return record.save_time > (record.run == checkpoint.run ? save_time : completion_time);
   });
+}
+
+// Files that the original gained after its push do not count.
+bool Assessor::has_additional_files(const Checkpoint& checkpoint, const SaveRecord& original) const {
+  const auto current = std::ranges::find(checkpoints_, original.identity, &Checkpoint::identity);
+  return create_record(Kind::kCopy, checkpoint).file_count >
+         std::max(original.file_count,
+                  current == checkpoints_.end() ? 0 : create_record(Kind::kCopy, *current).file_count);
 }
 
 // A new save with the content of the newest push cannot make an older checkpoint `latest`, so it is pushed.
@@ -276,8 +290,10 @@ const SaveRecord* Assessor::find_original(const Checkpoint& checkpoint, const st
       return has_same_times && record.save_time >= checkpoint.inspection.save_time;
     // A job may keep its progress in text, beside a binary file that every save shares.
     if (record.content != content || !checkpoint.inspection.tree.has_sidecars(record.sidecars)) return false;
-    return has_same_times || newest == nullptr || newest->content != content ||
-           (!has_own_inode && record.has_location_of(checkpoint));
+    if (has_same_times) return true;
+    // A job that writes a file again, or restores its earlier content, has made that its newest checkpoint.
+    if (record.has_location_of(checkpoint)) return !has_own_inode && own_record->content == content;
+    return (newest == nullptr || newest->content != content) && !has_additional_files(checkpoint, record);
   });
 }
 

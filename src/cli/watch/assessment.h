@@ -31,6 +31,7 @@ class Assessor {
   ReadinessReport check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const;
   bool is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord& record) const;
   const SaveRecord* find_pending_record(const Checkpoint& checkpoint) const;
+  bool has_additional_files(const Checkpoint& checkpoint, const SaveRecord& original) const;
   bool is_recorded_layout(const std::string& layout) const;
   bool has_sibling_with_layout(const Checkpoint& checkpoint, const std::string& layout) const;
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/iterator/indirect_iterator.hpp>
 #include <cstring>
 #include <deque>
 #include <set>
@@ -35,6 +36,21 @@ bool is_saved_earlier(const Checkpoint& left, const Checkpoint& right) {
   return order == 0 ? strverscmp(left.name.c_str(), right.name.c_str()) < 0 : order < 0;
 }
 
+void order_by_set_marker_times(std::vector<Checkpoint>& checkpoints) {
+  std::map<std::string, std::vector<Checkpoint*>> series;
+  for (Checkpoint& checkpoint : checkpoints) {
+    if (checkpoint.inspection.is_marker_oldest)
+      series[checkpoint.run + mask_numbers(checkpoint.name)].push_back(&checkpoint);
+  }
+  for (const auto& [key, members] : series) {
+    std::sort(boost::make_indirect_iterator(members.begin()), boost::make_indirect_iterator(members.end()),
+              [](const Checkpoint& left, const Checkpoint& right) {
+                const auto order = left.inspection.marker_write_time <=> right.inspection.marker_write_time;
+                return order == 0 ? strverscmp(left.name.c_str(), right.name.c_str()) < 0 : order < 0;
+              });
+  }
+}
+
 // Of a checkpoint and its copy, such as `best`, the first gives the name in the archive.
 void move_originals_first(std::vector<Checkpoint>& checkpoints) {
   for (auto first = checkpoints.begin(); first != checkpoints.end(); ++first) {
@@ -63,6 +79,7 @@ class Scanner {
     // Links such as `latest` come last, so that a checkpoint has its own name.
     for (; !links_.empty(); links_.pop_front()) append_link(links_.front());
     std::ranges::sort(result_.checkpoints, is_saved_earlier);
+    order_by_set_marker_times(result_.checkpoints);
     move_originals_first(result_.checkpoints);
     return std::move(result_);
   }

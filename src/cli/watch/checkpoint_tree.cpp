@@ -71,9 +71,13 @@ void select_state_files(CheckpointTree& tree, const Path& marker) {
     for (auto& [file, metadata] : tree.files) has_state |= metadata.is_state = predicate(file, metadata);
     return has_state;
   };
+  // These frameworks keep all state in tensor files. Any other file is the job's, such as a tokenizer or a
+  // database.
+  const bool has_framework_file =
+      std::ranges::any_of(tree.files, [](const auto& entry) { return is_framework_file(entry.first); });
   if (select_files([&](const Path& file, const FileMetadata& metadata) {
         if (has_tensor_extension(file)) return !is_scratch_file(file);
-        return file != marker && metadata.size_bytes > 0 && !is_sidecar_file(file);
+        return !has_framework_file && file != marker && metadata.size_bytes > 0 && !is_sidecar_file(file);
       }))
     return;
   if (select_files([&](const Path& file, const FileMetadata&) {

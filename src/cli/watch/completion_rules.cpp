@@ -32,12 +32,10 @@ Inspection inspect_marker(const Path& marker, const Path& path,
                           const std::vector<std::string>& member_names) {
   const FileMetadata metadata = read_metadata(path / marker);
   if (metadata.type == std::filesystem::file_type::not_found) return {};
-  // The marker's change time also covers its rename, and a copy that keeps the times.
   Inspection inspection{.is_checkpoint = true,
                         .tree = read_checkpoint_tree(path, member_names, marker),
                         .save_time = std::min(metadata.write_time, metadata.change_time),
                         .marker_name = marker,
-                        .commit_time = std::max(metadata.write_time, metadata.change_time),
                         .marker_write_time = metadata.write_time,
                         .member_names = member_names};
   // A marker that was copied with its time, into a save that was not, says nothing about that save's age.
@@ -45,6 +43,7 @@ Inspection inspect_marker(const Path& marker, const Path& path,
       !inspection.tree.find_state_file([&](const Path& file, const FileMetadata& other) {
         return file != marker && other.write_time <= metadata.write_time;
       });
+  inspection.is_marker_oldest = is_oldest_file;
   if (is_oldest_file || metadata.write_time < metadata.birth_time) {
     const auto is_of_save = [&](const Path&, const FileMetadata& other) {
       return other.write_time <= metadata.change_time &&
@@ -53,6 +52,8 @@ Inspection inspect_marker(const Path& marker, const Path& path,
     inspection.save_time =
         std::max(inspection.save_time, inspection.tree.get_last_time(kWriteTime, is_of_save));
   }
+  // The marker's change time vouches for nothing, because chmod sets it too.
+  inspection.commit_time = std::max(metadata.write_time, inspection.save_time);
   return inspection;
 }
 
@@ -127,7 +128,9 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
   const FileMetadata metadata = read_metadata(tracker);
   if (!metadata.is_file() || read_metadata(path / tracker_name).is_file()) return {};
   const std::string tracked_name = read_tracked_name(tracker);
-  const FileTime commit_time = std::max(metadata.write_time, metadata.change_time);
+  // Only a tracker that was copied with its time is younger than its last write shows.
+  const FileTime commit_time =
+      metadata.write_time < metadata.birth_time ? metadata.change_time : metadata.write_time;
   CheckpointTree tracked_tree;
   if (!tracked_name.empty()) tracked_tree = read_tracked_tree(path.parent_path() / tracked_name, commit_time);
   const bool is_same_series = mask_numbers(path.filename().string()) == mask_numbers(tracked_name);
@@ -179,7 +182,8 @@ Inspection inspect_final_model(const Path& path) {
   for (const Path& child : children) {
     if (has_temporary_name(child) || is_log_file(child) || !exists(child)) continue;
     bool is_member = std::filesystem::is_regular_file(child) &&
-                     !(is_run_directory && matches_any_pattern(child, std::array{"*.jsonl", "*.csv"}));
+                     !(is_run_directory && matches_any_pattern(child, std::array{"*.jsonl", "*.csv", "*.db",
+                                                                                 "*.db-*", "*.sqlite*"}));
     if (is_directory(child)) {
       constexpr std::array kLogDirectories = {"runs", "logs", "wandb", "mlruns", "tensorboard", "lost+found"};
       if (matches_any_pattern(child, kLogDirectories) || holds_trainer_output(child)) continue;

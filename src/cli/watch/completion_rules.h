@@ -17,7 +17,8 @@ struct Inspection {
   std::string marker_name;
   FileTime commit_time = FileTime::max();
   std::optional<FileTime> marker_write_time;  // Only of a marker inside the checkpoint.
-  bool is_user_marker = false;                // No framework says which files a save has.
+  bool is_marker_oldest = false;  // Its time was copied or set, so the steps of a series decide its order.
+  bool is_user_marker = false;    // No framework says which files a save has.
   // Set if the tracker has moved on to this checkpoint, so that only files can show that the save ended.
   std::optional<CheckpointTree> tracked_tree;
   Duration settle_time = 1s;  // A job often adds files of its own right after the framework's save.

@@ -14,6 +14,8 @@ using enum Readiness;
 
 // No job resumes and saves the same step again within this time.
 constexpr Duration kLateFileTime = 2s;
+// A file other than a state file that is still being written after this time counts as a log.
+constexpr Duration kSidecarWriteTime = 30s;
 
 bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) {
   const nlohmann::json index = read_json_file(tree.get_path(index_file));
@@ -56,6 +58,7 @@ ReadinessReport check_single_file(const Path& path, const FileMetadata& metadata
 ReadinessReport check_file_contents(const Inspection& inspection) {
   const CheckpointTree& tree = inspection.tree;
   if (tree.is_single_file()) return check_single_file(tree.root, tree.files.at({}));
+  ReadinessReport report;
   for (const auto& [file, metadata] : tree.files) {
     if (is_scratch_file(file)) continue;
     const Path path = tree.get_path(file);
@@ -67,8 +70,11 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
     if (is_open && metadata.is_state) return {kUnfinished, file.string() + " is open for writing"};
     if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(tree, file))
       return {kUnfinished, "it lacks shards of " + file.string()};
+    if (!metadata.is_state && !is_log_file(file) && is_recent(inspection.save_time, kSidecarWriteTime) &&
+        (is_open || is_recent(metadata.write_time, inspection.settle_time)))
+      report = {kSettling, file.string() + " is being written"};
   }
-  return {};
+  return report;
 }
 
 bool is_committed_file(const Inspection& inspection, const Path& file, const FileMetadata& metadata) {

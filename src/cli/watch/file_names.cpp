@@ -26,7 +26,8 @@ bool has_tensor_extension(const Path& path) {
   static const std::set<Path> extensions = {".bin",   ".ckpt",    ".distcp",     ".gguf", ".h5",
                                             ".keras", ".msgpack", ".npy",        ".npz",  ".pkl",
                                             ".pt",    ".pth",     ".safetensors"};
-  return extensions.contains(path.extension());
+  return extensions.contains(path.extension()) ||
+         matches_pattern(path, "*.tensor.swp");  // DeepSpeed's offload.
 }
 
 bool has_temporary_name(const Path& path) {
@@ -43,8 +44,8 @@ bool is_scratch_file(const Path& path) {
 }
 
 bool is_log_file(const Path& path) {
-  constexpr std::array kPatterns = {"*.log",     "*.log.[0-9]*", "*.out",  "*.err", "*tfevents*",
-                                    "*log*.txt", "log",          "stdout", "stderr"};
+  constexpr std::array kPatterns = {"*.log",     "*.log.[0-9]*", "*.out",  "*.err",  "*tfevents*",
+                                    "*log*.txt", "log",          "stdout", "stderr", "*.[oe][0-9][0-9]*"};
   return matches_any_pattern(path, kPatterns);
 }
 

@@ -169,6 +169,13 @@ void WatchState::convert_old_keys(const std::vector<Checkpoint>& checkpoints) {
     SaveRecord& record = archived_.emplace_back(create_record(Kind::kPushed, checkpoint, end_time));
     record.is_certainly_whole = false;
     record.layout = kUnknownDigest;
+    if (record.version != checkpoint.version) continue;
+    try {
+      record.sidecars = inspection.tree.compute_sidecar_digests(record.save_time);
+      record.content = inspection.tree.compute_content_digest();
+    } catch (const Error& error) {
+      fmt::print(stderr, "obt: copies of {} will not be recognized: {}\n", record.name, error.what());
+    }
   }
   if (archived_.size() != record_count) save_file();
 }

@@ -15,6 +15,8 @@ using enum Readiness;
 using Kind = SaveRecord::Kind;
 
 constexpr std::string_view kLateStreamSuffix = ".late";
+// How long a whole checkpoint waits for what may never become one, because rotation may delete it meanwhile.
+constexpr Duration kMaximumHoldTime = 15s;
 
 void print_message(std::string_view name, std::string_view text) {
   fmt::print(stderr, "obt: {} {}\n", escape_text(name), escape_text(text));
@@ -27,6 +29,11 @@ std::string compute_upload_sha256(const Upload& upload) {
   return format_hex(hasher.get_digest());
 }
 
+bool is_live_push(const Json& push) {
+  return (push["state"] == "queued" || push["state"] == "active" || push["state"] == "visible") &&
+         !push.value("is_deleted", false);
+}
+
 // Lightning's save_last writes each checkpoint a second time, as last.ckpt or last-vN.ckpt. It need not be
 // pushed if the stream's newest push has the same bytes, and is visible or on its way.
 bool is_repeated_last_checkpoint(const Checkpoint& checkpoint, std::optional<std::uint64_t> size_bytes,
@@ -34,10 +41,8 @@ bool is_repeated_last_checkpoint(const Checkpoint& checkpoint, std::optional<std
   if (push.is_null() ||
       !matches_any_pattern(checkpoint.get_path(), std::array{"last.ckpt", "last-v[0-9]*.ckpt"}))
     return false;
-  const bool is_live =
-      (push["state"] == "queued" || push["state"] == "active" || push["state"] == "visible") &&
-      !push.value("is_deleted", false);
-  return is_live && push["name"] != checkpoint.name && push["size_bytes"] == size_bytes.value_or(0) &&
+  return is_live_push(push) && push["name"] != checkpoint.name &&
+         push["size_bytes"] == size_bytes.value_or(0) &&
          push["sha256"] == compute_upload_sha256(open_upload(checkpoint.get_path()));
 }
 
@@ -63,31 +68,41 @@ ScanOutcome Watcher::push_ready_checkpoints() {
     wait_messages_.push_back(fmt::format("{} is unreadable: {}", path.name, path.error));
     outcome.has_left_out = true;
   }
-  std::string blocker;  // The name of a checkpoint for which later ones wait.
+  std::string blocker;      // The name of a checkpoint for which later ones wait.
+  std::string active_name;  // Of one for which they wait for kMaximumHoldTime.
   for (std::size_t index = 0; index < result_.checkpoints.size(); ++index) {
     const Checkpoint& checkpoint = result_.checkpoints[index];
     // Each push is evidence for the checkpoints after it.
-    const Assessment assessment =
-        assessments_[index].archived != nullptr || assessments_[index].finding.is_ready()
-            ? get_assessor().assess_checkpoint(checkpoint)
-            : assessments_[index];
+    Assessment assessment = assessments_[index].archived != nullptr || assessments_[index].finding.is_ready()
+                                ? get_assessor().assess_checkpoint(checkpoint)
+                                : assessments_[index];
+    if (!outcome.error && may_be_copy(checkpoint, assessment)) {
+      if (is_recent(checkpoint.get_write_time(), checkpoint.inspection.settle_time)) {
+        outcome.is_settling = true;
+      } else if (find_original(checkpoint) != nullptr) {
+        assessment = {.record = create_record(Kind::kPending, checkpoint)};
+      }
+    }
     const Readiness readiness = assessment.finding.readiness;
     if (assessment.archived != nullptr) {
       report_added_files(checkpoint, *assessment.archived);
-    } else if (readiness == kUndecided && !outcome.error && try_record_copy(checkpoint)) {
-      continue;
     } else if (readiness != kReady) {
       report_waiting(checkpoint, assessment, outcome);
       const bool is_active = checkpoint.inspection.undeclared_reason.empty() &&
                              !assessment.is_partly_deleted &&
                              is_recent(checkpoint.get_write_time(), kFileSettleTime);
-      if (blocker.empty() && (readiness == kSettling || readiness == kUnreadable || is_active))
-        blocker = checkpoint.name;
+      if (readiness == kSettling || is_active) active_name = checkpoint.name;
+      // A checkpoint that was just copied or renamed is old, and so are its successors.
+      const bool has_settled_content =
+          readiness == kSettling && !is_recent(checkpoint.get_write_time(), kFileSettleTime);
+      if (blocker.empty() && (readiness == kUnreadable || has_settled_content)) blocker = checkpoint.name;
       if (readiness == kUnreadable && !outcome.error) outcome.error = ErrorCode::kIo;
     } else if (const UnreadablePath* path = find_unreadable_predecessor(checkpoint)) {
       wait_messages_.push_back(fmt::format("{} waits for {}", checkpoint.name, path->name));
-    } else if (!blocker.empty()) {
-      wait_messages_.push_back(fmt::format("{} waits for {}", checkpoint.name, blocker));
+    } else if (!blocker.empty() ||
+               (!active_name.empty() && is_recent(checkpoint.inspection.save_time, kMaximumHoldTime))) {
+      wait_messages_.push_back(
+          fmt::format("{} waits for {}", checkpoint.name, blocker.empty() ? active_name : blocker));
       outcome.is_settling = true;
     } else {
       outcome.error = try_push(checkpoint, assessment);
@@ -167,8 +182,13 @@ const UnreadablePath* Watcher::find_unreadable_predecessor(const Checkpoint& che
     const std::string name = escape_text(candidate.name);
     const bool is_earlier = mask_numbers(candidate.name) == mask_numbers(checkpoint.name)
                                 ? strverscmp(candidate.name.c_str(), checkpoint.name.c_str()) < 0
-                                : candidate.write_time <= checkpoint.inspection.save_time;
-    return is_earlier && matches_any_pattern(candidate.name, kPatterns) &&
+                                : candidate.write_time <= checkpoint.inspection.save_time &&
+                                      is_recent(checkpoint.inspection.save_time, kMaximumHoldTime);
+    const std::size_t separator_index = candidate.name.rfind("--");
+    return is_earlier &&
+           matches_any_pattern(
+               candidate.name.substr(separator_index == std::string::npos ? 0 : separator_index),
+               kPatterns) &&
            std::ranges::none_of(state_.get_archived(), [&](const SaveRecord& record) {
              return record.name == name ||
                     (record.kind == Kind::kPushed && record.save_time > candidate.write_time &&
@@ -246,7 +266,8 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
           .get_json("/v1/status", {{"stream", options_.stream}, {"direction", "push"}, {"limit", "1"}})
           .at("transfers");
   const Json last_push = pushes.empty() ? Json() : pushes.front();
-  if (try_record_copy(checkpoint)) return true;
+  const SaveRecord* original = find_original(checkpoint);
+  if (original != nullptr && try_record_copy(checkpoint, *original)) return true;
   SaveRecord record = assessment.record;
   record.content = get_content_digest(checkpoint);
   record.sidecars = checkpoint.inspection.tree.compute_sidecar_digests(record.save_time);
@@ -266,8 +287,9 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   Submission submission = options_.create_submission();
   submission.idempotency_key = compute_idempotency_key(checkpoint, record);
   const std::optional<std::string> newer_name = find_newer_push(checkpoint, last_push);
-  record.kind = newer_name ? Kind::kLate : Kind::kPushed;
-  if (newer_name) submission.stream += kLateStreamSuffix;
+  record.kind = newer_name || original != nullptr ? Kind::kLate : Kind::kPushed;
+  if (original != nullptr) record.layout = kUnknownDigest;
+  if (record.kind == Kind::kLate) submission.stream += kLateStreamSuffix;
   Json transfer;
   try {
     transfer = push_upload(session_.client, upload, submission);
@@ -282,7 +304,11 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   session_.print_result(
       transfer, format_table({{transfer["id"], transfer["name"], transfer["state"], transfer["reason"]}}));
   if (transfer["state"] == "refused") return false;
-  if (newer_name) {
+  if (original != nullptr) {
+    print_message(checkpoint.name,
+                  fmt::format("equals {}, so it went to the stream {} and does not become `latest`",
+                              original->name, submission.stream));
+  } else if (newer_name) {
     print_message(checkpoint.name,
                   fmt::format("is older than {}, so it went to the stream {} and does not become `latest`",
                               *newer_name, submission.stream));
@@ -298,21 +324,39 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   return true;
 }
 
-bool Watcher::try_record_copy(const Checkpoint& checkpoint) {
+// A copy has new times in any order, so it can look unfinished.
+bool Watcher::may_be_copy(const Checkpoint& checkpoint, const Assessment& assessment) const {
+  const Readiness readiness = assessment.finding.readiness;
   const auto& records = state_.get_archived();
-  if (records.empty() || is_recent(checkpoint.get_write_time(), checkpoint.inspection.settle_time))
-    return false;
-  SaveRecord record = create_record(Kind::kCopy, checkpoint);
-  const SaveRecord* original = nullptr;
+  return (readiness == kUndecided || readiness == kUnfinished) && !assessment.is_partly_deleted &&
+         checkpoint.inspection.undeclared_reason.empty() && !checkpoint.inspection.tree.is_single_file() &&
+         std::ranges::count(records, checkpoint.identity, &SaveRecord::identity) == 0 &&
+         std::ranges::count(records, create_record(Kind::kCopy, checkpoint).state_file_count,
+                            &SaveRecord::state_file_count) > 0;
+}
+
+const SaveRecord* Watcher::find_original(const Checkpoint& checkpoint) {
   try {
-    record.content = get_content_digest(checkpoint);
-    original = get_assessor().find_original(checkpoint, record.content);
+    return get_assessor().find_original(checkpoint, get_content_digest(checkpoint));
   } catch (const Error&) {
-    return false;  // A push reports the cause.
+    return nullptr;  // A push reports the cause.
   }
-  if (original == nullptr) return false;
-  if (original->name != record.name)
-    print_message(checkpoint.name, fmt::format("equals {}, which is already pushed", original->name));
+}
+
+// A copy with a new name and new times is pushed, because the archive may have deleted the original.
+bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original) {
+  if (original.version != checkpoint.version && !original.has_location_of(checkpoint)) return false;
+  const std::string stream =
+      options_.stream + std::string(original.kind == Kind::kLate ? kLateStreamSuffix : "");
+  const Json pushes =
+      session_.client
+          .get_json("/v1/status",
+                    {{"stream", stream}, {"name", original.name}, {"direction", "push"}, {"limit", "1"}})
+          .at("transfers");
+  if (!pushes.empty() && !is_live_push(pushes.front()) && !original.has_location_of(checkpoint)) return false;
+  print_message(checkpoint.name, fmt::format("equals {}, which is already pushed", original.name));
+  SaveRecord record = create_record(Kind::kCopy, checkpoint);
+  record.content = get_content_digest(checkpoint);
   record.layout = kUnknownDigest;
   state_.add_archived(record);
   return true;

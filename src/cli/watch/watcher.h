@@ -40,7 +40,9 @@ class Watcher {
   void report_skip(const SaveRecord& record, std::string_view cause);
   std::optional<ErrorCode> try_push(const Checkpoint& checkpoint, const Assessment& assessment);
   bool push_checkpoint(const Checkpoint& checkpoint, const Assessment& assessment);
-  bool try_record_copy(const Checkpoint& checkpoint);
+  const SaveRecord* find_original(const Checkpoint& checkpoint);  // Valid until the state changes.
+  bool may_be_copy(const Checkpoint& checkpoint, const Assessment& assessment) const;
+  bool try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original);
   const std::string& get_content_digest(const Checkpoint& checkpoint);
   std::optional<std::string> find_newer_push(const Checkpoint& checkpoint, const Json& last_push) const;
   std::string compute_idempotency_key(const Checkpoint& checkpoint, const SaveRecord& record) const;

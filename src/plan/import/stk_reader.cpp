@@ -56,7 +56,14 @@ class StkReader {
       if (row->from_object || row->to_object) return add_chain_row(*row);
       const bool is_new_table =
           std::exchange(resolved_header_count_, table_.get_header_count()) != table_.get_header_count();
-      if (is_new_table && section_header_count_ != table_.get_header_count()) select_unnamed_pair();
+      // After a repeated header, the access numbers continue.
+      const std::string number(
+          trim_report_line(line).substr(0, trim_report_line(line).find_first_not_of("0123456789")));
+      const bool is_continued =
+          row_count_ > 0 && table_.has_access_numbers() && number == std::to_string(row_count_ + 1);
+      row_count_ = is_new_table && !is_continued ? 1 : row_count_ + 1;
+      if (is_new_table && !is_continued && section_header_count_ != table_.get_header_count())
+        select_unnamed_pair();
       if (node_.empty()) select_section_pair();
       return builder_.add_pass(node_, station_, row->start, row->end);
     }
@@ -139,6 +146,7 @@ class StkReader {
   std::set<std::pair<std::string, std::string>> chain_pairs_;
   std::size_t resolved_header_count_ = 0;
   std::size_t section_header_count_ = 0;  // A section names only the table that follows it.
+  std::size_t row_count_ = 0;             // Of the current pair.
   std::size_t unnamed_pair_count_ = 0;
 };
 

@@ -20,6 +20,7 @@ class VisibilityTable {
 
   // Returns nullopt for a header, which it remembers, and for banners, rules and statistics.
   std::optional<VisibilityRow> parse_line(std::string_view line);
+  bool has_access_numbers() const { return !headings_.empty() && headings_.front().starts_with("access"); }
   std::size_t get_header_count() const { return header_count_; }
   void check_end_of_file(const Path& path) const;
 
