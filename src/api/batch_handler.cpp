@@ -139,7 +139,7 @@ bool submit_item(const ApiCall& call, const BatchItem& item, ReplyList& replies)
   const bool has_failed = replies.run_operation(
       call.node, [&](Engine& engine, const auto& callback) { engine.commit_push(writer, callback); });
   if (has_failed) call.node.run_on_engine([&](Engine& engine) { engine.cancel_push(writer); });
-  return has_failed || may_miss_deadline;
+  return has_failed || may_miss_deadline || !writer->get_storage_error().empty();
 }
 
 // An item that is not accepted ends the batch. Otherwise a retry could accept it after its successors.

@@ -14,6 +14,7 @@ PushStart begin_sampled_push(const ApiCall& call, InputStream& body, Submission 
   submission.is_compressible =
       submission.size_bytes >= kSampleBytes && submission.size_bytes <= kMaximumPayloadBytes;
   if (!submission.is_compressible) return begin_push(call, submission);
+  submission.may_compress = true;
   const auto read_sample = [&] {
     submission.is_compressible = is_compressible(body.peek_bytes(kSampleBytes));
   };

@@ -30,16 +30,16 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
   Probe probe = create_probe();
-  std::optional<Error> write_error;
+  std::optional<Error> probe_error;
   try {
     run_probe(probe);
   } catch (const Error& error) {
-    // A gateway must start on a full store, because `rm` and `prune` need it.
-    if (error.get_code() != ErrorCode::kStorageExhausted || !probe.epoch) throw;
-    write_error = error;
+    // `rm` and `prune` need a gateway on a full store, and after a power loss the store may start later.
+    if (error.get_code() != ErrorCode::kStorageExhausted && error.get_code() != ErrorCode::kUnavailable) throw;
+    probe_error = error;
   }
-  handle_probe_result(std::move(probe));
-  if (write_error) report_unavailability(write_error->what());
+  if (probe_error) store_.refuse_access(StoreAccess::kAny, probe_error->what());
+  finish_probe(std::move(probe), probe_error);
   probe_timer_.arm_after(kProbeInterval);
 }
 
@@ -77,7 +77,7 @@ void ArchiveMonitor::start_probe() {
         is_probing_ = false;
         timeout_timer_.cancel();
         probe_timer_.arm_after(acceptances_.empty() ? kProbeInterval : 0s);
-        error ? report_unavailability(error->what()) : handle_probe_result(std::move(*probe));
+        finish_probe(std::move(*probe), error);
         if (!error && !is_store_identified_)
           error = Error(ErrorCode::kInvalidArgument, "{}. {}", obstacle_->message, obstacle_->remedy);
         for (const EventLoop::Completion& completion : acceptances) completion(error);
@@ -135,6 +135,13 @@ void ArchiveMonitor::handle_probe_timeout() {
   if (std::exchange(success_count_, store_.get_success_count()) != store_.get_success_count())
     return timeout_timer_.arm_after(kProbeInterval);
   if (!obstacle_) report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
+}
+
+// A full store fails only the probe's write, which is its last step.
+void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error) {
+  if (!error || (error->get_code() == ErrorCode::kStorageExhausted && probe.epoch && !is_store_identified_))
+    handle_probe_result(std::move(probe));
+  if (error) report_unavailability(error->what());
 }
 
 void ArchiveMonitor::handle_probe_result(Probe probe) {

@@ -61,6 +61,7 @@ class ArchiveMonitor {
   // Both run on a worker thread, one probe at a time.
   void run_probe(Probe& probe);
   void verify_receipts(Probe& probe);
+  void finish_probe(Probe probe, const std::optional<Error>& error);
   void handle_probe_result(Probe probe);
   void handle_probe_timeout();
   ArchiveObstacle explain_identity(const Probe& probe) const;

@@ -37,7 +37,7 @@ void StorageBudget::set_upload_bytes(const TransferId& id, std::uint64_t size_by
 std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
   const CustodyStore& store = context_.store;
   const std::uint64_t measured_bytes = store.get_used_bytes() + external_file_bytes_ +
-                                       store.get_available_disk_bytes() +
+                                       store.get_available_disk_bytes() + get_releasing_bytes() +
                                        (cache_ ? cache_->get_stored_bytes() : 0);
   return std::clamp(disk_capacity_before_uploads_, measured_bytes, measured_bytes + uploads_.get_total());
 }
@@ -60,14 +60,31 @@ std::uint64_t StorageBudget::get_obtainable_bytes() const {
 }
 
 bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
-  if (size_bytes > get_free_bytes() && !evict_ranges(size_bytes)) return false;
+  if (size_bytes > get_free_bytes() &&
+      (size_bytes > get_obtainable_bytes() ||
+       !evict_ranges(subtract_saturating(get_used_bytes() + size_bytes, get_capacity_bytes()))))
+    return false;
   if (cache_) cache_->limit_disposable_bytes(subtract_saturating(get_free_bytes(), size_bytes));
   return true;
 }
 
-bool StorageBudget::evict_ranges(std::uint64_t size_bytes) {
-  if (size_bytes > get_obtainable_bytes()) return false;
-  const std::uint64_t required_bytes = get_used_bytes() + size_bytes - get_capacity_bytes();
+std::uint64_t StorageBudget::get_releasing_bytes() const {
+  return context_.store.get_integrity().get_releasing_bytes() + (cache_ ? cache_->get_releasing_bytes() : 0);
+}
+
+bool StorageBudget::reclaim_disk_space(std::uint64_t size_bytes) {
+  const std::uint64_t missing_bytes = subtract_saturating(size_bytes, context_.store.get_available_disk_bytes());
+  if (missing_bytes <= get_releasing_bytes()) return missing_bytes == 0;
+  const std::uint64_t disposable_bytes = cache_ ? cache_->get_stored_bytes() - cache_->get_required_bytes() : 0;
+  if (disposable_bytes > 0) {
+    cache_->limit_disposable_bytes(subtract_saturating(disposable_bytes, missing_bytes));
+  } else {
+    evict_ranges(missing_bytes);
+  }
+  return false;
+}
+
+bool StorageBudget::evict_ranges(std::uint64_t required_bytes) {
   const std::uint64_t target_bytes =
       required_bytes + std::min(kEvictionBatchBytes, get_capacity_bytes() / kEvictionBatchesPerStore);
   std::uint64_t evicted_bytes = 0;

@@ -13,6 +13,7 @@ class StorageCache {
   virtual ~StorageCache() = default;
   virtual std::uint64_t get_stored_bytes() const = 0;
   virtual std::uint64_t get_required_bytes() const = 0;
+  virtual std::uint64_t get_releasing_bytes() const = 0;  // Of files whose removal is running.
   virtual void limit_disposable_bytes(std::uint64_t limit_bytes) = 0;  // Removes files that are not required.
 };
 
@@ -32,6 +33,10 @@ class StorageBudget {
   void update_evictable_bytes(const CustodyEntry& entry);
   // Evicts until size_bytes are free. Returns false, and evicts nothing, if that is not obtainable.
   bool evict_until_free(std::uint64_t size_bytes);
+  // Free storage is not free disk space while it holds the cache, parity, or bytes that are being released.
+  std::uint64_t get_releasing_bytes() const;
+  // Returns whether the disk has size_bytes for payloads now. If not, it starts to free them.
+  bool reclaim_disk_space(std::uint64_t size_bytes);
 
   void set_cache(StorageCache& cache) { cache_ = &cache; }
   // Storage in use outside the custody store: files on the disk, and reservations.
@@ -48,7 +53,7 @@ class StorageBudget {
   ByteTotal& get_evictable_total(Direction direction) {
     return direction == Direction::kPull ? evictable_pulls_ : evictable_pushes_;
   }
-  bool evict_ranges(std::uint64_t size_bytes);
+  bool evict_ranges(std::uint64_t required_bytes);
 
   NodeContext& context_;
   Ledger& ledger_;

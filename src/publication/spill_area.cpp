@@ -83,7 +83,12 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
   // The name of a new chunk must differ from those of earlier processes, also if the store is not mounted
   // now.
   next_serial_number_ = std::max<std::int64_t>(loop.get_wall_time().time_since_epoch().count(), 1);
-  const std::vector<std::string> names = list_chunk_names();
+  std::vector<std::string> names;
+  try {
+    names = list_chunk_names();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnavailable) throw;
+  }
   may_have_unlisted_chunks_ = names.empty();
   add_listed_chunks(names);
 }

@@ -12,7 +12,10 @@
 
 #include "core/split_mix.h"
 #include "object_store/record_format.h"
+#include "platform/posix_file_system.h"
 #include "status/catalog_file.h"
+#include "store/disk_reserve.h"
+#include "store/disk_space.h"
 
 namespace obt {
 namespace {
@@ -37,6 +40,8 @@ constexpr std::string_view kSelectStatus =
     "SELECT status, is_deleted, cursor, category FROM transfers CROSS JOIN categories USING (category) "
     "WHERE ";
 
+// On a full disk, `rm` and `prune` need a current catalog. The write-ahead log takes up to half of this.
+constexpr std::uint64_t kReserveBytes = 8 * kMebibyte;
 constexpr int kBusyTimeoutMs = 10'000;
 constexpr std::size_t kMaximumIdleReaders = 4;
 constexpr int kCursorChecksumBits = 20;
@@ -56,6 +61,8 @@ auto translate_errors(const Path& path, const auto& operation) {
     return operation();
   } catch (const SQLite::Exception& error) {
     const int code = error.getErrorCode();
+    if (code == SQLITE_FULL || error.getExtendedErrorCode() == SQLITE_IOERR_SHMSIZE)
+      throw Error(ErrorCode::kStorageExhausted, "catalog {}: {}", path.string(), error.what());
     // SQLITE_ERROR and SQLITE_CONSTRAINT mean a damaged schema or index, because the statements are fixed.
     // A damaged header can declare the file read-only.
     const bool is_corrupt =
@@ -285,11 +292,24 @@ class CatalogDatabase::Connection {
   std::uint64_t last_cursor_ = 0;
 };
 
+struct CatalogDatabase::Reserve {
+  explicit Reserve(const Path& database_path)
+      : file_system({.private_directory = database_path.parent_path()}),
+        file(file_system, Path(database_path).replace_extension("reserve")) {}
+
+  PosixFileSystem file_system;
+  DiskReserve file;
+};
+
 CatalogDatabase::CatalogDatabase(Path path) : path_(std::move(path)) {
   // Another user who could open it could lock it. SQLite gives -wal and -shm this mode, and reports any
   // error.
-  if (!path_.native().starts_with("file:")) mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
-  translate_errors(path_, [&] {
+  if (!path_.empty() && !path_.native().starts_with("file:")) {
+    mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+    reserve_ = std::make_unique<Reserve>(path_);
+  }
+  run_write([&] {
+    writer_.reset();
     vfs_name_ = prepare_catalog_file(path_);
     writer_ = std::make_unique<Connection>(path_, vfs_name_);
     writer_->create_schema();
@@ -300,7 +320,13 @@ CatalogDatabase::~CatalogDatabase() = default;
 
 void CatalogDatabase::apply_change(const CatalogChange& change) {
   const std::scoped_lock lock(writer_mutex_);
-  translate_errors(path_, [&] { writer_->apply_change(change); });
+  run_write([&] { writer_->apply_change(change); });
+}
+
+void CatalogDatabase::run_write(const std::function<void()>& write) {
+  if (!reserve_) return translate_errors(path_, write);
+  reserve_->file.resize_file(kReserveBytes, kJournalHeadroomBytes);
+  reserve_->file.run_write([&] { translate_errors(path_, write); });
 }
 
 template <typename Reader>

@@ -48,11 +48,15 @@ class CatalogDatabase {
 
  private:
   class Connection;
+  struct Reserve;
 
   template <typename Reader>
   auto run_reader(const Reader& reader);
 
+  void run_write(const std::function<void()>& write);
+
   const Path path_;
+  std::unique_ptr<Reserve> reserve_;  // Null unless path_ names a file.
   const char* vfs_name_ = nullptr;
   std::mutex writer_mutex_;
   std::unique_ptr<Connection> writer_;

@@ -26,6 +26,7 @@ class StatusPublisher {
   void schedule_updates() { scan_.start(); }
   void schedule_updates(NodeId orbital_node) { scan_.start(orbital_node); }
   TransferStatus describe_entry(const CustodyEntry& entry) const;
+  bool is_behind_failure(const TransferStatus& status) const;  // Of an earlier transfer in its stream.
   // `status` has its final state. Sets the fields that follow from it.
   void publish_final_status(TransferStatus status, WallTime final_time);
   // Returns the id of the refusal. A push that repeats its stream's latest refusal only updates that one.
@@ -53,7 +54,6 @@ class StatusPublisher {
   using StreamKey = std::tuple<NodeId, Direction, std::string>;
 
   void track_failure(const TransferStatus& status);
-  bool is_behind_failure(const TransferStatus& status) const;
   void publish_status(const TransferId& id);
   void publish_updates();
   void handle_deadlines();

@@ -137,7 +137,8 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
 
   // The kernel answers from counters in memory, so the loop's thread can ask it.
   std::uint64_t get_available_disk_bytes() const override {
-    if (loop_.get_time() < disk_space_expiry_) return available_disk_bytes_;
+    const bool has_freed_space = std::exchange(freed_bytes_, index_.get_freed_bytes()) != index_.get_freed_bytes();
+    if (loop_.get_time() < disk_space_expiry_ && !has_freed_space) return available_disk_bytes_;
     disk_space_expiry_ = loop_.get_time() + kDiskSpaceMaximumAge;
     try {
       available_disk_bytes_ = measure_payload_space(file_system_, options_.directory);
@@ -166,6 +167,9 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
 
   std::uint64_t get_position() const override { return position_; }
   bool has_lost_commits() const override { return has_lost_commits_; }
+  std::uint64_t get_releasing_bytes() const override {
+    return index_.get_released_bytes() - index_.get_freed_bytes();
+  }
 
   std::string get_loss_cause(const TransferId& id) const override {
     const SharedPayload payload = index_.find_payload(id);
@@ -270,6 +274,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
   std::optional<RunningCommit> running_commit_;
 
   mutable std::uint64_t available_disk_bytes_ = 0;
+  mutable std::uint64_t freed_bytes_ = 0;  // At that measurement.
   mutable MonotonicTime disk_space_expiry_;
 };
 

@@ -33,7 +33,11 @@ enum class WriteOutcome {
 // loop's calls them. Destroying it before CustodyStore::adopt_payload() deletes what it wrote.
 class IngestWriter {
  public:
+  // Returns once the disk has size_bytes for payloads, or throws. It runs on the thread that appends.
+  using SpaceRequester = std::function<void(std::uint64_t size_bytes)>;
+
   virtual ~IngestWriter() = default;
+  virtual void set_space_requester(SpaceRequester requester) = 0;  // Without one, a full disk throws.
   virtual void append_bytes(ByteView bytes) = 0;
   virtual void append_source(const ByteSource& source) = 0;  // Reads it to its end, without a further copy.
   virtual Sha256Hasher copy_hasher() = 0;                    // Has hashed the bytes so far.
@@ -68,6 +72,8 @@ class DiskIntegrity {
   virtual bool has_lost_commits() const = 0;  // Whether start-up found journal damage beyond repair.
   // Why a payload that was submitted on this node lacks ranges that were not released. Otherwise empty.
   virtual std::string get_loss_cause(const TransferId& id) const = 0;
+  // Bytes that get_used_bytes() no longer counts, and whose disk space is yet to be freed.
+  virtual std::uint64_t get_releasing_bytes() const = 0;
   // From now on, verifies and repairs the stored data while the store is idle.
   virtual void start_scrubbing(ScrubObserver observer) = 0;
 };

@@ -1,13 +1,6 @@
 #include "store/disk_space.h"
 
-#include "core/units.h"
-
 namespace obt {
-namespace {
-
-constexpr std::uint64_t kJournalHeadroomBytes = 16 * kMebibyte;
-
-}  // namespace
 
 std::uint64_t measure_payload_space(FileSystem& file_system, const Path& directory) {
   return std::max(file_system.get_available_bytes(directory), kJournalHeadroomBytes) - kJournalHeadroomBytes;

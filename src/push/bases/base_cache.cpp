@@ -312,8 +312,11 @@ void BaseCache::remove_copy(TransferId id) {
     std::erase_if(base_ids_, [&](const auto& item) { return item.second == id; });
   }
   if (copy.is_durable) context_.store.erase_record(RecordTable::kBase, encode_value(id));
+  const std::uint64_t size_bytes = copy.get_size_bytes();
+  releasing_bytes_ += size_bytes;
   context_.loop.submit_work(
-      WorkLane::kArchive, [files = copy.files] { files->discard_files(); }, [](const auto&) {});
+      WorkLane::kArchive, [files = copy.files] { files->discard_files(); },
+      [this, size_bytes](const auto&) { releasing_bytes_ -= size_bytes; });
 }
 
 }  // namespace obt

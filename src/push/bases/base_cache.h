@@ -86,6 +86,7 @@ class BaseCache final : private StorageCache {
 
   std::uint64_t get_stored_bytes() const override;
   std::uint64_t get_required_bytes() const override { return required_bytes_; }
+  std::uint64_t get_releasing_bytes() const override { return releasing_bytes_; }
   void limit_disposable_bytes(std::uint64_t limit_bytes) override;
 
   void restore_copies(Ledger& ledger);
@@ -124,6 +125,7 @@ class BaseCache final : private StorageCache {
   std::set<TransferId> tracked_pull_ids_;      // They have had a copy, and are in the ledger.
   std::uint64_t pulled_number_count_ = 0;
   std::uint64_t required_bytes_ = 0;
+  std::uint64_t releasing_bytes_ = 0;
   std::uint64_t last_commit_number_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/file_operations.h"
+#include "store/disk_space.h"
 #include "wire/stored_value.h"
 
 namespace obt {
@@ -20,7 +21,9 @@ void BaseCopy::write_range(std::uint64_t offset, ByteView bytes) {
   if (is_discarded_) return;
   if (offset + bytes.size() > limit_bytes_) return discard_files();
   try {
-    open_for_writing()->write_at(offset, bytes);
+    const std::shared_ptr<File> file = open_for_writing();
+    require_payload_space(file_system_, path_.parent_path(), bytes.size());
+    file->write_at(offset, bytes);
     written_bytes_ += bytes.size();
   } catch (const Error& error) {
     spdlog::info("event=base_copy_discarded error=\"{}\"", error.what());

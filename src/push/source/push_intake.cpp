@@ -7,6 +7,9 @@ constexpr Duration kStoragePollInterval = 20ms;
 // How long a push waits for storage: for a recount of the inbox, and during a pass for releases.
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
+constexpr Duration kReleaseTimeout = 30s;  // While the node is freeing disk space.
+// An upload starts only with this much disk space, so that a small one needs no further request.
+constexpr std::uint64_t kInitialDiskBytes = kMebibyte;
 // Storage for this many further pushes takes precedence over stale ones that were sent blind.
 constexpr std::uint64_t kReservedPushCount = 2;
 
@@ -37,11 +40,19 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
   manifest.content = {.size_bytes = size_bytes,
                       .is_directory = submission.is_directory,
-                      .payload_bytes = submission.is_compressible ? 0 : size_bytes,
+                      .payload_bytes = is_admitted_by_payload(submission, manifest) ? 0 : size_bytes,
                       .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
-  request_storage({manifest, context_.get_time(), grant_callback, callback, submission});
+  request_storage({manifest, context_.get_time(), grant_callback, callback, submission, std::min(manifest.content->payload_bytes, kInitialDiskBytes)});
+}
+
+bool PushIntake::is_admitted_by_payload(const Submission& submission, const Manifest& manifest) {
+  if (!context_.cluster.get_node(context_.self).uses_compression) return false;
+  const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
+  return submission.is_compressible ||
+         (submission.may_compress && size_bytes <= kMaximumPayloadBytes &&
+          (size_bytes > storage_.get_obtainable_bytes() || schedule_.find_refusal_reason(manifest, size_bytes)));
 }
 
 PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manifest manifest) {
@@ -66,10 +77,14 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
                      cancel_push(writer);
                      callback(status);
                    },
-                   uploads_.at(writer).submission});
+                   uploads_.at(writer).submission, writer->get_required_disk_bytes()});
 }
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
+  if (!writer->get_storage_error().empty()) {
+    refuse_for_storage(uploads_.at(writer).manifest, writer->get_storage_error(), callback);
+    return cancel_push(writer);
+  }
   auto [submission, manifest] = std::move(uploads_.extract(writer).mapped());
   const std::uint64_t required_bytes =
       subtract_saturating(storage_.get_used_bytes() - storage_.get_evictable_bytes() +
@@ -107,6 +122,12 @@ bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCall
   return true;
 }
 
+void PushIntake::refuse_for_storage(const Manifest& manifest, std::string cause, const StatusCallback& callback) {
+  const TransferId id =
+      registry_.record_refusal(manifest, {ReasonCode::kStorageExhausted, std::move(cause)}, DeadlineStatus::kNone);
+  statuses_.reply_when_durable(id, callback);
+}
+
 void PushIntake::request_storage(StorageRequest request) {
   if (serve_storage_request(request)) return;
   storage_requests_.push_back(std::move(request));
@@ -138,28 +159,30 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
   const std::uint64_t additional_bytes = subtract_saturating(size_bytes, reserved_bytes);
-  if (size_bytes <= kMaximumPayloadBytes &&
-      (storage_.evict_until_free(additional_bytes) || claim_stale_storage(request, additional_bytes))) {
+  const bool has_storage =
+      size_bytes <= kMaximumPayloadBytes &&
+      (storage_.evict_until_free(additional_bytes) || claim_stale_storage(request, additional_bytes));
+  if (has_storage && storage_.reclaim_disk_space(request.disk_bytes)) {
     storage_.set_upload_bytes(manifest.id, size_bytes);
     request.grant_callback();
     return true;
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
-  const bool can_fit = size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
-  const Duration timeout = is_in_pass ? kStorageTimeoutInContact : kStorageTimeout;
-  if (can_fit && context_.get_time() - request.start_time < timeout) {
-    return false;
-  }
-  const TransferId id = registry_.record_refusal(
+  const bool can_fit = has_storage || size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
+  Duration timeout = is_in_pass ? kStorageTimeoutInContact : kStorageTimeout;
+  if (has_storage && storage_.get_releasing_bytes() > 0) timeout = kReleaseTimeout;
+  if (can_fit && context_.get_time() - request.start_time < timeout) return false;
+  refuse_for_storage(
       manifest,
-      {ReasonCode::kStorageExhausted,
-       fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
+      has_storage
+          ? fmt::format("not enough storage: the disk of {} is full",
+                        context_.cluster.get_node(context_.self).data_directory.string())
+          : fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
                    size_bytes == manifest.content->size_bytes ? "size_bytes" : "at least payload_bytes",
                    size_bytes,
                    std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
-                   storage_.get_capacity_bytes())},
-      DeadlineStatus::kNone);
-  statuses_.reply_when_durable(id, request.refusal_callback);
+                   storage_.get_capacity_bytes()),
+      request.refusal_callback);
   return true;
 }
 

@@ -38,8 +38,11 @@ class PushIntake {
     std::function<void()> grant_callback;
     StatusCallback refusal_callback;
     Submission submission;
+    std::uint64_t disk_bytes = 0;  // They must be free on the disk itself.
   };
 
+  bool is_admitted_by_payload(const Submission& submission, const Manifest& manifest);
+  void refuse_for_storage(const Manifest& manifest, std::string cause, const StatusCallback& callback);
   Writer start_upload(const Submission& submission, Manifest manifest);
   bool refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback);
   void request_storage(StorageRequest request);

@@ -11,12 +11,17 @@ constexpr std::uint64_t kMaximumFileBytesPerRequest = 32 * kMebibyte;
 
 void PushWriter::write_file(const ByteSource& source, const StorageRequester& request_storage) {
   request_storage_ = request_storage;
+  if (request_storage) payload_->set_space_requester(std::bind_front(&PushWriter::request_disk_space, this));
   try {
     file_ = plan_ ? encode_file(source) : copy_file(source);
+    payload_->finish_writing();
   } catch (const Refusal&) {
     return;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    storage_error_ = error.what();
+    return;
   }
-  payload_->finish_writing();
   describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
 }
 
@@ -49,6 +54,12 @@ EncodedFile PushWriter::encode_file(const ByteSource& source) {
                           {append_payload, [this] { return payload_->copy_hasher(); },
                            std::bind_front(&IngestWriter::read_range, payload_)},
                           std::move(options));
+}
+
+void PushWriter::request_disk_space(std::uint64_t size_bytes) {
+  required_disk_bytes_ = size_bytes;
+  if (!request_storage_(is_reserved_ ? content_.payload_bytes : reserved_bytes_)) throw Refusal();
+  required_disk_bytes_ = 0;
 }
 
 // Counts further bytes, before they are stored.

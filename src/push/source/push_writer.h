@@ -19,7 +19,8 @@ struct EncodingPlan {
 
 class PushWriter {
  public:
-  // Raises the push's reservation to payload_bytes. Returns false if the push is refused.
+  // Raises the push's reservation to payload_bytes, and obtains get_required_disk_bytes(). Returns false if
+  // the push is refused.
   using StorageRequester = std::function<bool(std::uint64_t payload_bytes)>;
 
   // Without a plan, the payload is the file. is_reserved: storage for the whole file is reserved already.
@@ -30,11 +31,14 @@ class PushWriter {
         plan_(std::move(plan)),
         is_reserved_(is_reserved) {}
 
-  // Reads `source` to its end, unless request_storage refuses. That may be empty if the submission had a size
-  // and was not marked as compressible.
+  // Reads `source` to its end, unless request_storage refuses or the disk is full. request_storage may be
+  // empty if the submission had a size, and neither is_compressible nor may_compress.
   void write_file(const ByteSource& source, const StorageRequester& request_storage = {});
+  std::uint64_t get_required_disk_bytes() const { return required_disk_bytes_; }
 
   // Valid after write_file(), on any thread.
+  // Unless it is empty, committing the push refuses it for this cause.
+  const std::string& get_storage_error() const { return storage_error_; }
   const Content& get_content() const { return content_; }
   const std::shared_ptr<IngestWriter>& get_payload() const { return payload_; }
   const std::string& get_notice() const { return file_.notice; }
@@ -47,6 +51,7 @@ class PushWriter {
   EncodedFile copy_file(const ByteSource& source);
   EncodedFile encode_file(const ByteSource& source);
   void reserve_storage(std::size_t file_bytes, std::size_t payload_bytes);
+  void request_disk_space(std::uint64_t size_bytes);
 
   const std::shared_ptr<IngestWriter> payload_;
   Content content_;
@@ -57,6 +62,8 @@ class PushWriter {
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t file_bytes_since_request_ = 0;
+  std::uint64_t required_disk_bytes_ = 0;
+  std::string storage_error_;
   EncodedFile file_;
 };
 

@@ -11,7 +11,12 @@ namespace {
 constexpr std::uint64_t kMinimumCompactionBytes = 512 * kKibibyte;
 // What each log counts toward compaction, so that logs with few records are deleted too.
 constexpr std::uint64_t kLogCompactionWeightBytes = 192 * kKibibyte;
-constexpr std::size_t kReserveFileBytes = kMebibyte;
+// On a full disk, a compaction is due after frames of this size plus the snapshot's share.
+constexpr std::uint64_t kFullDiskFrameBytes = 256 * kKibibyte;
+constexpr std::uint64_t kFullDiskSnapshotDivisor = 4;
+constexpr std::uint64_t kMinimumReserveBytes = 4 * kMebibyte;
+// A snapshot has two copies of each entry. The rest is for the frames until it is due.
+constexpr std::uint64_t kReserveBytesPerEntryByte = 3;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 1s;
 
@@ -36,14 +41,16 @@ Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& l
       loop_(loop),
       problems_(problems),
       files_(file_system_, data_directory),
-      reserve_path_(files_.get_directory() / "reserve") {}
+      reserve_(file_system_, files_.get_reserve_path()) {}
 
 JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor) {
   create_directories_durably(file_system_, files_.get_directory());
   const JournalFiles::Listing listing = files_.list_files();
-  const JournalFiles::ReplaySummary summary = files_.replay_records(listing, visitor);
-  if (summary.has_lost_commits) files_.quarantine_files(listing);
-  if (summary.last_frame) rewrite_frame(listing.log_numbers.back(), *summary.last_frame);
+  const JournalFiles::Listing readable = files_.select_readable_files(listing);
+  JournalFiles::ReplaySummary summary = files_.replay_records(readable, visitor);
+  summary.has_lost_commits |= readable != listing;
+  if (summary.has_lost_commits) reserve_.run_write([&] { files_.quarantine_files(listing); });
+  if (summary.last_frame) rewrite_frame(readable.log_numbers.back(), *summary.last_frame);
   file_system_.sync_directory(files_.get_directory());
   for (const Path& path : listing.obsolete_paths) file_system_.remove_path(path);
 
@@ -58,7 +65,9 @@ JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor
   for (const std::uint64_t number : listing.log_numbers) {
     log_reference_counts_.try_emplace(number);
     next_position_.log_number = std::max(next_position_.log_number, number + 1);
-    if (number >= snapshot_number_) uncompacted_bytes_ += kLogCompactionWeightBytes;
+    if (number < snapshot_number_) continue;
+    uncompacted_bytes_ += kLogCompactionWeightBytes;
+    frame_bytes_ += file_system_.get_status(files_.get_log_path(number)).value_or(FileStatus{}).size_bytes;
   }
   committed_position_ = next_position_;
   remove_obsolete_logs();
@@ -73,7 +82,16 @@ void Journal::rewrite_frame(std::uint64_t log_number, const Frame& frame) {
           .repair_frame(frame);
   const auto file = file_system_.open_file(path, OpenMode::kReadWrite, CacheMode::kBuffered);
   // A frame that cannot be repaired counts only if it is sealed, so it was synced.
-  if (bytes) write_sealed_frame(*file, {log_number, frame.extent.begin}, frame.header.sequence, *bytes);
+  if (!bytes) return file->sync_data();
+  try {
+    reserve_.run_write(
+        [&] { write_sealed_frame(*file, {log_number, frame.extent.begin}, frame.header.sequence, *bytes); });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    // The full disk has cut the frame after its primary part, which suffices.
+    file->write_at(frame.extent.begin,
+                   bytes->get_view().first(std::min(bytes->size(), file->get_size() - frame.extent.begin)));
+  }
   file->sync_data();  // No later commit to this log will sync the seal.
 }
 
@@ -103,7 +121,9 @@ void Journal::start_commit(std::function<void()> callback) {
       Commit{next_position_, sequence_, std::move(entries), std::exchange(next_blobs_, {})});
   log_reference_counts_.try_emplace(next_position_.log_number);
   commit->sequence = ++sequence_;
-  next_position_.offset += compute_frame_bytes(commit->entries.size(), commit->blobs.size());
+  const std::uint64_t frame_bytes = compute_frame_bytes(commit->entries.size(), commit->blobs.size());
+  next_position_.offset += frame_bytes;
+  frame_bytes_ += frame_bytes;
   uncompacted_bytes_ += commit->entries.size();
 
   const bool should_compact = is_compaction_due();
@@ -119,9 +139,17 @@ void Journal::start_commit(std::function<void()> callback) {
 // A retry writes the same frame again, because a failed sync may have discarded it.
 void Journal::submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay) {
   loop_.submit_work(
-      WorkLane::kSync, [this, commit] { write_commit(*commit); },
+      WorkLane::kSync,
+      [this, commit, is_compacting = is_compacting_, reserve_bytes = compute_reserve_bytes()] {
+        commit->is_disk_full = measure_payload_space(file_system_, files_.get_directory()) == 0;
+        // Only a compaction refills the reserve, so a running one has all of it.
+        if (is_compacting) return write_commit(*commit);
+        reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
+        reserve_.run_write([&] { write_commit(*commit); });
+      },
       [this, commit, retry_delay](const std::optional<Error>& error) {
         problems_.record_outcome("journal commit", error);
+        is_disk_full_ = commit->is_disk_full;
         if (!error) return commit->callback();
         loop_.schedule_callback(loop_.get_time() + retry_delay, [this, commit, retry_delay] {
           submit_commit(commit, std::min(2 * retry_delay, kMaximumRetryDelay));
@@ -130,34 +158,19 @@ void Journal::submit_commit(const std::shared_ptr<Commit>& commit, Duration retr
 }
 
 void Journal::write_commit(const Commit& commit) {
-  try {
-    if (!has_reserve_file_) create_reserve_file();
-    const auto file = file_cache_.open_file(files_.get_log_path(commit.position.log_number),
-                                            OpenMode::kCreateIfMissing, CacheMode::kBuffered);
-    if (commit.position.offset == 0) file_system_.sync_directory(files_.get_directory());
-    write_sealed_frame(*file, commit.position, commit.sequence,
-                       encode_frame(commit.position, commit.sequence, commit.entries, commit.blobs));
-    // Without its seal, a frame with damaged blobs would count as torn, and its pushes vanish silently.
-    if (!commit.blobs.empty()) file->sync_data();
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kStorageExhausted) {
-      has_reserve_file_ = false;
-      file_system_.remove_path(reserve_path_);
-    }
-    throw;
-  }
+  const auto file = file_cache_.open_file(files_.get_log_path(commit.position.log_number),
+                                          OpenMode::kCreateIfMissing, CacheMode::kBuffered);
+  if (commit.position.offset == 0) file_system_.sync_directory(files_.get_directory());
+  write_sealed_frame(*file, commit.position, commit.sequence,
+                     encode_frame(commit.position, commit.sequence, commit.entries, commit.blobs));
+  // Without its seal, a frame with damaged blobs would count as torn, and its pushes vanish silently.
+  if (!commit.blobs.empty()) file->sync_data();
 }
 
-// If another program fills the disk, deleting this file makes room for the commits that free payloads.
-void Journal::create_reserve_file() {
-  if (measure_payload_space(file_system_, files_.get_directory()) == 0) return;
-  try {
-    file_system_.open_file(reserve_path_, OpenMode::kCreateIfMissing, CacheMode::kBuffered)
-        ->write_at(0, Bytes(kReserveFileBytes, 0xff));
-    has_reserve_file_ = true;
-  } catch (const Error&) {
-    file_system_.remove_path(reserve_path_);  // A quota can be exhausted while the disk has space.
-  }
+// The space in which commits and compactions can alternate without end on a full disk.
+std::uint64_t Journal::compute_reserve_bytes() const {
+  const std::uint64_t entry_bytes = snapshot_bytes_ + compacting_bytes_ + uncompacted_bytes_;
+  return std::max(kMinimumReserveBytes, kFullDiskFrameBytes + kReserveBytesPerEntryByte * entry_bytes);
 }
 
 void Journal::rotate_log() {
@@ -166,21 +179,26 @@ void Journal::rotate_log() {
 }
 
 bool Journal::is_compaction_due() const {
-  return !is_compacting_ && uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_);
+  return !is_compacting_ &&
+         (uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_) ||
+          (is_disk_full_ && frame_bytes_ >= kFullDiskFrameBytes + snapshot_bytes_ / kFullDiskSnapshotDivisor));
 }
 
 // Requires that all logs before next_position_ are complete.
 void Journal::start_compaction() {
   is_compacting_ = true;
-  uncompacted_bytes_ = 0;
+  compacting_bytes_ += std::exchange(uncompacted_bytes_, 0);
+  frame_bytes_ = 0;
   const std::uint64_t number = next_position_.log_number;
   const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
-      WorkLane::kArchive, [this, number, live_bytes] { *live_bytes = files_.compact_logs(number); },
+      WorkLane::kArchive, [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] { *live_bytes = files_.compact_logs(number, reserve_);
+ reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0); },
       [this, number, live_bytes](const std::optional<Error>& error) {
         is_compacting_ = false;
         problems_.record_outcome("journal compaction", error);
         if (error) return;
+        compacting_bytes_ = 0;
         snapshot_number_ = number;
         snapshot_bytes_ = *live_bytes;
         remove_obsolete_logs();
@@ -194,8 +212,10 @@ void Journal::release_log(std::uint64_t number) {
 void Journal::remove_obsolete_logs() {
   std::erase_if(log_reference_counts_, [&](const auto& log) {
     if (log.first >= snapshot_number_ || log.second > 0) return false;
-    problems_.submit_removal(
-        [this, number = log.first] { file_cache_.remove_file(files_.get_log_path(number)); });
+    problems_.submit_removal([this, number = log.first, reserve_bytes = compute_reserve_bytes()] {
+      file_cache_.remove_file(files_.get_log_path(number));
+      reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
+    });
     return true;
   });
 }

@@ -46,12 +46,13 @@ class Journal {
     Bytes entries;
     Bytes blobs;
     std::function<void()> callback;
+    bool is_disk_full = false;
   };
 
   void rewrite_frame(std::uint64_t log_number, const Frame& frame);
   void submit_commit(const std::shared_ptr<Commit>& commit, Duration retry_delay);
   void write_commit(const Commit& commit);
-  void create_reserve_file();
+  std::uint64_t compute_reserve_bytes() const;
   void rotate_log();
   bool is_compaction_due() const;
   void start_compaction();
@@ -62,7 +63,7 @@ class Journal {
   EventLoop& loop_;
   DiskProblems& problems_;
   const JournalFiles files_;
-  const Path reserve_path_;
+  DiskReserve reserve_;
 
   JournalPosition committed_position_;
   JournalPosition next_position_;
@@ -73,8 +74,10 @@ class Journal {
   std::uint64_t snapshot_number_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
   std::uint64_t uncompacted_bytes_ = 0;
+  std::uint64_t compacting_bytes_ = 0;  // The uncompacted_bytes_ of compactions that have not succeeded.
+  std::uint64_t frame_bytes_ = 0;       // In the logs, since the last compaction started.
   bool is_compacting_ = false;
-  bool has_reserve_file_ = false;  // Used by the running commit's worker only.
+  bool is_disk_full_ = false;  // For payloads, at the last commit.
 };
 
 }  // namespace obt

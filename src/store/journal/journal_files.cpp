@@ -27,7 +27,7 @@ void replay_log(FrameFile log, const EntryVisitor& visitor, JournalFiles::Replay
   }
 }
 
-void write_snapshot(File& file, std::uint64_t number,
+void write_snapshot(File& file, std::uint64_t number, DiskReserve& reserve,
                     const std::function<std::uint64_t(const EntryVisitor&)>& source) {
   Encoder encoder;
   std::uint64_t offset = 0;
@@ -35,7 +35,7 @@ void write_snapshot(File& file, std::uint64_t number,
   const auto flush_frame = [&](std::uint64_t sequence) {
     const Buffer frame =
         encode_frame({number, offset}, sequence, std::exchange(encoder, {}).take_bytes(), {});
-    file.write_at(offset, frame.get_view());
+    reserve.run_write([&] { file.write_at(offset, frame.get_view()); });
     offset += frame.size();
     buffered_bytes = 0;
   };
@@ -84,6 +84,31 @@ JournalFiles::Listing JournalFiles::list_files() const {
       if (older_number != 0) listing.obsolete_paths.push_back(get_snapshot_path(older_number));
     }
   }
+  return listing;
+}
+
+JournalFiles::Listing JournalFiles::select_readable_files(Listing listing) const {
+  std::optional<Error> read_error;
+  bool has_readable_file = false;
+  const auto is_unreadable = [&](const Path& path, std::uint64_t number) {
+    FrameFile file(file_system_, path, number, OpenMode::kRead, CacheMode::kBuffered);
+    try {
+      has_readable_file |= file.find_frame(0).has_value();
+      return false;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kIo) throw;
+      read_error = error;
+      return true;
+    }
+  };
+  const std::uint64_t first_number = listing.snapshot_number;
+  if (first_number != 0 && is_unreadable(get_snapshot_path(first_number), first_number))
+    listing.snapshot_number = 0;
+  // Logs that the snapshot replaced must not be replayed in its place.
+  std::erase_if(listing.log_numbers, [&](std::uint64_t number) {
+    return number < first_number ? listing.snapshot_number == 0 : is_unreadable(get_log_path(number), number);
+  });
+  if (read_error && !has_readable_file) throw Error(*read_error);
   return listing;
 }
 
@@ -138,11 +163,11 @@ void JournalFiles::replay_logs(const Listing& listing, const EntryVisitor& visit
   }
 }
 
-std::uint64_t JournalFiles::compact_logs(std::uint64_t number) const {
+std::uint64_t JournalFiles::compact_logs(std::uint64_t number, DiskReserve& reserve) const {
   Listing listing = list_files();
   std::erase_if(listing.log_numbers, [&](std::uint64_t log_number) { return log_number >= number; });
   ReplaySummary summary;
-  replace_snapshot(number, [&](const EntryVisitor& visitor) {
+  replace_snapshot(number, reserve, [&](const EntryVisitor& visitor) {
     summary = replay_records(listing, visitor);
     if (summary.has_lost_commits) quarantine_files(listing);
     return summary.sequence;
@@ -150,12 +175,12 @@ std::uint64_t JournalFiles::compact_logs(std::uint64_t number) const {
   return summary.live_bytes;
 }
 
-void JournalFiles::replace_snapshot(std::uint64_t number,
+void JournalFiles::replace_snapshot(std::uint64_t number, DiskReserve& reserve,
                                     const std::function<std::uint64_t(const EntryVisitor&)>& source) const {
   const Path temporary_path = get_snapshot_path(number).concat(".tmp");
   try {
     write_snapshot(*file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered),
-                   number, source);
+                   number, reserve, source);
     file_system_.rename_path(temporary_path, get_snapshot_path(number), RenameMode::kReplace);
     file_system_.sync_directory(directory_);
     for (const Path& path : list_files().obsolete_paths) file_system_.remove_path(path);

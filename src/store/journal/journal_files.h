@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "store/disk_reserve.h"
 #include "store/journal/frame_file.h"
 
 namespace obt {
@@ -28,6 +29,8 @@ class JournalFiles {
     std::uint64_t snapshot_number = 0;       // 0 if there is no snapshot.
     std::vector<std::uint64_t> log_numbers;  // Ascending. Those below snapshot_number matter for blobs only.
     std::vector<Path> obsolete_paths;
+
+    bool operator==(const Listing&) const = default;
   };
   struct ReplaySummary {
     std::uint64_t live_bytes = 0;      // Keys and values that were visited.
@@ -43,15 +46,19 @@ class JournalFiles {
   const Path& get_directory() const { return directory_; }
   Path get_log_path(std::uint64_t number) const;
   Path get_snapshot_path(std::uint64_t number) const;
+  Path get_reserve_path() const { return directory_ / "reserve"; }
   Listing list_files() const;
+  // Omits the files of which no block is readable. Throws kIo if that is all of them, because then the device
+  // has failed.
+  Listing select_readable_files(Listing listing) const;
 
   // Visits the current value of each key. Memory follows the number of keys in the logs, not their values.
   // Throws kMalformedData for a newer format version.
   ReplaySummary replay_records(const Listing& listing, const EntryVisitor& visitor) const;
   // Durably replaces the current snapshot by snapshot `number`. Returns its ReplaySummary::live_bytes.
-  std::uint64_t compact_logs(std::uint64_t number) const;
+  std::uint64_t compact_logs(std::uint64_t number, DiskReserve& reserve) const;
   // The same, with the entries that `source` passes to its argument. It returns their last commit's sequence.
-  void replace_snapshot(std::uint64_t number,
+  void replace_snapshot(std::uint64_t number, DiskReserve& reserve,
                         const std::function<std::uint64_t(const EntryVisitor&)>& source) const;
   // After lost commits, any of the files may hold blobs and records that nothing refers to.
   void quarantine_files(const Listing& listing) const;

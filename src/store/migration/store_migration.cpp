@@ -84,7 +84,8 @@ void migrate_store(FileSystem& file_system, const Path& data_directory) {
     if (record.has_parity && record.file_number != 0) add_record_backup(file_system, data_directory, record);
     entry.value = encode_stored_value(record);
   }
-  files.replace_snapshot(copier.finish_log(), [&](const EntryVisitor& visitor) {
+  DiskReserve reserve(file_system, files.get_reserve_path());
+  files.replace_snapshot(copier.finish_log(), reserve, [&](const EntryVisitor& visitor) {
     for (auto& [key, entry] : journal->entries) visitor(entry);
     return kFirstSequence;
   });

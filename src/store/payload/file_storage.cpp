@@ -122,6 +122,7 @@ void FileStorage::write_run(std::span<const Fragment> run) {
     files_.write_records(segment_index, invalid_records);
   }
   const std::scoped_lock lock(write_mutex_);
+  files_.require_space(run.back().get_range().end - offset);
   files_.write_data(offset, std::move(parts));
   if (is_hard_linked) files_.open_file(PayloadFile::kData)->sync_data();
   files_.write_records(segment_index, records);

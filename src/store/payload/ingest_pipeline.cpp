@@ -132,7 +132,16 @@ IngestPipeline::Result IngestPipeline::take_result() {
   return {std::exchange(owns_files_, false) ? files_.get_file_number() : 0, std::move(blobs_)};
 }
 
+// The write does not check again, so concurrent uploads can take a few chunks of the journal's headroom.
+void IngestPipeline::acquire_space(std::uint64_t size_bytes) {
+  if (files_.measure_space() >= size_bytes + pending_chunks_.size() * kChunkBytes) return;
+  wait_for_chunks(0);
+  if (!request_space_) return files_.require_space(size_bytes);
+  while (files_.measure_space() < size_bytes) request_space_(size_bytes);
+}
+
 Fragment IngestPipeline::take_chunk() {
+  acquire_space(buffered_bytes_);
   Fragment chunk{.descriptor = descriptor_,
                  .offset = chunk_offset_,
                  .data = std::exchange(buffer_, {}).get_slice(0, buffered_bytes_)};
@@ -202,7 +211,6 @@ void IngestPipeline::write_parity(std::uint64_t stripe_index) {
 }
 
 void IngestPipeline::create_blobs(const Fragment& payload) {
-  files_.require_space(payload.data.size());
   blobs_ = create_segment_blobs(payload);
   const StripeParity parity = compute_stripe_parity(payload.data.size(), payload);
   blobs_[kParityBlobKey].assign(parity.get_bytes().begin(), parity.get_bytes().end());

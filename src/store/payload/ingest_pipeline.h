@@ -19,6 +19,7 @@ class IngestPipeline final : public IngestWriter {
                  std::function<void()> defer_removal);
   ~IngestPipeline() override;
 
+  void set_space_requester(SpaceRequester requester) override { request_space_ = std::move(requester); }
   void append_bytes(ByteView bytes) override;
   void append_source(const ByteSource& source) override;
   Sha256Hasher copy_hasher() override;
@@ -37,6 +38,7 @@ class IngestPipeline final : public IngestWriter {
  private:
   struct Workers;
 
+  void acquire_space(std::uint64_t size_bytes);
   Fragment take_chunk();
   Buffer acquire_buffer(std::uint64_t offset);
   void submit_chunk();
@@ -55,6 +57,7 @@ class IngestPipeline final : public IngestWriter {
   std::map<std::uint64_t, Buffer> unwritten_buffers_;  // By offset: the chunks that the data file lacks.
 
   // Used by the caller's thread.
+  SpaceRequester request_space_;
   Buffer ring_;    // The buffers of successive chunks.
   Buffer buffer_;  // Of the chunk that is being filled.
   std::size_t buffered_bytes_ = 0;

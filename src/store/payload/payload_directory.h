@@ -29,7 +29,8 @@ class PayloadDirectory {
   PayloadFiles allocate_files() { return get_files(next_file_number_++); }
   void mark_committed(const PayloadFiles& files);                  // After the first commit that lists them.
   void record_removal(std::uint64_t file_number);                  // Adds to the next commit.
-  void remove_files(const std::shared_ptr<FileStorage>& storage);  // After that commit.
+  // After that commit.
+  void remove_files(const std::shared_ptr<FileStorage>& storage, const std::function<void()>& completion);
   // Any thread may call the result, also after this object is destroyed.
   std::function<void()> create_removal_deferrer(const PayloadFiles& files);
 
@@ -39,7 +40,7 @@ class PayloadDirectory {
     std::vector<PayloadFiles> files;
   };
 
-  void submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal);
+  void submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal, const std::function<void()>& completion);
   void remove_unindexed_files(const PayloadFiles& files);
   void retry_deferred_removals();
 

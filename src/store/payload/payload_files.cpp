@@ -67,6 +67,10 @@ void PayloadFiles::require_space(std::uint64_t size_bytes) const {
   require_payload_space(file_cache_->get_file_system(), directory_, size_bytes);
 }
 
+std::uint64_t PayloadFiles::measure_space() const {
+  return measure_payload_space(file_cache_->get_file_system(), Path(directory_).parent_path());
+}
+
 void PayloadFiles::write_data(std::uint64_t offset, std::vector<ByteView> parts) const {
   std::vector<Buffer> aligned_copies;
   std::uint64_t size_bytes = 0;
@@ -77,7 +81,6 @@ void PayloadFiles::write_data(std::uint64_t offset, std::vector<ByteView> parts)
                 aligned_copies.emplace_back(Buffer::allocate_aligned(part.size())).data());
     part = aligned_copies.back().get_view();
   }
-  require_space(size_bytes);
   // The last partial block is buffered, so that the file never has bytes beyond the payload.
   const ByteView tail = parts.back().last(size_bytes % kDirectIoAlignment);
   parts.back() = parts.back().first(parts.back().size() - tail.size());

@@ -115,6 +115,8 @@ void PayloadIndex::release_ranges(const SharedPayload& payload, const IntervalSe
   payload->stored_ranges -= released;
   payload->durable_ranges -= released;
   payload->released_ranges |= released;
+  payload->released_bytes += released.count_bytes();
+  released_bytes_ += released.count_bytes();
   ++payload->release_count;
   update_stored_bytes(*payload);
   changed_ids_.insert(payload->get_descriptor().id);
@@ -160,7 +162,7 @@ void PayloadIndex::prepare_commit() {
     journal_.append_entry(
         {kPayloadIndexTable, encode_value(id), encode_stored_value(create_record(*payload))});
     committing_changes_.push_back(
-        {payload, payload->stored_ranges, std::exchange(payload->released_ranges, {})});
+        {payload, payload->stored_ranges, std::exchange(payload->released_ranges, {}), std::exchange(payload->released_bytes, 0)});
   }
 }
 
@@ -170,14 +172,15 @@ void PayloadIndex::finish_commit() {
     const FileStorage* storage = change.payload->get_file_storage();
     if (!std::exchange(change.payload->is_committed, true) && storage)
       directory_.mark_committed(storage->get_files());
-    punch_holes(change);
+    if (!punch_holes(change)) freed_bytes_ += change.released_bytes;
   }
   delete_payloads(std::exchange(committing_removals_, {}));
 }
 
-void PayloadIndex::punch_holes(const CommittedChange& change) {
+// Returns whether it has started a job.
+bool PayloadIndex::punch_holes(const CommittedChange& change) {
   const SharedPayload& payload = change.payload;
-  if (change.released_ranges.empty() || payload->is_removed || !payload->get_file_storage()) return;
+  if (change.released_ranges.empty() || payload->is_removed || !payload->get_file_storage()) return false;
   // Parity repairs a segment from the rest of its stripe, so such a payload is freed in whole stripes.
   const PayloadDescriptor& descriptor = payload->get_descriptor();
   const std::uint64_t unit_bytes =
@@ -185,21 +188,24 @@ void PayloadIndex::punch_holes(const CommittedChange& change) {
   const IntervalSet holes =
       (expand_to_units(change.released_ranges, unit_bytes) & Range{0, descriptor.size_bytes}) -
       expand_to_units(payload->stored_ranges | payload->writing_ranges | payload->damage.ranges, unit_bytes);
-  if (holes.empty()) return;
+  if (holes.empty()) return false;
   ++payload->punch_job_count;
   loop_.submit_work(
       WorkLane::kWrite, [payload, holes] { payload->get_file_storage()->punch_holes(holes); },
-      [payload](const std::optional<Error>& error) {
+      [this, payload, released_bytes = change.released_bytes](const std::optional<Error>& error) {
+        freed_bytes_ += released_bytes;
         --payload->punch_job_count;
         if (error && !payload->is_removed) spdlog::warn("released ranges stay on disk: {}", error->what());
       });
+  return true;
 }
 
 void PayloadIndex::delete_payloads(const std::vector<SharedPayload>& payloads) {
   for (const SharedPayload& payload : payloads) {
     for (const std::uint64_t log_number : payload->retained_logs) journal_.release_log(log_number);
-    if (const auto storage = std::dynamic_pointer_cast<FileStorage>(payload->storage))
-      directory_.remove_files(storage);
+    const auto count_freed_bytes = [this, size_bytes = payload->released_bytes] { freed_bytes_ += size_bytes; };
+    const auto storage = std::dynamic_pointer_cast<FileStorage>(payload->storage);
+    storage ? directory_.remove_files(storage, count_freed_bytes) : count_freed_bytes();
   }
 }
 

@@ -39,6 +39,7 @@ struct Payload {
   IntervalSet released_ranges;  // Released since the last commit started.
   PayloadDamage damage;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t released_bytes = 0;  // Since the last commit started.
   std::uint64_t release_count = 0;
   std::size_t punch_job_count = 0;  // No write may start unless it is 0.
   std::set<std::uint64_t> retained_logs;
@@ -66,6 +67,9 @@ class PayloadIndex {
   const std::map<TransferId, SharedPayload>& get_payloads() const { return payloads_; }
   SharedPayload find_payload(const TransferId& id) const;
   std::uint64_t get_stored_bytes() const { return stored_bytes_; }
+  // Totals since start-up. Released bytes count as freed after the attempt to punch or delete them.
+  std::uint64_t get_released_bytes() const { return released_bytes_; }
+  std::uint64_t get_freed_bytes() const { return freed_bytes_; }
 
   SharedPayload create_payload(PayloadRecord record);  // Without ranges: record.ranges is ignored.
   SharedPayload create_empty_payload(const PayloadDescriptor& descriptor);  // For received fragments.
@@ -85,12 +89,13 @@ class PayloadIndex {
     SharedPayload payload;
     IntervalSet stored_ranges;
     IntervalSet released_ranges;
+    std::uint64_t released_bytes = 0;
   };
 
   SharedPayload insert_payload(std::shared_ptr<PayloadStorage> storage);
   void retain_log(Payload& payload, std::uint64_t log_number);
   void update_stored_bytes(Payload& payload);
-  void punch_holes(const CommittedChange& change);
+  bool punch_holes(const CommittedChange& change);
   void delete_payloads(const std::vector<SharedPayload>& payloads);
 
   PayloadDirectory& directory_;
@@ -99,6 +104,8 @@ class PayloadIndex {
   EventLoop& loop_;
   std::map<TransferId, SharedPayload> payloads_;
   std::uint64_t stored_bytes_ = 0;
+  std::uint64_t released_bytes_ = 0;
+  std::uint64_t freed_bytes_ = 0;
 
   std::set<TransferId> changed_ids_;
   std::vector<SharedPayload> removed_payloads_;

@@ -1,0 +1,143 @@
+"""Nodes on small file systems of their own, and other limits of admission and start-up."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import pytest
+from archive_cluster import ArchiveCluster
+from command_support import list_transfers, push_path, write_random_file
+from lab_support import wait_until
+from test_compression import write_checkpoint
+
+MEBIBYTE = 2**20
+
+
+@pytest.fixture
+def mount_disk():
+    """A function that mounts a file system of size_mebibytes."""
+    paths = []
+
+    def mount_tmpfs(path, size_mebibytes):
+        path.mkdir(parents=True)
+        command = ["mount", "-t", "tmpfs", "-o", f"size={size_mebibytes}m,mode=755", "tmpfs", path]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            pytest.skip(f"mounting needs root: {result.stderr}")
+        paths.append(path)
+
+    yield mount_tmpfs
+    for path in paths:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    """A configured cluster whose nodes have not started."""
+    cluster = ArchiveCluster(tmp_path, None)
+    yield cluster
+    cluster.kill_nodes(*cluster.processes)
+
+
+def fill_disk(directory):
+    with contextlib.suppress(OSError), (directory / "filler").open("ab", buffering=0) as file:
+        while file.write(bytes(MEBIBYTE)):
+            pass
+
+
+def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fleet, tmp_path):
+    disk = fleet.get_data_directory("sat-01")
+    mount_disk(disk, 80)
+    fleet.start_nodes("sat-01")
+    transfer = push_path(fleet, write_random_file(tmp_path / "large", 30 * MEBIBYTE))
+    fill_disk(disk)
+    for priority in range(500):  # Each is a commit of 8 KiB.
+        fleet.run_command("sat-01", "priority", transfer["id"], priority + 1, timeout=30)
+    refused = push_path(fleet, write_random_file(tmp_path / "small"), expected_status=3)
+    assert refused["reason_code"] == "storage_exhausted"
+    fleet.kill_nodes("sat-01")
+    fill_disk(disk)
+    fleet.start_nodes(*fleet.nodes)
+    fleet.wait_for_file(transfer)
+    wait_until(lambda: shutil.disk_usage(disk).free > 17 * MEBIBYTE)
+    fleet.publish_file("next")
+
+
+def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path):
+    disk = tmp_path / "disk"
+    mount_disk(disk, 80)
+    for name, path in [("store", tmp_path / "archive"), ("node", tmp_path / "data" / "archive-1")]:
+        (disk / name).mkdir()
+        path.parent.mkdir(exist_ok=True)
+        path.symlink_to(disk / name)
+    cluster = ArchiveCluster(tmp_path, None)
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        for name in "abc":
+            cluster.wait_for_file(push_path(cluster, write_random_file(tmp_path / name, 5 * MEBIBYTE)))
+        cluster.processes["archive-1"].terminate()  # SQLite then deletes its write-ahead log.
+        cluster.processes.pop("archive-1").wait()
+        (disk / "node" / "journal" / "reserve").unlink()
+        fill_disk(disk)
+        cluster.start_nodes("archive-1")
+        cluster.run_command("archive-1", "prune", "--keep", 1)
+        assert cluster.list_files() == {3: "c"}
+    finally:
+        cluster.kill_nodes(*cluster.processes)
+
+
+def test_replicated_pushes_are_evicted_from_a_full_disk(mount_disk, fleet, tmp_path):
+    fleet.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    mount_disk(fleet.get_data_directory("sat-01"), 112)
+    fleet.start_nodes("sat-01", "gs-01", "gs-02")
+    for index in range(8):
+        transfer = push_path(fleet, write_random_file(tmp_path / str(index), 22 * MEBIBYTE))
+        wait_until(lambda pushed=transfer: fleet.get_status(pushed, "sat-01")["single_copy_bytes"] == 0)
+
+
+def test_base_copy_yields_to_its_payload(mount_disk, fleet, tmp_path):
+    mount_disk(fleet.get_data_directory("sat-01"), 125)
+    fleet.start_nodes("sat-01")
+    for step in range(3):
+        push_path(fleet, write_checkpoint(tmp_path, step + 1, weight_count=20_000_000))
+    refused = push_path(fleet, write_checkpoint(tmp_path, 4, weight_count=20_000_000), expected_status=3)
+    assert list_transfers(fleet, "sat-01", "--state", "refused")[0]["id"] == refused["id"]
+    wait_until(lambda: "transfer_refused" in fleet.list_problem_kinds("sat-01"))
+
+
+def test_push_that_fits_is_accepted_although_its_start_is_incompressible(fleet, tmp_path):
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 1\n", 'id = 1\nstorage_bytes = "5MB"\n'))
+    fleet.start_nodes("sat-01")
+    (tmp_path / "file").write_bytes(os.urandom(20_000) + b"".join(b"%d\n" % (i // 9) for i in range(2_000_000)))
+    assert push_path(fleet, tmp_path / "file")["state"] == "queued"
+    refused = push_path(fleet, write_random_file(tmp_path / "random", 8 * MEBIBYTE), expected_status=3)
+    assert refused["reason_code"] == "storage_exhausted"
+
+
+def test_deadline_behind_a_failed_push_is_refused(fleet, tmp_path):
+    fleet.start_nodes("sat-01")
+    fleet.run_command("sat-01", "inhibit")
+    damaged = push_path(fleet, write_random_file(tmp_path / "damaged", 4 * MEBIBYTE))
+    with next(fleet.get_data_directory("sat-01").glob("payload/*.data")).open("r+b") as payload:
+        payload.write(bytes(MEBIBYTE))
+    fleet.start_nodes("gs-01", "archive-1")
+    fleet.run_command("sat-01", "inhibit", "--cancel")
+    wait_until(lambda: fleet.get_status(damaged, "sat-01")["state"] == "failed")
+    arguments = (write_random_file(tmp_path / "urgent"), "--deadline", "10min", "--if-infeasible", "refuse")
+    assert push_path(fleet, *arguments, expected_status=3)["reason_code"] == "deadline_infeasible"
+    assert push_path(fleet, *arguments, stream="other")["state"] != "refused"
+
+
+def test_gateway_waits_for_a_store_that_starts_later(minio, tmp_path):
+    cluster = ArchiveCluster(tmp_path, minio)
+    try:
+        minio.kill_process()
+        cluster.start_nodes(*cluster.nodes)
+        transfer = cluster.submit_file("a")
+        assert "store_unavailable" in cluster.list_problem_kinds()
+        minio.start_process()
+        cluster.wait_for_file(transfer)
+    finally:
+        cluster.kill_nodes(*cluster.processes)
