@@ -54,13 +54,13 @@ test: configure $(if $(shell command -v micromamba),$(TOOLS)/minio-server/bin)
 	$(PYTEST) tests/system
 	@command -v minio >/dev/null || echo "SKIPPED the S3 tests: they need minio, or micromamba to install it, on PATH."
 
-# The tests of rolling upgrades skip without it.
-old-release: $(OLD_RELEASE)/obt
+# The tests of rolling upgrades skip without them.
+old-release: $(OLD_RELEASE)/4569abc $(OLD_RELEASE)/23e9e9e
 
-$(OLD_RELEASE)/obt:
+$(OLD_RELEASE)/%:
 	@scripts/install-packages build
 	mkdir -p $(OLD_RELEASE)/source
-	git archive 4569abc | tar --extract --directory $(OLD_RELEASE)/source
+	git archive $* | tar --extract --directory $(OLD_RELEASE)/source
 	cmake -S $(OLD_RELEASE)/source -B $(OLD_RELEASE)/build -G Ninja --log-level=WARNING
 	cmake --build $(OLD_RELEASE)/build --parallel $(JOBS) --target obt
 	mv $(OLD_RELEASE)/build/obt $@

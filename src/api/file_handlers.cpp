@@ -215,6 +215,7 @@ HttpResponse verify_content(const ApiCall& call) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;
     problem = error.what();
   }
+  if (!problem.empty()) get_existing_file(call);  // Throws if the file was deleted during the read.
   return make_json_response({{"id", file.id},
                              {"path", file.path},
                              {"sha256", expected_sha256},

@@ -9,7 +9,8 @@
 namespace obt {
 namespace {
 
-constexpr const char* kFirstCopyKey = "probes/first-copy";  // Exists until the destination has an identity.
+// Has the source's ids, until the destination has an identity.
+constexpr const char* kFirstCopyKey = "probes/first-copy";
 constexpr int kMaximumPassCount = 50;
 
 bool has_any_id(ObjectStore& store, const ArchiveIds& ids) {
@@ -18,7 +19,7 @@ bool has_any_id(ObjectStore& store, const ArchiveIds& ids) {
 }
 
 bool is_claimed(ObjectStore& destination, const ArchiveIds& ids) {
-  return has_any_id(destination, ids) || destination.read_record(kFirstCopyKey);
+  return has_any_id(destination, ids) || destination.read_record(kFirstCopyKey) == encode_record(ids);
 }
 
 // A copy replaces and removes objects, so these must not be somebody's own files.
@@ -28,13 +29,26 @@ void check_destination(ObjectStore& destination, const ArchiveIds& ids) {
                 destination.format_location(kIdentityKey));
   }
   if (is_claimed(destination, ids)) return;
-  KeyList keys = list_keys(destination, "shards", 1);
+  KeyList keys;
+  for (const char* key : {kObjectsKey, kRecoveredKey, "shards"})
+    std::ranges::move(list_keys(destination, key, 1), std::back_inserter(keys));
   for (const char* key : kTransferStateKeys)
     std::ranges::move(list_keys(destination, key, 1), std::back_inserter(keys));
   if (keys.empty()) return;
   throw Error(ErrorCode::kAlreadyExists,
               "{} exists, but the destination is no archive: copy to an empty store",
               destination.format_location(keys.front()));
+}
+
+// Two paths or endpoints can name one store, whose copy onto itself would be no backup.
+void check_distinct_stores(ObjectStore& source, ObjectStore& destination) {
+  const std::string key = "probes/" + destination.create_staging_name();
+  destination.create_record(key, {});  // An empty record fits on a full disk.
+  const bool is_same_store = source.read_record(key).has_value();
+  destination.remove_record(key);
+  if (is_same_store)
+    throw Error(ErrorCode::kInvalidArgument, "the destination {} is the source",
+                destination.format_location(""));
 }
 
 void discard_interrupted_staging(ObjectStore& destination) {
@@ -46,6 +60,8 @@ void discard_interrupted_staging(ObjectStore& destination) {
 // A file that cannot be read may have been deleted meanwhile in favor of a newer one, and a listing may miss
 // a record that is being created. So the logs are read again after each pass with a new error.
 void copy_files(StoreCopier& copier, LogCopy& logs, ArchiveFileCopy& files) {
+  files.list_unlogged_files(logs.get_contents());
+  logs.read_new_records();  // They describe the listed files that are new.
   std::set<std::string> failed_keys;
   for (int pass_count = 1;; ++pass_count) {
     CopyErrors errors = files.copy_new_files(logs.get_contents());
@@ -79,10 +95,11 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
   // A store that is unmounted meanwhile must not pass for an empty one.
   source.set_write_check([&store = source.get_unguarded_store(), ids] { return has_any_id(store, ids); });
   check_destination(destination, ids);
+  if (has_any_id(destination, ids)) check_distinct_stores(source, destination);
   StoreCopier copier(source, destination);
   LogCopy logs(copier);
   logs.read_new_records();
-  if (!is_claimed(destination, ids)) destination.create_record(kFirstCopyKey, as_bytes("incomplete"));
+  if (!is_claimed(destination, ids)) copier.write_record(kFirstCopyKey, encode_record(ids));
   if (!destination.is_remote())
     destination.set_write_check(
         [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });

@@ -5,7 +5,6 @@
 namespace obt {
 namespace {
 
-constexpr const char* kObjectsKey = "objects";
 constexpr int kDirectoryDepth = 3;  // NODE/STREAM/SEQUENCE, or NODE/STREAM/ID.
 
 bool is_recovered_key(const std::string& key) { return key.starts_with(kRecoveredKey); }
@@ -21,13 +20,13 @@ bool has_successor(const auto& keys, const std::string& key) {
 
 const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
   index_deletions(logs);
-  // Files that appear after the first listing have commits.
-  KeyList keys = std::exchange(has_listed_files_, true) ? KeyList() : list_unlogged_files(logs);
+  KeyList keys = std::exchange(unlogged_keys_, {});
+  std::erase_if(keys, [&](const std::string& key) { return logs.files.contains(key); });
   std::ranges::copy(std::views::keys(logs.files), std::back_inserter(keys));
   std::erase_if(keys, [&](const std::string& key) {
     return deletions_.contains(key) || intact_keys_.contains(key) || errors_.contains(key);
   });
-  visit_in_parallel(keys, kObjectThreadCount, [&](const std::string& key) { copy_file(key, logs); });
+  copy_files(keys, logs);
   // The deletion of a missing file, by `obt abandon`, has no key.
   std::erase_if(errors_, [&](const auto& entry) {
     const auto file = logs.files.find(entry.first);
@@ -35,6 +34,29 @@ const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
            (file != logs.files.end() && deleted_ids_.contains(file->second.id));
   });
   return errors_;
+}
+
+// On a full destination, deleted files yield their space to new ones.
+void ArchiveFileCopy::copy_files(const KeyList& keys, const LogContents& logs) {
+  visit_in_parallel(keys, kObjectThreadCount, [&](const std::string& key) { copy_file(key, logs); });
+  for (const std::string& key : keys) {
+    const auto error = errors_.find(key);
+    if (error == errors_.end() || error->second.get_code() != ErrorCode::kStorageExhausted) continue;
+    remove_superseded_files();
+    errors_.erase(error);
+    copy_file(key, logs);
+    if (errors_.contains(key)) return;
+  }
+}
+
+// The destination keeps the newest file that it has of each stream.
+void ArchiveFileCopy::remove_superseded_files() {
+  const std::set<std::string> removable_keys = list_removable_keys();
+  KeyList stored_keys;
+  std::ranges::set_union(removable_keys, intact_keys_, std::back_inserter(stored_keys));
+  for (const std::string& key : removable_keys) {
+    if (has_successor(stored_keys, key)) copier_.run_job(key, [&] { copier_.remove_file(key); });
+  }
 }
 
 // A restored store may have given a deleted file's key to another transfer.
@@ -55,7 +77,7 @@ void ArchiveFileCopy::index_deletions(const LogContents& logs) {
 }
 
 // Their commits have expired or are lost.
-KeyList ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
+void ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
   std::set<std::string> logged_directories;
   for (const auto& [key, file] : logs.files) {
     if (file.is_committed) logged_directories.insert(Path(key).parent_path());
@@ -73,8 +95,7 @@ KeyList ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
       std::ranges::move(children, std::back_inserter(keys));
     });
   }
-  std::erase_if(keys, [&](const std::string& key) { return logs.files.contains(key); });
-  return keys;
+  unlogged_keys_ = std::move(keys);
 }
 
 void ArchiveFileCopy::copy_file(const std::string& key, const LogContents& logs) {

@@ -5,11 +5,14 @@
 
 namespace obt {
 
+inline constexpr const char* kObjectsKey = "objects";
+
 // Methods block and throw Error.
 class ArchiveFileCopy {
  public:
   explicit ArchiveFileCopy(StoreCopier& copier) : copier_(copier) {}
 
+  void list_unlogged_files(const LogContents& logs);  // Call it first.
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.
   const CopyErrors& copy_new_files(const LogContents& logs);
@@ -27,14 +30,15 @@ class ArchiveFileCopy {
   };
 
   void index_deletions(const LogContents& logs);
-  KeyList list_unlogged_files(const LogContents& logs);
+  void copy_files(const KeyList& keys, const LogContents& logs);
+  void remove_superseded_files();
   void copy_file(const std::string& key, const LogContents& logs);
   void copy_unlogged_file(const std::string& key);
   std::set<std::string> list_removable_keys() const;
 
   StoreCopier& copier_;
   std::mutex mutex_;
-  bool has_listed_files_ = false;
+  KeyList unlogged_keys_;
   std::map<std::string, Deletion> deletions_;  // By key.
   std::set<TransferId> deleted_ids_;
   std::set<std::string> intact_keys_;

@@ -95,9 +95,11 @@ void StoreCopier::write_object(const ObjectDescriptor& descriptor) {
     if (!destination_.expose_object(writer->finish_object(), StagingOrigin::kThisProcess))
       throw Error(ErrorCode::kAlreadyExists, "cannot create {}",
                   destination_.format_location(descriptor.key));
-  } catch (const Error&) {
+  } catch (const Error& error) {
     destination_.discard_staging(staging_name);
-    throw;
+    // S3 accepts tar archives that cannot be unpacked. A directory store reads such a file as the directory.
+    if (!descriptor.is_directory || error.get_code() != ErrorCode::kInvalidArgument) throw;
+    return write_object({descriptor.key, descriptor.sha256});
   }
   destination_.discard_staging(staging_name);
   const std::scoped_lock lock(mutex_);

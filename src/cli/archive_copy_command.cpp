@@ -1,4 +1,7 @@
 // obt archive copy.
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "archive/archive_copy.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
@@ -15,6 +18,16 @@ struct CopyOptions {
   ArchiveConfig destination;
 };
 
+// The gateways could not write below the directories that root would create.
+void check_store_owner(Path store) {
+  struct stat status {};
+  while (stat(store.c_str(), &status) != 0 && store.has_relative_path()) store = store.parent_path();
+  if (geteuid() != 0 || status.st_uid == 0) return;
+  throw UsageError(
+      fmt::format("{} belongs to user {}, so restore as that user: sudo -u '#{}' obt archive copy ...",
+                  store.string(), status.st_uid, status.st_uid));
+}
+
 ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   const ArchiveConfig configured = options.source.store.empty() || !global.cluster_path.empty()
                                        ? global.load_cluster().archive
@@ -26,6 +39,7 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
     if (!config.store.starts_with("s3://"))
       config.store = std::filesystem::weakly_canonical(std::filesystem::absolute(config.store));
     if (config.endpoint.empty()) config.endpoint = configured.endpoint;
+    while (config.endpoint.ends_with('/')) config.endpoint.pop_back();
     return open_archive(config, "copy", file_system, random)->get_object_store();
   };
   const auto source = open_store(options.source);
@@ -35,6 +49,9 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   if (is_same_service &&
       (Path(options.destination.store) / "").native().starts_with((Path(options.source.store) / "").native()))
     throw UsageError(fmt::format("the destination {} is within the source", options.destination.store));
+  if (!destination->is_remote() && !configured.store.empty() &&
+      options.destination.store == std::filesystem::weakly_canonical(configured.store))
+    check_store_owner(options.destination.store);
   const ArchiveCopyResult result = copy_archive(*source, *destination);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {

@@ -33,5 +33,14 @@ class MixedCluster(ArchiveCluster):
             self.upgraded_nodes.add(node)
             self.start_nodes(node)
 
+    def upgrade_between_transfers(self, *nodes):
+        """Starts the fleet. A push and a pull run before and after the upgrade."""
+        self.start_nodes(*self.nodes)
+        self.publish_file("a")
+        self.run_command("archive-1", "put", self.directory / "a", "shard")
+        self.pull_shard()
+        self.upgrade_nodes(*nodes)
+        assert (self.publish_file("b")["sequence"], self.pull_shard()) == (2, 2)
+
     def pull_shard(self):
         return self.wait_for_file(self.run_json("sat-01", "pull", "shard", "--stream", "s"))["sequence"]

@@ -45,7 +45,7 @@ class MinioServer:
     def __init__(self, directory, monkeypatch):
         if not shutil.which("minio") and "CI" not in os.environ:
             pytest.skip("the S3 tests need minio on PATH")
-        secret = secrets.token_hex(16)
+        secret = os.environ.get("MINIO_ROOT_PASSWORD") or secrets.token_hex(16)  # Shared within a test.
         for names, value in [
             (("MINIO_ROOT_USER", "AWS_ACCESS_KEY_ID"), "obt-test"),
             (("MINIO_ROOT_PASSWORD", "AWS_SECRET_ACCESS_KEY"), secret),

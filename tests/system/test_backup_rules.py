@@ -1,22 +1,25 @@
 """A copy that exits with 0 can be restored, and no copy destroys the destination's intact data."""
 
+import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from archive_cluster import ArchiveCluster, remove_path
 from archive_cluster import archive_cluster as cluster  # noqa: F401
-from archive_cluster import remove_path
 from backup_support import copy_archive, flip_bit, list_names, read_files, restore_on_empty_gateway
-from command_support import push_path, read_tree, write_random_file
+from command_support import hash_file, push_path, read_tree, write_random_file
 from lab_support import wait_until
-from s3_support import BUCKET, FaultyProxy
+from s3_support import BUCKET, FaultyProxy, MinioServer
 from test_compression import (
     assert_archive_has,
     list_retained_sequences,
     move_to_ground_and_wipe_node,
     submit_pending_delta,
 )
+from test_foreign_tar import send_directory
+from test_full_disks import mount_disk  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -247,14 +250,18 @@ def test_verify_fails_while_the_store_is_rolled_back(cluster):
     cluster.run_command("archive-1", "verify", expected_status=1)
 
 
-def test_s3_service_with_the_same_bucket_is_another_store(minio, cluster):
+def test_s3_service_with_the_same_bucket_is_another_store(minio, cluster, tmp_path, monkeypatch):
     cluster.publish_file("a")
     store, endpoint = f"s3://{BUCKET}/copy", f"http://127.0.0.1:{minio.port}"
     copy_archive(cluster, store, "--endpoint", endpoint)
     arguments = (store, "--from", store, "--from-endpoint", endpoint, "--endpoint")
     copy_archive(cluster, *arguments, endpoint, expected_status=2)
-    with FaultyProxy(minio.port, [None]) as proxy:
-        copy_archive(cluster, *arguments, f"http://127.0.0.1:{proxy.server_port}")
+    other_minio = MinioServer(tmp_path / "other-minio", monkeypatch)
+    try:
+        assert copy_archive(cluster, *arguments, f"http://127.0.0.1:{other_minio.port}")["errors"] == []
+        assert (other_minio.directory / "data" / BUCKET / "copy/identity").exists()
+    finally:
+        other_minio.kill_process()
 
 
 def test_move_takes_the_base_of_a_pending_delta(cluster, backup, tmp_path):
@@ -271,3 +278,115 @@ def test_move_takes_the_base_of_a_pending_delta(cluster, backup, tmp_path):
     wait_until(lambda: 1 not in list_retained_sequences(cluster))
     copy_archive(cluster, backup)
     assert not list(backup.glob("bases/sat-01/checkpoints/00000001-*"))
+
+
+@pytest.fixture
+def source(minio, cluster, tmp_path):
+    """A second fleet, on S3."""
+    (tmp_path / "s3").mkdir()
+    fleet = ArchiveCluster(tmp_path / "s3", minio)
+    try:
+        fleet.start_nodes(*fleet.nodes)
+        yield fleet
+    finally:
+        fleet.kill_nodes(*fleet.processes)
+
+
+def test_tar_that_cannot_be_unpacked_is_copied_as_a_file(source, backup, tmp_path):
+    tree = write_random_file(tmp_path / "tree/weights").parent
+    (tree / "link").symlink_to("weights")
+    send_directory(source, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
+    wait_until(source.list_files)
+    copy_archive(source, backup)
+    assert (
+        hash_file(get_file_path(backup, "tree")) == source.run_json("archive-1", "ls")["files"][0]["sha256"]
+    )
+    assert copy_archive(source, backup)["copied_count"] == 0
+
+
+def test_verify_skips_a_file_that_is_deleted_during_its_read(minio, source):
+    source.publish_file("a")
+    source.publish_file("b")
+    is_first_read = threading.Lock()
+
+    def delete_before_read(request):
+        is_read = request.command == "GET"
+        if is_read and request.path.endswith("00000001/a") and is_first_read.acquire(blocking=False):
+            source.run_command("archive-1", "rm", "sat-01/s/1")
+        return False
+
+    with FaultyProxy(minio.port, [None], is_denied=delete_before_read) as proxy:
+        source.kill_nodes("archive-1")
+        source.cluster_file.write_text(
+            source.cluster_file.read_text().replace(f':{minio.port}"', f':{proxy.server_port}"')
+        )
+        source.start_nodes("archive-1")
+        assert source.run_json("archive-1", "verify")["verified_count"] == 1
+
+
+def test_directory_that_appears_before_the_listing_stays_a_directory(minio, source, backup, tmp_path):
+    tree = write_random_file(tmp_path / "tree/weights").parent
+    is_first_listing = threading.Lock()
+
+    def push_before_listing(request):
+        if "objects" in request.path and is_first_listing.acquire(blocking=False):
+            push_path(source, tree, "--wait", stream="s")
+        return False
+
+    with FaultyProxy(minio.port, [None], is_denied=push_before_listing) as proxy:
+        copy_archive(source, backup, "--from-endpoint", f"http://127.0.0.1:{proxy.server_port}")
+    assert read_tree(get_file_path(backup, "tree")) == read_tree(tree)
+
+
+def test_foreign_tar_without_records_keeps_its_bytes(cluster, backup, tmp_path):
+    tree = write_random_file(tmp_path / "tree/weights").parent
+    send_directory(cluster, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
+    wait_until(cluster.list_files)
+    commit = max(cluster.store.glob("records/sat-01/*.commit"))
+    cluster.publish_file("next")
+    commit.unlink()
+    commit.with_suffix(".intent").unlink()
+    copy_archive(cluster, backup, expected_status=1)
+    (layout,) = cluster.store.glob("layouts/*/*")
+    assert (backup / layout.relative_to(cluster.store)).exists()
+
+
+@pytest.mark.parametrize("is_interrupted_copy", [False, True])
+def test_files_of_another_archive_are_not_overwritten(cluster, backup, is_interrupted_copy):
+    cluster.publish_file("a")
+    write_random_file(backup / "objects/sat-01/s/00000001/a")
+    if is_interrupted_copy:
+        write_random_file(backup / "probes/first-copy", 20)
+    files = read_files(backup)
+    assert "empty store" in cluster.run_tool("archive", "copy", backup, expected_status=1).stderr
+    assert read_files(backup) == files
+
+
+def test_copy_onto_another_name_of_the_source_fails(minio, cluster):
+    store, endpoint = f"s3://{BUCKET}/backup", f"http://127.0.0.1:{minio.port}"
+    copy_archive(cluster, store, "--endpoint", endpoint)
+    with FaultyProxy(minio.port, [None]) as proxy:
+        arguments = (store, "--from", store, "--from-endpoint", endpoint, "--endpoint")
+        copy_archive(cluster, *arguments, f"http://127.0.0.1:{proxy.server_port}", expected_status=1)
+        copy_archive(cluster, *arguments, f"{endpoint}/", expected_status=2)
+
+
+def test_full_backup_disk_drops_pruned_files(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 10)
+    for names in ("abc", "d"):
+        for name in names:
+            push_path(cluster, write_random_file(tmp_path / name, 3 * 2**20), "--wait")
+        cluster.run_command("archive-1", "prune", "--keep", len(names))
+        copy_archive(cluster, backup)
+        assert list_names(backup) == list(names)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
+def test_root_does_not_restore_into_the_store_of_another_user(cluster, backup):
+    copy_archive(cluster, backup)
+    cluster.kill_nodes("archive-1")
+    remove_path(cluster.store)
+    cluster.store.mkdir()
+    os.chown(cluster.store, 1234, 1234)
+    copy_archive(cluster, cluster.store, "--from", backup, expected_status=2)
+    assert not list(cluster.store.iterdir())

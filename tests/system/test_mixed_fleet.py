@@ -12,15 +12,10 @@ pytestmark = requires_old_release
 
 @pytest.fixture
 def cluster(request, tmp_path):
-    """The parameter names the upgraded nodes. A push and a pull run before and after the upgrade."""
+    """The parameter names the upgraded nodes."""
     cluster = MixedCluster(tmp_path)
     try:
-        cluster.start_nodes(*cluster.nodes)
-        cluster.publish_file("a")
-        cluster.run_command("archive-1", "put", tmp_path / "a", "shard")
-        cluster.pull_shard()
-        cluster.upgrade_nodes(*request.param.split())
-        assert (cluster.publish_file("b")["sequence"], cluster.pull_shard()) == (2, 2)
+        cluster.upgrade_between_transfers(*request.param.split())
         yield cluster
     finally:
         cluster.kill_nodes(*cluster.processes)

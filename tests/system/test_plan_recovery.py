@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import OLD_OBT, PLAN_HEADER, run_obt, wait_until
+from mixed_cluster import requires_old_release
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
@@ -149,6 +150,7 @@ def restart_old_release(cluster, node):
 
 
 @pytest.mark.parametrize("ground_nodes", [("archive-1", "gs-01"), ("gs-01", "archive-1")], ids="-then-".join)
+@requires_old_release
 def test_plans_reach_the_orbital_node_throughout_a_rolling_upgrade(cluster, ground_nodes):
     for node in cluster.nodes:
         restart_old_release(cluster, node)

@@ -110,7 +110,12 @@ void TarLayoutStore::save_layout(const StagedObject& object, const TarMembers& m
 
 std::unique_ptr<ForeignTarReader> TarLayoutStore::open_reader(const ObjectDescriptor& descriptor,
                                                               const Path& path) const {
-  Path layout_path = get_key_directory(descriptor.key) / format_hex(descriptor.sha256);
+  const Path directory = get_key_directory(descriptor.key);
+  Path layout_path = directory / format_hex(descriptor.sha256);
+  if (descriptor.sha256 == Sha256Digest{} && file_system_.get_status(directory)) {
+    const std::vector<std::string> names = file_system_.list_directory(directory);
+    if (names.size() == 1) layout_path = directory / names.front();
+  }
   const bool is_whole_archive = !file_system_.get_status(layout_path);
   if (is_whole_archive) layout_path = store_root_ / kWholeArchivesKey / format_hex(descriptor.sha256);
   if (!file_system_.get_status(layout_path)) return nullptr;
