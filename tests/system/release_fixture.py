@@ -115,7 +115,7 @@ def write_cluster_files(directory):
     plan_file = directory / "plan.csv"
     # The only contact is over, so the files behave the same on any date.
     plan_file.write_text(f"{PLAN_HEADER}\nsat-01,gs-01,2020-01-01T00:00:00Z,2020-01-01T00:08:00Z,1,1\n")
-    for options in ((), ("--rotate",), ("--rotate",)):
+    for options in ((), ("--rotate", "--force"), ("--rotate", "--force")):
         run_obt("keygen", *options, "--cluster", directory / "cluster.toml")
     sources = directory / "sources"
     write_sources(sources)
@@ -126,6 +126,7 @@ def write_cluster_files(directory):
             cluster.start_node(node)
         cluster.run_command("archive-1", "plan", "load", plan_file)
         add_final_transfers(cluster, sources)
+        run_obt("archive", "copy", directory / "backup", "--cluster", cluster.cluster_file)
         foreign_file = add_interrupted_transfers(cluster, sources)
         for node in ENDPOINTS:
             cluster.start_node(node)

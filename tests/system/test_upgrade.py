@@ -24,7 +24,7 @@ EXPECTED_PUSHES = {2: "small", 3: "large", 4: "tree", 5: "partial", 6: "tree", 8
 EXPECTED_PULLS = {1: "text-shard", 2: "random-shard", 3: "tree"}
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "23e9e9e", "0.3.0"])
 def released_cluster(request, tmp_path):
     shutil.unpack_archive(Path(__file__).parent / "releases" / f"{request.param}.tar.xz", tmp_path)
     run_obt("archive", "format", "--cluster", tmp_path / "cluster.toml")
@@ -120,3 +120,16 @@ def test_new_gateway_continues_the_log_of_the_release(released_cluster, tmp_path
     check_stream(
         tmp_path / "archive/objects/sat-01/checkpoints", EXPECTED_PUSHES | {9: "small"}, tmp_path / "sources"
     )
+
+
+@pytest.mark.parametrize("released_cluster", ["0.3.0"], indirect=True)
+def test_backup_of_the_release_restores(released_cluster, tmp_path):
+    cluster = released_cluster
+    for path in ("archive", "data/archive-1"):
+        shutil.rmtree(tmp_path / path)
+    run_obt("archive", "copy", tmp_path / "archive", "--from", tmp_path / "backup")
+    cluster.start_node("archive-1")
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 3
+    for name in ("text-shard", "random-shard", "tree"):
+        cluster.run_command("archive-1", "get", f"shards/{name}", tmp_path / name)
+        assert read_content(tmp_path / name) == read_content(tmp_path / "sources" / name)
