@@ -35,7 +35,8 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
     run_probe(probe);
   } catch (const Error& error) {
     // `rm` and `prune` need a gateway on a full store, and after a power loss the store may start later.
-    if (error.get_code() != ErrorCode::kStorageExhausted && error.get_code() != ErrorCode::kUnavailable) throw;
+    if (error.get_code() != ErrorCode::kStorageExhausted && error.get_code() != ErrorCode::kUnavailable)
+      throw;
     probe_error = error;
   }
   if (probe_error) store_.refuse_access(StoreAccess::kAny, probe_error->what());

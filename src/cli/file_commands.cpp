@@ -1,5 +1,6 @@
 // obt ls, get and verify.
 #include <mutex>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/download.h"
@@ -108,13 +109,22 @@ Json verify_file(ApiClient& client, const Json& file) {
   }
 }
 
+// A gateway probes its store once a second, so a warning can outlast its cause.
+Json fetch_checked_page(ApiClient& client, const std::string& path, const QueryParameters& query) {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  for (;; std::this_thread::sleep_for(250ms)) {
+    Json page = client.get_json(path, query);
+    if (!page.contains("warning") || std::chrono::steady_clock::now() > deadline) return page;
+  }
+}
+
 // Visits each page of a listing.
 void visit_pages(ApiClient& client, const std::string& path, QueryParameters query,
                  const std::function<void(const Json&)>& visitor) {
   query["limit"] = std::to_string(kVerifiedPageSize);
   for (Json page; page.is_null() || page["truncated"] == true; visitor(page)) {
     if (!page.is_null()) query["before"] = page["next_before"];
-    page = client.get_json(path, query);
+    page = page.is_null() ? fetch_checked_page(client, path, query) : client.get_json(path, query);
   }
 }
 

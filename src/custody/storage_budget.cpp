@@ -73,9 +73,11 @@ std::uint64_t StorageBudget::get_releasing_bytes() const {
 }
 
 bool StorageBudget::reclaim_disk_space(std::uint64_t size_bytes) {
-  const std::uint64_t missing_bytes = subtract_saturating(size_bytes, context_.store.get_available_disk_bytes());
+  const std::uint64_t missing_bytes =
+      subtract_saturating(size_bytes, context_.store.get_available_disk_bytes());
   if (missing_bytes <= get_releasing_bytes()) return missing_bytes == 0;
-  const std::uint64_t disposable_bytes = cache_ ? cache_->get_stored_bytes() - cache_->get_required_bytes() : 0;
+  const std::uint64_t disposable_bytes =
+      cache_ ? cache_->get_stored_bytes() - cache_->get_required_bytes() : 0;
   if (disposable_bytes > 0) {
     cache_->limit_disposable_bytes(subtract_saturating(disposable_bytes, missing_bytes));
   } else {

@@ -13,7 +13,7 @@ class StorageCache {
   virtual ~StorageCache() = default;
   virtual std::uint64_t get_stored_bytes() const = 0;
   virtual std::uint64_t get_required_bytes() const = 0;
-  virtual std::uint64_t get_releasing_bytes() const = 0;  // Of files whose removal is running.
+  virtual std::uint64_t get_releasing_bytes() const = 0;               // Of files whose removal is running.
   virtual void limit_disposable_bytes(std::uint64_t limit_bytes) = 0;  // Removes files that are not required.
 };
 

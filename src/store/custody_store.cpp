@@ -137,7 +137,8 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
 
   // The kernel answers from counters in memory, so the loop's thread can ask it.
   std::uint64_t get_available_disk_bytes() const override {
-    const bool has_freed_space = std::exchange(freed_bytes_, index_.get_freed_bytes()) != index_.get_freed_bytes();
+    const bool has_freed_space =
+        std::exchange(freed_bytes_, index_.get_freed_bytes()) != index_.get_freed_bytes();
     if (loop_.get_time() < disk_space_expiry_ && !has_freed_space) return available_disk_bytes_;
     disk_space_expiry_ = loop_.get_time() + kDiskSpaceMaximumAge;
     try {

@@ -32,7 +32,8 @@ void DiskReserve::resize_file(std::uint64_t target_bytes, std::uint64_t margin_b
       size_bytes_ += filler.size();
     }
   } catch (const Error& error) {
-    spdlog::debug("{} has {} of target_bytes={}: {}", path_.string(), size_bytes_, target_bytes, error.what());
+    spdlog::debug("{} has {} of target_bytes={}: {}", path_.string(), size_bytes_, target_bytes,
+                  error.what());
   }
 }
 

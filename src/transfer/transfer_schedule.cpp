@@ -125,8 +125,8 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
   if (*manifest.deadline <= context_.get_wall_time())
     return fmt::format("the deadline {} has already passed", format_time(*manifest.deadline));
   if (statuses_.is_behind_failure(describe_manifest(manifest))) {
-    return fmt::format("a failed transfer blocks stream {}, so the deadline {} cannot be promised", manifest.stream,
-                       format_time(*manifest.deadline));
+    return fmt::format("a failed transfer blocks stream {}, so the deadline {} cannot be promised",
+                       manifest.stream, format_time(*manifest.deadline));
   }
   const Booking booking =
       predict_booking(manifest.direction, {manifest.id, manifest.stream, payload_bytes, payload_bytes,

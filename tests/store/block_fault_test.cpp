@@ -256,7 +256,8 @@ TEST(QuarantineTest, OneUnreadableLogLosesOnlyItsCommits) {
     SimulatedFileSystem disk;
     for (const std::uint64_t seed : {1, 2})
       StoreProcess(disk).ingest_payload(generate_payload(seed, kFilePayloadBytes));
-    disk.set_unreadable_ranges(fmt::format("/data/journal/{:012}.log", unreadable_number), Range{0, kGibibyte});
+    disk.set_unreadable_ranges(fmt::format("/data/journal/{:012}.log", unreadable_number),
+                               Range{0, kGibibyte});
     StoreProcess process(disk);
     const Fragment intact_payload = generate_payload(3 - unreadable_number, kFilePayloadBytes);
     EXPECT_TRUE(process.can_read(intact_payload, intact_payload.get_range()));

@@ -27,7 +27,8 @@ TEST_P(FullDiskFaultTest, CommitsContinueWhileAnotherProgramTakesAllFreeSpace) {
     disk.set_capacity(disk.get_used_bytes());
     StoreProcess process(disk);
     for (const int end = commit_count + 1 + commit_count / 2; commit_count < std::min(end, kCommitCount);) {
-      process.store->put_record(RecordTable::kNode, to_bytes("count"), to_bytes(std::to_string(++commit_count)));
+      process.store->put_record(RecordTable::kNode, to_bytes("count"),
+                                to_bytes(std::to_string(++commit_count)));
       process.wait_for_commit();
       process.scheduler.run_for(100ms);
       if (commit_count % 50 == 0) disk.set_capacity(disk.get_used_bytes());
@@ -53,7 +54,8 @@ TEST(FullDiskTest, StartsWithoutAReserveAfterACutFrame) {
     process.store->put_record(RecordTable::kNode, to_bytes("key"), to_bytes("value"));
     process.wait_for_commit();
   }
-  disk.open_file("/data/journal/000000000001.log", OpenMode::kReadWrite, CacheMode::kBuffered)->set_size(4096);
+  disk.open_file("/data/journal/000000000001.log", OpenMode::kReadWrite, CacheMode::kBuffered)
+      ->set_size(4096);
   disk.remove_path("/data/journal/reserve");
   disk.set_capacity(disk.get_used_bytes());
   EXPECT_EQ(read_records(*StoreProcess(disk).store).at("key"), "value");

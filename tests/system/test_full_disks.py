@@ -110,7 +110,9 @@ def test_push_that_fits_is_accepted_although_its_start_is_incompressible(fleet, 
     text = fleet.cluster_file.read_text()
     fleet.cluster_file.write_text(text.replace("id = 1\n", 'id = 1\nstorage_bytes = "5MB"\n'))
     fleet.start_nodes("sat-01")
-    (tmp_path / "file").write_bytes(os.urandom(20_000) + b"".join(b"%d\n" % (i // 9) for i in range(2_000_000)))
+    (tmp_path / "file").write_bytes(
+        os.urandom(20_000) + b"".join(b"%d\n" % (i // 9) for i in range(2_000_000))
+    )
     assert push_path(fleet, tmp_path / "file")["state"] == "queued"
     refused = push_path(fleet, write_random_file(tmp_path / "random", 8 * MEBIBYTE), expected_status=3)
     assert refused["reason_code"] == "storage_exhausted"

@@ -44,15 +44,18 @@ void PushIntake::begin_push(const Submission& submission, const std::function<vo
                       .segment_bytes = select_segment_bytes(context_, context_.self, Direction::kPush)};
   if (refuse_if_infeasible(manifest, callback)) return;
   const auto grant_callback = [=, this] { callback(start_upload(submission, manifest)); };
-  request_storage({manifest, context_.get_time(), grant_callback, callback, submission, std::min(manifest.content->payload_bytes, kInitialDiskBytes)});
+  request_storage({manifest, context_.get_time(), grant_callback, callback, submission,
+                   std::min(manifest.content->payload_bytes, kInitialDiskBytes)});
 }
 
 bool PushIntake::is_admitted_by_payload(const Submission& submission, const Manifest& manifest) {
   if (!context_.cluster.get_node(context_.self).uses_compression) return false;
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
-  return submission.is_compressible ||
-         (submission.may_compress && size_bytes <= kMaximumPayloadBytes &&
-          (size_bytes > storage_.get_obtainable_bytes() || schedule_.find_refusal_reason(manifest, size_bytes)));
+  if (submission.is_compressible) return true;
+  if (!submission.may_compress || size_bytes > kMaximumPayloadBytes) return false;
+  const std::uint64_t missing_bytes = subtract_saturating(size_bytes, storage_.get_obtainable_bytes());
+  return (missing_bytes > 0 && missing_bytes > stale_pushes_.count_stale_bytes(submission)) ||
+         schedule_.find_refusal_reason(manifest, size_bytes);
 }
 
 PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manifest manifest) {
@@ -122,9 +125,10 @@ bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCall
   return true;
 }
 
-void PushIntake::refuse_for_storage(const Manifest& manifest, std::string cause, const StatusCallback& callback) {
-  const TransferId id =
-      registry_.record_refusal(manifest, {ReasonCode::kStorageExhausted, std::move(cause)}, DeadlineStatus::kNone);
+void PushIntake::refuse_for_storage(const Manifest& manifest, std::string cause,
+                                    const StatusCallback& callback) {
+  const TransferId id = registry_.record_refusal(manifest, {ReasonCode::kStorageExhausted, std::move(cause)},
+                                                 DeadlineStatus::kNone);
   statuses_.reply_when_durable(id, callback);
 }
 
@@ -168,7 +172,8 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
     return true;
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
-  const bool can_fit = has_storage || size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
+  const bool can_fit =
+      has_storage || size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
   Duration timeout = is_in_pass ? kStorageTimeoutInContact : kStorageTimeout;
   if (has_storage && storage_.get_releasing_bytes() > 0) timeout = kReleaseTimeout;
   if (can_fit && context_.get_time() - request.start_time < timeout) return false;
@@ -178,10 +183,10 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
           ? fmt::format("not enough storage: the disk of {} is full",
                         context_.cluster.get_node(context_.self).data_directory.string())
           : fmt::format("not enough storage: {}={} exceeds the {} bytes available of storage_bytes={}",
-                   size_bytes == manifest.content->size_bytes ? "size_bytes" : "at least payload_bytes",
-                   size_bytes,
-                   std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
-                   storage_.get_capacity_bytes()),
+                        size_bytes == manifest.content->size_bytes ? "size_bytes" : "at least payload_bytes",
+                        size_bytes,
+                        std::min(storage_.get_obtainable_bytes() + reserved_bytes, kMaximumPayloadBytes),
+                        storage_.get_capacity_bytes()),
       request.refusal_callback);
   return true;
 }

@@ -84,8 +84,9 @@ void Journal::rewrite_frame(std::uint64_t log_number, const Frame& frame) {
   // A frame that cannot be repaired counts only if it is sealed, so it was synced.
   if (!bytes) return file->sync_data();
   try {
-    reserve_.run_write(
-        [&] { write_sealed_frame(*file, {log_number, frame.extent.begin}, frame.header.sequence, *bytes); });
+    reserve_.run_write([&] {
+      write_sealed_frame(*file, {log_number, frame.extent.begin}, frame.header.sequence, *bytes);
+    });
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kStorageExhausted) throw;
     // The full disk has cut the frame after its primary part, which suffices.
@@ -181,7 +182,8 @@ void Journal::rotate_log() {
 bool Journal::is_compaction_due() const {
   return !is_compacting_ &&
          (uncompacted_bytes_ >= std::max(kMinimumCompactionBytes, snapshot_bytes_) ||
-          (is_disk_full_ && frame_bytes_ >= kFullDiskFrameBytes + snapshot_bytes_ / kFullDiskSnapshotDivisor));
+          (is_disk_full_ &&
+           frame_bytes_ >= kFullDiskFrameBytes + snapshot_bytes_ / kFullDiskSnapshotDivisor));
 }
 
 // Requires that all logs before next_position_ are complete.
@@ -192,8 +194,11 @@ void Journal::start_compaction() {
   const std::uint64_t number = next_position_.log_number;
   const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
-      WorkLane::kArchive, [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] { *live_bytes = files_.compact_logs(number, reserve_);
- reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0); },
+      WorkLane::kArchive,
+      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] {
+        *live_bytes = files_.compact_logs(number, reserve_);
+        reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
+      },
       [this, number, live_bytes](const std::optional<Error>& error) {
         is_compacting_ = false;
         problems_.record_outcome("journal compaction", error);

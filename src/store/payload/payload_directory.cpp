@@ -57,16 +57,20 @@ void PayloadDirectory::record_removal(std::uint64_t file_number) {
   journal_.append_entry({kRemovedFilesTable, encode_value(file_number), Bytes()});
 }
 
-void PayloadDirectory::remove_files(const std::shared_ptr<FileStorage>& storage, const std::function<void()>& completion) {
-  submit_file_removal(storage->get_file_number(), [storage] { storage->remove_files(); }, completion);
+void PayloadDirectory::remove_files(const std::shared_ptr<FileStorage>& storage,
+                                    const std::function<void()>& completion) {
+  submit_file_removal(
+      storage->get_file_number(), [storage] { storage->remove_files(); }, completion);
 }
 
 void PayloadDirectory::remove_unindexed_files(const PayloadFiles& files) {
-  submit_file_removal(files.get_file_number(), [files] { files.remove_files(); }, [] {});
+  submit_file_removal(
+      files.get_file_number(), [files] { files.remove_files(); }, [] {});
 }
 
 // The key is erased by whichever commit comes next.
-void PayloadDirectory::submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal, const std::function<void()>& completion) {
+void PayloadDirectory::submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal,
+                                           const std::function<void()>& completion) {
   problems_.submit_removal(removal, [this, file_number, completion] {
     completion();
     if (removed_numbers_.erase(file_number) > 0)

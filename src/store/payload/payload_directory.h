@@ -27,8 +27,8 @@ class PayloadDirectory {
     return {file_cache_, data_directory_, file_number};
   }
   PayloadFiles allocate_files() { return get_files(next_file_number_++); }
-  void mark_committed(const PayloadFiles& files);                  // After the first commit that lists them.
-  void record_removal(std::uint64_t file_number);                  // Adds to the next commit.
+  void mark_committed(const PayloadFiles& files);  // After the first commit that lists them.
+  void record_removal(std::uint64_t file_number);  // Adds to the next commit.
   // After that commit.
   void remove_files(const std::shared_ptr<FileStorage>& storage, const std::function<void()>& completion);
   // Any thread may call the result, also after this object is destroyed.
@@ -40,7 +40,8 @@ class PayloadDirectory {
     std::vector<PayloadFiles> files;
   };
 
-  void submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal, const std::function<void()>& completion);
+  void submit_file_removal(std::uint64_t file_number, const std::function<void()>& removal,
+                           const std::function<void()>& completion);
   void remove_unindexed_files(const PayloadFiles& files);
   void retry_deferred_removals();
 

@@ -28,7 +28,7 @@ class PayloadFiles {
   bool is_hard_linked() const;
   bool may_hold_acknowledged_data() const;             // False if the files are pending or empty.
   void require_space(std::uint64_t size_bytes) const;  // Throws kStorageExhausted.
-  std::uint64_t measure_space() const;  // As CustodyStore::get_available_disk_bytes() does.
+  std::uint64_t measure_space() const;                 // As CustodyStore::get_available_disk_bytes() does.
 
   // Writes adjacent parts, each of whole segments. A part whose address is not aligned for direct I/O is
   // copied.

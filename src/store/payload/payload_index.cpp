@@ -161,8 +161,9 @@ void PayloadIndex::prepare_commit() {
     const SharedPayload& payload = payloads_.at(id);
     journal_.append_entry(
         {kPayloadIndexTable, encode_value(id), encode_stored_value(create_record(*payload))});
-    committing_changes_.push_back(
-        {payload, payload->stored_ranges, std::exchange(payload->released_ranges, {}), std::exchange(payload->released_bytes, 0)});
+    committing_changes_.push_back({payload, payload->stored_ranges,
+                                   std::exchange(payload->released_ranges, {}),
+                                   std::exchange(payload->released_bytes, 0)});
   }
 }
 
@@ -203,7 +204,9 @@ bool PayloadIndex::punch_holes(const CommittedChange& change) {
 void PayloadIndex::delete_payloads(const std::vector<SharedPayload>& payloads) {
   for (const SharedPayload& payload : payloads) {
     for (const std::uint64_t log_number : payload->retained_logs) journal_.release_log(log_number);
-    const auto count_freed_bytes = [this, size_bytes = payload->released_bytes] { freed_bytes_ += size_bytes; };
+    const auto count_freed_bytes = [this, size_bytes = payload->released_bytes] {
+      freed_bytes_ += size_bytes;
+    };
     const auto storage = std::dynamic_pointer_cast<FileStorage>(payload->storage);
     storage ? directory_.remove_files(storage, count_freed_bytes) : count_freed_bytes();
   }
