@@ -17,4 +17,5 @@ payload if the file's SHA-256 is the same, and the node puts that into its reque
 **Cost.** Such a pull starts again from its first byte. A gateway rereads a damaged visible file for up to a fifth of the time, until it is repaired
 or the pull is abandoned.
 
-**Tests.** `test_restore_of_a_damaged_file_resumes_after_the_file_is_copied_back`.
+**Tests.** `test_restore_of_a_damaged_file_resumes_after_the_file_is_copied_back` and
+`test_pull_of_a_damaged_shard_resumes_after_a_put_with_another_encoding`.

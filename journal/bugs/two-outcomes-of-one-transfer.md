@@ -16,4 +16,5 @@ Keeping such a pull pending was rejected: a destroyed node never answers, so it 
 
 **Cost.** Such a push stays `queued` until the next contact. On the gateway, such a pull changes from `abandoned` to its true outcome.
 
-**Tests.** `OutcomeOfAReturningNodeOverridesAnAbandonmentByTheLog`.
+**Tests.** `OutcomeOfAReturningNodeOverridesAnAbandonmentByTheLog` and
+`test_archive_decides_the_abandonment_of_a_push_that_an_equal_push_can_complete`.

@@ -9,7 +9,6 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kMaximumIdempotencyKeyBytes = 256;
 constexpr std::array<std::string_view, 2> kBooleanNames = {"false", "true"};
 
 }  // namespace

@@ -9,6 +9,8 @@
 
 namespace obt {
 
+inline constexpr std::size_t kMaximumIdempotencyKeyBytes = 256;
+
 // The HTTP status of a response whose body is a refused transfer.
 inline constexpr unsigned kRefusedHttpStatus = 422;
 

@@ -72,6 +72,18 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
   }
 }
 
+// The highest sequence number that a known push of the path's stream can get.
+std::uint64_t compute_sequence_limit(const Catalog& catalog, const RestorePath& path) {
+  const CatalogPage page = catalog.list_statuses({.node_name = path.node_name,
+                                                  .direction = Direction::kPush,
+                                                  .stream = path.stream,
+                                                  .limit = kMaximumBatchSize});
+  std::uint64_t last_sequence = 0;
+  for (const TransferStatus& push : page.statuses) last_sequence = std::max(last_sequence, push.sequence);
+  if (last_sequence == 0 && page.statuses.size() == kMaximumBatchSize) return UINT64_MAX;
+  return last_sequence + std::ranges::count(page.statuses, std::uint64_t{0}, &TransferStatus::sequence);
+}
+
 }  // namespace
 
 bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
@@ -188,6 +200,8 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
   };
   // The pending pushes are read first, so that one which is published meanwhile is found either way.
   auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
+  if (pending_push && path.sequence && *path.sequence > compute_sequence_limit(catalog_, path))
+    pending_push.reset();
   std::optional<TransferStatus> file =
       path.sequence ? find_match(*path.sequence, {})
                     : find_newest_push({path.node_name, Direction::kPush, path.stream});

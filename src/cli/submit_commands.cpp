@@ -1,6 +1,7 @@
 // obt push, pull and put.
 #include <set>
 
+#include "api/parameters.h"
 #include "cli/commands.h"
 #include "cli/data_sets.h"
 #include "cli/shard_commands.h"
@@ -11,6 +12,7 @@
 #include "cli/transfer_wait.h"
 #include "cli/upload.h"
 #include "config/csv_table.h"
+#include "manifest/hash_chain.h"
 
 namespace obt {
 namespace {
@@ -146,6 +148,16 @@ ExitStatus finish_ground_requests(ClientSession& session, Json& transfers,
   return status;
 }
 
+// A valid key that has no room for its suffixes is hashed. pull_data_set() appends a digest for each shard.
+std::string derive_node_key(const SubmitOptions& options, const std::string& node_name) {
+  const std::string& key = options.idempotency_key;
+  const std::size_t suffix_bytes =
+      1 + node_name.size() + (options.name.ends_with('/') ? 1 + 2 * sizeof(Sha256Digest) : 0);
+  const bool needs_hash =
+      key.size() <= kMaximumIdempotencyKeyBytes && key.size() + suffix_bytes > kMaximumIdempotencyKeyBytes;
+  return (needs_hash ? format_hex(compute_sha256(as_bytes(key))) : key) + '/' + node_name;
+}
+
 ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& options) {
   const auto wait_deadline = options.get_wait_deadline();
   Submission submission = options.create_submission();
@@ -157,7 +169,7 @@ ExitStatus request_from_ground(ClientSession& session, const SubmitOptions& opti
   const ExitStatus status = run_after_acceptance([&] {
     for (const NodeId id : destinations) {
       const std::string& name = session.cluster.get_node(id).name;
-      if (!options.idempotency_key.empty()) submission.idempotency_key = options.idempotency_key + '/' + name;
+      if (!options.idempotency_key.empty()) submission.idempotency_key = derive_node_key(options, name);
       if (shards.is_null()) {
         transfers.push_back(session.client.pull_shard(submission, name));
       } else {

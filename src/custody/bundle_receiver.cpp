@@ -154,8 +154,10 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
     return !is_authorized_manifest(manifest) ||
            !is_valid_hop(peer, manifest.orbital_node, is_pull_reply(manifest));
   });
-  std::vector<TransferId> ids;
-  std::ranges::transform(manifests, std::back_inserter(ids), &Manifest::id);
+  std::vector<PayloadDescriptor> transfers;
+  transfers.reserve(manifests.size());
+  for (const Manifest& manifest : manifests)
+    transfers.push_back({manifest.id, manifest.orbital_node, manifest.direction});
   const auto valid = std::make_shared<std::vector<Manifest>>(std::move(manifests));
   context_.loop.submit_work(
       WorkLane::kWrite,
@@ -167,16 +169,15 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
                                             may_be_old ? RetiredKeys::kAccepted : RetiredKeys::kRejected);
         });
       },
-      [this, peer, valid, manifest_count, ids = std::move(ids),
+      [this, peer, valid, manifest_count, transfers = std::move(transfers),
        callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) valid->clear();
         unverified_manifest_counts_[peer] -= manifest_count;
         context_.counters.invalid_messages += manifest_count - valid->size();
         for (const Manifest& manifest : *valid) accept_manifest(peer, manifest);
-        for (const TransferId& id : valid->size() < ids.size() ? ids : std::vector<TransferId>()) {
-          CustodyEntry* entry = ledger_.find_entry(id);
-          if (entry != nullptr && !entry->manifest)
-            invalid_signature_observers.notify_observers(peer, *entry);
+        for (const PayloadDescriptor& transfer : transfers) {
+          if (valid->size() < transfers.size() && std::ranges::count(*valid, transfer.id, &Manifest::id) == 0)
+            handle_invalid_signature(peer, transfer);
         }
         confirm_work(peer);
         callback();
@@ -187,6 +188,17 @@ void BundleReceiver::receive_manifests(NodeId peer, std::vector<Manifest> manife
 void BundleReceiver::confirm_work(NodeId peer) {
   if (unverified_manifest_counts_[peer] > kTargetUnverifiedManifests) return;
   if (const auto count = unconfirmed_work_counts_.extract(peer)) signals_.send_status(peer, count.mapped());
+}
+
+// A gateway lists such a push even if none of its data has arrived, so that no later push overtakes it.
+void BundleReceiver::handle_invalid_signature(NodeId peer, const PayloadDescriptor& transfer) {
+  CustodyEntry* entry = ledger_.find_entry(transfer.id);
+  if (entry == nullptr && transfer.direction == Direction::kPush && context_.is_gateway(context_.self) &&
+      !context_.policy->is_released(transfer.id) && has_room_for_entry(transfer.orbital_node)) {
+    entry = ledger_.ensure_entry(transfer.id, transfer.orbital_node, transfer.direction);
+    if (entry != nullptr) entry->peers.try_emplace(peer);
+  }
+  if (entry != nullptr && !entry->manifest) invalid_signature_observers.notify_observers(peer, *entry);
 }
 
 void BundleReceiver::accept_manifest(NodeId peer, const Manifest& manifest) {

@@ -34,6 +34,7 @@ class BundleReceiver {
                             WriteOutcome outcome);
   void reject_fragment(NodeId peer, const PayloadDescriptor& descriptor, PayloadTag tag, Range range);
   void confirm_work(NodeId peer);
+  void handle_invalid_signature(NodeId peer, const PayloadDescriptor& transfer);
   void accept_manifest(NodeId peer, const Manifest& manifest);
 
   NodeContext& context_;

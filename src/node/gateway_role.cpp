@@ -1,6 +1,7 @@
 #include "node/gateway_role.h"
 
 #include "content/payload/byte_codecs.h"
+#include "pull/source/shard_check_responder.h"
 #include "push/relay/survey_responder.h"
 
 namespace obt {
@@ -53,9 +54,11 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
   connect_pushes();
   connect_pulls();
+  serve_shard_checks(agent_.context, agent_.router, archive);
 }
 
 void GatewayRole::connect_commands() {
+  mirror_.pending_observers.add_observer(std::bind_front(&CommandExecutor::apply_commands, &executor_));
   executor_.predecessor_observers.add_observer([this](CustodyEntry& entry) {
     entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
                                         : pulls_.abandon_predecessors(entry);

@@ -6,6 +6,7 @@ namespace obt {
 void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
   const SourceKnowledge& source = sources_.get_knowledge(entry.id);
   status.remote_update_time = source.update_time;
+  executor_.apply_commands(status);
   const bool is_in_contact = sources_.is_in_contact(entry.orbital_node);
   status.reason = {is_in_contact ? ReasonCode::kWaitingForReport : ReasonCode::kWaitingForContact,
                    (is_in_contact ? "waiting for a report from " : "waiting for a contact with ") +
@@ -88,7 +89,7 @@ std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
     return Reason{ReasonCode::kStoreUnavailable, *error};
   // A chain that waits for a silent node also keeps the log closed.
   if (const auto reason = reconciler_.find_wait_reason(entry.orbital_node);
-      reason && survey_.list_awaited_silent_nodes(entry.orbital_node).empty())
+      reason && !survey_.find_wait_reason(entry.orbital_node))
     return reason;
   if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);

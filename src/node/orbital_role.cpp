@@ -50,12 +50,12 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
 }
 
 void OrbitalRole::submit_pull(NodeId orbital_node, const Submission& submission, StatusCallback callback,
-                              ErrorCallback) {
+                              ErrorCallback error_callback) {
   if (orbital_node != agent_.context.self) {
     throw Error(ErrorCode::kInvalidArgument, "only an archive node can request a pull for node {}",
                 agent_.context.get_name(orbital_node));
   }
-  inbox_.submit_pull(submission, callback);
+  pull_intake_.submit_pull(submission, std::move(callback), std::move(error_callback));
 }
 
 void OrbitalRole::abandon_transfer(const Abandonment& request, StatusCallback callback, ErrorCallback) {
@@ -192,16 +192,22 @@ void OrbitalRole::handle_command(const TransferCommand& command) {
   push_wait_reasons_.erase(entry->id);
   if (command.wait_reason) push_wait_reasons_.edit(*entry) = *command.wait_reason;
   statuses_.schedule_update(entry->id);
+  const auto apply_priority = [&](std::int32_t priority, std::uint64_t nonce) {
+    registry_.revise_manifest(*entry, [&](Manifest& revised) {
+      revised.revision = manifest.revision;
+      revised.priority = priority;
+      revised.priority_nonce = nonce;
+    });
+    schedule_.add_entry(*entry);
+  };
+  if (!command.requested_priority && manifest.revision >= entry->get_manifest_revision() &&
+      manifest.priority_nonce != 0 && manifest.priority_nonce != entry->manifest->priority_nonce)
+    apply_priority(manifest.priority, manifest.priority_nonce);  // This disk has lost that revision.
   // A command that waited in a mailbox, or that is repeated, must not undo a later change.
   const bool is_applied =
       command.priority_nonce != 0 && command.priority_nonce == entry->manifest->priority_nonce;
-  if (command.requested_priority && !is_applied && manifest.revision >= entry->get_manifest_revision()) {
-    registry_.revise_manifest(*entry, [&](Manifest& revised) {
-      revised.priority = *command.requested_priority;
-      revised.priority_nonce = command.priority_nonce;
-    });
-    schedule_.add_entry(*entry);
-  }
+  if (command.requested_priority && !is_applied && manifest.revision >= entry->get_manifest_revision())
+    apply_priority(*command.requested_priority, command.priority_nonce);
   if (command.is_abandonment_requested && entry->direction == Direction::kPull)
     inbox_.apply_abandonment(*entry, command.abandoned_prefix, command.abandoned_by);
 }

@@ -4,6 +4,7 @@
 #include "archive/outcome_witness.h"
 #include "node/node_role.h"
 #include "pull/sink/offer_receiver.h"
+#include "pull/sink/pull_intake.h"
 #include "pull/sink/pull_planner.h"
 #include "push/bases/base_reporter.h"
 #include "push/bases/base_supplier.h"
@@ -100,6 +101,7 @@ class OrbitalRole final : public TransferEndpoint {
   ClaimRevoker revoker_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.auditor, bypass_};
   OfferReceiver offers_{agent_.context, agent_.peers, agent_.router, agent_.ledger,
                         catalog_,       statuses_,    inbox_};
+  PullIntake pull_intake_{agent_.context, agent_.peers, agent_.router, catalog_, inbox_};
   PullReserver pull_reserver_{agent_.context.loop, agent_.ledger, statuses_, schedule_, inbox_, inbox_space_};
   PullPlanner pull_planner_{agent_.context, *agent_.link,       agent_.peers,   agent_.router, agent_.ledger,
                             statuses_,      inbox_.get_queue(), pull_reserver_, inbox_space_};

@@ -4,6 +4,20 @@
 #include "wire/stored_value.h"
 
 namespace obt {
+namespace {
+
+// For a chain whose link the store has lost: the highest ordinal from minimum_ordinal on that no chain has.
+// Without such a gap it is the head's, which may be newer.
+std::uint64_t estimate_lost_ordinal(const ChainOrder& chains, std::uint64_t minimum_ordinal) {
+  const std::set<std::uint64_t> ordinals = chains.list_ordinals();
+  for (std::uint64_t ordinal = chains.get_head().ordinal; ordinal > 0 && ordinal >= minimum_ordinal;
+       --ordinal) {
+    if (!ordinals.contains(ordinal)) return ordinal;
+  }
+  return chains.get_head().ordinal;
+}
+
+}  // namespace
 
 StreamEntry StreamEntry::from_manifest(const Manifest& manifest) {
   if (manifest.direction == Direction::kPull) return {.id = manifest.id};
@@ -55,8 +69,8 @@ void StreamCursor::move_to(const ChainOrder& chains, const StreamEntry& entry, s
   last_id = entry.id;
   if (entry.position.chain == kInitialChain) return;
   position = entry.position;
-  // The chain is not linked if the store has lost that record. The head may then be newer.
-  ordinal = chains.find_ordinal(position.chain).value_or(chains.get_head().ordinal);
+  const std::optional<std::uint64_t> linked_ordinal = chains.find_ordinal(position.chain);
+  ordinal = linked_ordinal ? *linked_ordinal : estimate_lost_ordinal(chains, ordinal);
   std::erase_if(chain_ends, [&](const ChainEnd& end) { return has_passed(chains, end.position); });
 }
 

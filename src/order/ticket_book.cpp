@@ -47,7 +47,9 @@ std::vector<TransferId> TicketBook::list_next_requests(std::size_t limit,
     const Stream& stream = streams_.at(*name);
     for (auto request = stream.last_request; ids.size() < limit; request = ids.back()) {
       const std::vector<TransferId> successors = list_successors(stream, request);
-      if (successors.empty()) break;
+      const auto is_undetermined = [&](const TransferId& id) { return !is_known_to_node(id).has_value(); };
+      if (successors.empty() || (successors.size() > 1 && std::ranges::any_of(successors, is_undetermined)))
+        break;
       ids.push_back(*std::ranges::min_element(successors, {}, is_known_to_node));
     }
   }

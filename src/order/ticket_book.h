@@ -15,7 +15,7 @@ namespace obt {
 
 class TicketBook {
  public:
-  using RequestPredicate = std::function<bool(const TransferId&)>;
+  using RequestPredicate = std::function<std::optional<bool>(const TransferId&)>;  // nullopt: not known yet.
   using StreamPredicate = std::function<bool(const std::string&)>;
 
   // These apply decisions of the log.
@@ -27,7 +27,8 @@ class TicketBook {
   void add_request(const TransferId& id, const std::string& stream,
                    const std::optional<TransferId>& previous_request);
   // The requests that may get the next tickets, in order. Of several that follow the same request, one that
-  // the node has lost goes first, because the node can make the others follow it.
+  // the node has lost goes first, because the node can make the others follow it. They wait until the node
+  // has answered for each.
   std::vector<TransferId> list_next_requests(std::size_t limit, const RequestPredicate& is_known_to_node,
                                              const StreamPredicate& may_order) const;
   // Whether it is a request whose stream has none that may get a ticket.

@@ -74,8 +74,11 @@ struct PullOffer {
   std::string abandoned_by;
   std::optional<AbandonedPrefix> abandoned_prefix;
   std::optional<Content> replacement;  // With `failure`: another payload of the same file.
+  std::uint64_t priority_nonce =
+      0;  // Not in `request`, because a node of release 0.3.0 would never change it there.
 
-  OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement)
+  OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement,
+             priority_nonce)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.
@@ -95,6 +98,16 @@ struct InboxCheck {
   std::vector<TransferId> unknown_ids;
 
   OBT_FIELDS(ids, unknown_ids)
+};
+
+// From an orbital node: shards whose current content it must know. The gateway returns it, with `digests`.
+struct ShardCheck {
+  static constexpr MessageType kType = MessageType::kShardCheck;
+  static constexpr std::size_t kMaximumNameCount = 64;
+  std::map<std::uint64_t, std::string> names;                    // By nonce.
+  std::map<std::uint64_t, std::optional<Sha256Digest>> digests;  // By nonce. nullopt: no such shard exists.
+
+  OBT_FIELDS(names, digests)
 };
 
 // Between gateways: the sender has appended to the node's pull log.

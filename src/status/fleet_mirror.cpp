@@ -109,6 +109,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
     const bool is_from_owner = peers_.select_gateway(status.orbital_node) == origin.node;
     if (!is_final(status.state)) {
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
+      pending_observers.notify_observers(status);
       if (is_from_owner) catalog_.set_status(std::move(status));
     } else if (entry == nullptr && status.final_time && !is_logged(status)) {
       if (context_.is_gateway(origin.node)) statuses_.publish_final_status(status, *status.final_time);

@@ -17,6 +17,8 @@ class FleetMirror {
   // A restored store may have lost outcomes that this gateway had not read. Their owners still know them.
   void audit_mirrored_pulls();
 
+  ObserverList<TransferStatus&> pending_observers;  // They may change a pending status from its owner.
+
  private:
   // The catalog events that another gateway may have missed while it was out of contact.
   struct EventBacklog {

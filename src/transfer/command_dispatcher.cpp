@@ -39,7 +39,11 @@ void CommandDispatcher::update_command(const CustodyEntry& entry) {
   const bool has_command =
       is_open &&
       (entry.requested_priority || (entry.direction == Direction::kPull && entry.is_abandonment_requested));
-  const bool has_verdict = is_open && needs_verdict(entry);
+  // A node that was rolled back takes the priority from the manifest that the message carries.
+  const std::optional<SourceStatus>& status = sources_.get_knowledge(entry.id).source_status;
+  const bool lacks_priority = is_open && entry.manifest->priority_nonce != 0 && status &&
+                              status->priority_nonce != entry.manifest->priority_nonce;
+  const bool has_verdict = is_open && (needs_verdict(entry) || lacks_priority);
   if (!has_command) commands_.remove_item(entry.orbital_node, entry.id);
   if (!has_verdict) verdicts_.remove_item(entry.orbital_node, entry.id);
   if (!has_command && !has_verdict) return queued_messages_.erase(entry.id);

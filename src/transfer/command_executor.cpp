@@ -17,7 +17,7 @@ CommandExecutor::CommandExecutor(const PeerTable& peers, MessageRouter& router, 
       [this](TransferStatus& status) { status.abandoned_by = find_abandoning_token(status); });
   statuses_.final_observers.add_observer([this](const TransferStatus& status) {
     log_.erase_commands(status.id);
-    successor_ids_.erase(status.id);
+    if (successor_ids_.erase(status.id) > 0) log_pending_abandonments(status);
   });
   router_.add_handler<CommandList>(std::bind_front(&CommandExecutor::handle_command_list, this));
   router_.add_handler<PredecessorAbandonment>(
@@ -56,18 +56,43 @@ void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallbac
                       });
 }
 
+void CommandExecutor::apply_commands(TransferStatus& status) const {
+  const CustodyEntry* entry = ledger_.find_entry(status.id);
+  const AppliedCommands& applied = applied_commands_.get(status.id);
+  if (const LoggedCommand* command = log_.find_command(status.id, kSetPriority);
+      command != nullptr && (entry == nullptr || entry->requested_priority)) {
+    status.priority = command->priority;
+  } else if (applied.confirmed_priority && entry != nullptr && entry->manifest &&
+             entry->manifest->revision == applied.manifest_revision &&
+             status.priority == entry->manifest->priority) {
+    status.priority = *applied.confirmed_priority;
+  }
+  if (entry != nullptr || log_.find_command(status.id, kAbandon) == nullptr ||
+      status.reason.code == ReasonCode::kAbandonmentRequested)
+    return;
+  status.state = TransferState::kQueued;
+  status.awaits_ticket = false;
+  status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
+}
+
+// A gateway that reads the log later cannot derive the predecessors of a final pull.
+void CommandExecutor::log_pending_abandonments(const TransferStatus& successor) {
+  if (successor.direction != Direction::kPull || successor.state == TransferState::kVisible) return;
+  for (const CustodyEntry* entry : ledger_.list_entries(successor.orbital_node)) {
+    if (entry->direction == Direction::kPull && entry->id != successor.id &&
+        entry->is_abandonment_requested && !entry->is_closed() && entry->manifest &&
+        entry->manifest->stream == successor.stream && log_.find_command(entry->id, kAbandon) == nullptr)
+      log_.submit_command({kAbandon, entry->id});
+  }
+}
+
 void CommandExecutor::reply_to_command(const LoggedCommand& command, TransferStatus status,
                                        const StatusCallback& callback) {
   const CustodyEntry* entry = ledger_.find_entry(command.id);
   if (entry == nullptr && !catalog_.has_final_status(command.id)) {
     // The status is mirrored from the owner, which has yet to read the command.
     status = catalog_.find_status(command.id).value_or(status);
-    if (command.type == kSetPriority) status.priority = command.priority;
-    if (command.type == kAbandon) {
-      status.state = TransferState::kQueued;
-      status.awaits_ticket = false;
-      status.reason = {ReasonCode::kAbandonmentRequested, std::string(kAbandonmentReason)};
-    }
+    apply_commands(status);
     if (catalog_.find_status(command.id)) catalog_.set_status(status);
     return callback(status);
   }
@@ -84,7 +109,11 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
     if (log_.find_command(id, kAbandonPredecessors) != nullptr) successor_ids_.insert(id);
     CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
-    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) confirm_priority(*entry);
+    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) {
+      applied_commands_.edit(*entry).confirmed_priority = entry->requested_priority;
+      applied_commands_.edit(*entry).manifest_revision = entry->get_manifest_revision();
+      confirm_priority(*entry);
+    }
     update_entry(*entry);
   }
   catalog_.load_statuses(ids, [this, ids] {
@@ -111,6 +140,7 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
     entry.priority_nonce = command->nonce;
     applied_commands_.edit(entry).manifest_revision = entry.get_manifest_revision();
   }
+  if (entry.manifest) repeat_lost_priority(entry);
   // A node of release 0.3.0 returns no nonce. An equal priority alone is no confirmation, because an earlier
   // command may still be on its way to the node.
   const bool is_confirmed =
@@ -122,6 +152,22 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
   if (is_confirmed) confirm_priority(entry);
   if (entry.manifest && take_new_command(kAbandonPredecessors) != nullptr)
     predecessor_observers.notify_observers(entry);
+}
+
+// After a rollback, a node can sign a newer revision that lacks a command which it had confirmed.
+void CommandExecutor::repeat_lost_priority(CustodyEntry& entry) {
+  const std::uint64_t nonce = entry.manifest->priority_nonce;
+  if (nonce == 0 && applied_commands_.get(entry.id).signed_nonces.empty()) return;
+  AppliedCommands& applied = applied_commands_.edit(entry);
+  if (nonce != 0 && std::ranges::count(applied.signed_nonces, nonce) == 0)
+    applied.signed_nonces.push_back(nonce);
+  if (nonce == applied.signed_nonces.back()) {
+    applied.signed_priority = entry.manifest->priority;
+  } else if (!entry.requested_priority) {
+    entry.requested_priority = applied.signed_priority;
+    entry.priority_nonce = applied.signed_nonces.back();
+    ledger_.raise_event(entry, EntryEvent::kRequestChanged);
+  }
 }
 
 // Without the record, a gateway that reads the log later would undo a newer change that was made in orbit.

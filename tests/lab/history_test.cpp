@@ -33,6 +33,11 @@ TEST_P(StoredHistoryTest, KeepsPromises) {
         << "seed=" << simulation_case.scenario.seed;
 }
 
+TEST(LongHistoryTest, WipedGatewayWaitsForASilentStationADayLater) {
+  const Path path = kHistoryDirectory / "../long_histories/silent_station_a_day_after_gateway_wipe.history";
+  EXPECT_EQ(find_first_violation(read_history(path)), std::nullopt);
+}
+
 SimulationCase parse_history(std::string_view text) { return read_history({"test.history", text}); }
 
 std::string record_event_log(const SimulationCase& simulation_case) {

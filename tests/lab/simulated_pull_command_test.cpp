@@ -159,5 +159,43 @@ TEST_P(SimulatedPullCommandTest, OutcomeOfAReturningNodeOverridesAnAbandonmentBy
                                            TransferState::kVisible));
 }
 
+TEST_P(SimulatedPullCommandTest, GatewayThatDoesNotOwnTheNodeKeepsAnAcknowledgedPriority) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(0s, 20'000'000);
+  add_pass(kStation, 1s, 30s);
+  std::set<std::int32_t> priorities;
+  for (const NodeId gateway : {kArchive, kOtherArchive}) {
+    simulation_case.priority_changes = {{gateway, 5s, 0, 5}};
+    options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+      SimulatedNode& node = nodes.at(gateway);
+      for (Duration delay = 20ms; context.get_time() == 5s && delay < 10s; delay += 5ms) {
+        node.get_loop().schedule_callback(node.get_loop().get_time() + delay, [&] {
+          priorities.insert(get_status(node.get_engine(), 0).priority);
+        });
+      }
+    };
+    run_fleet();
+  }
+  EXPECT_THAT(priorities, testing::ElementsAre(5));
+}
+
+// The second pass has no uplink, so the gateway hears the successor's outcome before the node hears the
+// command.
+TEST_P(SimulatedPullCommandTest, AbandonmentOfPredecessorsOutlastsItsSuccessorAndAGatewayWipe) {
+  add_pull(0s, 4'000'000);
+  add_pull(0s, 1000);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 10s, 15s);
+  scenario.contacts.back().uplink = {};
+  add_pass(kOtherStation, 40s, 65s);
+  scenario.events = {{7s, kAbandon, kSatellite},
+                     {20s, kWipe, kArchive, 5s},
+                     {21s, kKill, kStation, 1s},
+                     {21s, kKill, kOtherStation, 1s}};
+  scenario.events.front().transfer_index = 1;
+  simulation_case.stream_releases = {{kArchive, 6s, 1}};
+  EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
+}
+
 }  // namespace
 }  // namespace obt

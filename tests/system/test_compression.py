@@ -380,6 +380,33 @@ def test_pull_fetches_its_base_again_only_if_the_user_overwrites_it(fleet, chang
     wait_until(lambda: not list(fleet.get_data_directory("sat-01").glob("bases/inbox/models/*")))
 
 
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+def test_overwritten_base_takes_no_storage_beside_its_fetched_copy(fleet, tmp_path):
+    fleet.kill_nodes("sat-01")
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(
+        text.replace('role = "orbital"', 'role = "orbital"\nstorage_bytes = "20MB"')
+    )
+    fleet.start_nodes("sat-01")
+    for step, directory, weight_count in ((1, "1", 2_400_000), (2, "2", 2_400_000), (3, "2/vision", 800_000)):
+        (tmp_path / directory).mkdir()
+        write_checkpoint(tmp_path / directory, step, weight_count).rename(
+            tmp_path / directory / "model.safetensors"
+        )
+    for step in "12":
+        fleet.run_command("archive-1", "put", tmp_path / step, f"model-{step}")
+    base_directory = Path(fleet.run_json("sat-01", "pull", "model-1", "--stream", "models", "--wait")["path"])
+    fleet.kill_nodes("gs-01")
+    pull = fleet.run_json("sat-01", "pull", "model-2", "--stream", "models")
+    base_file = base_directory / "model.safetensors"
+    base_file.write_bytes(bytes(base_file.stat().st_size))
+    remove_path(base_directory)
+    fleet.start_nodes("gs-01")
+    pull = fleet.wait_for_file(pull)
+    assert pull["base_sequence"] == 1
+    assert read_tree(pull["path"]) == read_tree(tmp_path / "2")
+
+
 def test_admission_counts_compressed_bytes(start_cluster, tmp_path):
     cluster = start_cluster(contacts=FUTURE_CONTACT, node_settings={"sat-01": "storage_bytes = 1900000"})
     path = write_checkpoint(tmp_path, 1)

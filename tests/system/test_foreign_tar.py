@@ -2,12 +2,14 @@
 
 import io
 import os
+import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from command_support import get_token_header, open_connection, read_tree, send_request, write_random_file
+from test_compression import write_checkpoint
 
 # ruff: noqa: F811
 
@@ -44,3 +46,22 @@ def test_inbox_directory_can_be_fetched_and_verified(cluster, tmp_path):
     cluster.run_command("sat-01", "get", pull["id"], tmp_path / "copy")
     assert read_tree(tmp_path / "copy") == read_tree(source)
     cluster.run_command("sat-01", "verify")
+
+
+def test_deleted_inbox_directory_stays_the_base_of_an_accepted_pull(cluster, tmp_path):
+    for step in (1, 2):
+        archive = io.BytesIO()
+        with tarfile.open(fileobj=archive, mode="w", format=tarfile.USTAR_FORMAT) as tar:
+            tar.add(write_checkpoint(tmp_path, step), "model.safetensors")
+            size_bytes = tar.offset + 2 * tarfile.BLOCKSIZE
+        target = f"/v1/shards?name=model-{step}&directory=true"
+        connection, headers = open_connection(cluster, "archive-1"), get_token_header(cluster, "archive-1")
+        assert send_request(connection, "POST", target, archive.getvalue()[:size_bytes], headers)[0] == 200
+    base = cluster.run_json("sat-01", "pull", "model-1", "--stream", "s", "--wait")
+    cluster.kill_nodes("gs-01")
+    pull = cluster.run_json("sat-01", "pull", "model-2", "--stream", "s")
+    shutil.rmtree(base["path"])
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("sat-01", "gs-01")
+    assert cluster.wait_for_file(pull)["base_sequence"] == 1
+    assert {status["stream"] for status in cluster.run_json("sat-01", "status")["transfers"]} == {"s"}

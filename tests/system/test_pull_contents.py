@@ -168,3 +168,43 @@ def test_lost_pulls_are_found_while_a_station_is_silent(fleet):
     fleet.wipe_node("sat-01")
     fleet.start_nodes("sat-01")
     wait_until(lambda: fleet.get_status(pull)["reason_code"] == "lost_with_disk")
+
+
+def test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once(fleet):
+    fleet.start_nodes(*fleet.nodes)
+    for content in (b"wrong", b"corrected"):
+        put_shard(fleet, content)
+        pull = request_pull(fleet, "shard", *KEY, "--wait", node="sat-01")
+        assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] == pull["id"]
+    assert read_inbox(fleet) == [b"wrong", b"corrected"]
+    fleet.kill_nodes("gs-01", "sat-01")
+    fleet.start_nodes("sat-01")
+    assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] == pull["id"]
+
+
+@pytest.mark.xfail(strict=True, reason="between contacts, a node cannot know that a shard was replaced")
+def test_keyed_pull_between_contacts_requests_a_replaced_shard(fleet):
+    fleet.start_nodes(*fleet.nodes)
+    put_shard(fleet, b"wrong")
+    pull = request_pull(fleet, "shard", *KEY, "--wait", node="sat-01")
+    fleet.kill_nodes("gs-01")
+    put_shard(fleet, b"corrected")
+    assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] != pull["id"]
+
+
+@pytest.mark.parametrize("name", ["corpus/", "corpus/shard"])
+def test_ground_request_accepts_the_longest_key(fleet, name):
+    fleet.start_nodes("archive-1")
+    put_shard(fleet, b"content", name="corpus/shard")
+    ids = [request_pull(fleet, name, "--idempotency-key", "k" * 255 + suffix)["id"] for suffix in "aab"]
+    assert ids[0] == ids[1] != ids[2]
+
+
+def test_restore_of_a_sequence_number_beyond_the_pending_pushes_is_refused(fleet):
+    (fleet.store / "objects/sat-01").mkdir(parents=True)
+    (fleet.store / "objects/sat-01/s").write_text("This foreign file blocks the stream.")
+    fleet.start_nodes(*fleet.nodes)
+    push = fleet.submit_file("a")
+    wait_until(lambda: fleet.get_status(push).get("stream"))
+    assert request_pull(fleet, "objects/sat-01/s/1", expected_status=None)["state"] != "refused"
+    request_pull(fleet, "objects/sat-01/s/2", "--wait", node="sat-01", expected_status=3)

@@ -87,7 +87,11 @@ def test_file_signed_with_a_replaced_key_fails_with_that_reason(fleet, tmp_path)
     status = fleet.run_json("archive-1", "wait", transfer["id"], "--timeout", 60, expected_status=5)
 
     assert "key that was replaced" in status["reason"]
+    successor = fleet.submit_file("c")
+    wait_until(lambda: transfer["id"] in fleet.get_status(successor).get("reason", ""))
+    assert fleet.list_files() == {1: "a"}
     fleet.run_command("archive-1", "abandon", transfer["id"])
+    fleet.wait_for_file(successor)
     wait_until(lambda: not fleet.get_status(transfer, "gs-01"))
 
 
@@ -192,3 +196,24 @@ def test_submit_time_is_right_again_after_a_wrong_clock(fleet):
 
     assert later["submit_time"] <= later["final_time"] < early["submit_time"]
     assert fleet.list_files() == {1: "a", 2: "b", 3: "c"}
+
+
+def test_archive_decides_the_abandonment_of_a_push_that_an_equal_push_can_complete(fleet, tmp_path):
+    size_bytes = 4 << 20
+    (tmp_path / "model").write_bytes(os.urandom(size_bytes))
+    fleet.run_command("sat-01", "inhibit")
+    damaged = fleet.run_json("sat-01", "push", tmp_path / "model", "--stream", "s")
+    payload = max(fleet.get_data_directory("sat-01").glob("payload/*.data"), key=os.path.getsize)
+    with payload.open("r+b") as output:
+        output.write(bytes(1 << 20))
+    fleet.run_command("sat-01", "inhibit", "--cancel")
+    wait_until(lambda: fleet.get_status(damaged).get("state") == "failed")
+    fleet.kill_nodes("archive-1")
+    repeated = fleet.run_json("sat-01", "push", tmp_path / "model", "--stream", "s")
+    wait_until(lambda: fleet.get_status(repeated, "sat-01")["custody_bytes"] == size_bytes)
+
+    assert fleet.run_json("sat-01", "abandon", damaged["id"])["state"] != "abandoned"
+
+    fleet.start_nodes("archive-1")
+    fleet.wait_for_file(repeated)
+    wait_until(lambda: fleet.get_status(damaged, "sat-01")["state"] == fleet.get_status(damaged)["state"])

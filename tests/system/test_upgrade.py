@@ -133,3 +133,18 @@ def test_backup_of_the_release_restores(released_cluster, tmp_path):
     for name in ("text-shard", "random-shard", "tree"):
         cluster.run_command("archive-1", "get", f"shards/{name}", tmp_path / name)
         assert read_content(tmp_path / name) == read_content(tmp_path / "sources" / name)
+
+
+@pytest.mark.parametrize("released_cluster", ["0.2.0"], indirect=True)
+def test_pull_of_a_damaged_shard_resumes_after_a_put_with_another_encoding(released_cluster, tmp_path):
+    cluster, source = released_cluster, tmp_path / "sources/text-shard"
+    for node in (*ENDPOINTS, "gs-01"):
+        cluster.start_node(node)
+    for path in tmp_path.glob("data/sat-01/inbox/shards/*/text-shard"):
+        path.unlink()
+    for path in tmp_path.glob("archive/shards/data/*/payload"):
+        path.write_bytes(bytes(path.stat().st_size))
+    pull = cluster.run_json("sat-01", "pull", "text-shard", "--stream", "other", "--wait", expected_status=5)
+    cluster.run_command("archive-1", "put", source, "text-shard")
+    wait_until(lambda: cluster.run_json("sat-01", "status", pull["id"])["state"] == "visible")
+    check_stream(tmp_path / "data/sat-01/inbox/other", {1: "text-shard"}, source.parent)

@@ -5,14 +5,34 @@
 namespace obt {
 namespace {
 
+// A pull of a replaced shard gets the new version if it was submitted later, and otherwise the version that a
+// node listed first. Only a lost submission or a lost record permits either.
+Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, const ObservedFile& file) {
+  const ObservedTransfer& observed = run.observation.transfers[row_index];
+  if (!observed.replacement_sha256) return observed.source_sha256;
+  const bool has_loss = run.find_submission_loss(row_index, observed.reply_time) ||
+                        run.faults.find_record_loss(kObjectStore, {0s, file.time}, file.time);
+  if (!has_loss) {
+    if (run.scenario.transfers[row_index].time > observed.replacement_time)
+      return *observed.replacement_sha256;
+    if (observed.reply && observed.reply->content) return observed.reply->content->sha256;
+    for (const StatusPeriod& period : run.statuses) {
+      if (period.status->content && run.find_row_index(period.status->id) == row_index)
+        return period.status->content->sha256;
+    }
+  }
+  return file.sha256 == observed.replacement_sha256 ? file.sha256 : observed.source_sha256;
+}
+
 std::optional<std::string> find_file_defect(const RunIndex& run, std::size_t row_index,
                                             const ObservedFile& file, Findings& findings) {
   const auto is_exempt = std::bind_front(&Findings::add_exemption, &findings, Promise::kIntegrity);
   const ScenarioTransfer& transfer = run.scenario.transfers[row_index];
   const ObservedTransfer& observed = run.observation.transfers[row_index];
-  if (file.sha256 != observed.source_sha256) {
+  if (const Sha256Digest expected_sha256 = select_expected_digest(run, row_index, file);
+      file.sha256 != expected_sha256) {
     return fmt::format("has sha256={}, but its source has {}", format_hex(file.sha256),
-                       format_hex(observed.source_sha256));
+                       format_hex(expected_sha256));
   }
   if (file.node != transfer.node || file.direction != transfer.direction || file.stream != transfer.stream) {
     return "is not in the stream that it was submitted to";

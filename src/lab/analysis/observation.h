@@ -19,6 +19,8 @@ struct ObservedTransfer {
   std::optional<Duration> abandon_request_time;
   std::optional<Duration> overlap_time;   // When it was submitted, if that did not wait for earlier replies.
   std::optional<Duration> recovery_time;  // Simulator only: when its file appeared below recovered/.
+  std::optional<Sha256Digest> replacement_sha256;  // Simulator only: its shard was replaced by this content.
+  Duration replacement_time{};
 };
 
 // A file that appeared below objects/ or an inbox. An observer that finds sequence N looks for the stream's

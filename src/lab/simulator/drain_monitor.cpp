@@ -2,6 +2,7 @@
 
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
+#include "lab/simulator/restore_client.h"
 
 namespace obt {
 namespace {
@@ -51,6 +52,13 @@ void DrainMonitor::free_full_inboxes() {
                                 });
     if (node.count_inbox_bytes() + pull_bytes <= *storage_bytes / 2) continue;
     publications_.delete_files(id, Direction::kPull);
+    if (const Path directory = node.get_config().data_directory / "inbox" / kRestoreStream;
+        !context_.settings.restores.empty() && node.get_disk().get_status(directory)) {
+      for (const std::string& name : node.get_disk().list_directory(directory)) {
+        if (node.get_disk().take_durable_snapshot(directory / name))
+          node.get_disk().restore_snapshot(nullptr, directory / name);
+      }
+    }
     // A rollback can restore files that the user has deleted, which publications_ no longer tracks.
     for (const ObservedFile& file : context_.observation.files) {
       if (file.node != id || file.direction != Direction::kPull ||
@@ -122,6 +130,9 @@ void DrainMonitor::audit_failure(const TransferStatus& status) {
   const bool is_lost_push = status.direction == Direction::kPush &&
                             (!status.content || status.reason.code == ReasonCode::kBaseLost);
   if (is_lost_push) return;
+  if (status.name.starts_with("objects/") &&
+      may_lack_published_file(context_, parse_transfer_name(Path(status.name).filename().native()).value()))
+    return;
   IntervalSet missing =
       status.direction == Direction::kPush ? Range{0, status.content->payload_bytes} : Range();
   for (const auto& [id, node] : nodes_) {

@@ -59,6 +59,8 @@ void visit_record_lists(SimulationCase& value, auto&& visit) {
   visit("decommission", value.decommissions);
   visit("stream_release", value.stream_releases);
   visit("file_deletion", value.file_deletions);
+  visit("shard_put", value.shard_puts);
+  visit("restore", value.restores);
   visit("station_addition", value.station_addition);
   visit("key_rotation", value.key_rotation_times);
 }
@@ -190,6 +192,19 @@ void visit_fields(FileDeletion& value, auto&& visit) {
   visit("node", NodeField{value.node});
   visit(kRowFieldName, RowField{value.row_index});
   visit("kept_count", value.kept_count);
+}
+
+void visit_fields(ShardPut& value, auto&& visit) {
+  visit("time", value.time);
+  visit(kRowFieldName, RowField{value.row_index});
+  visit("is_replacement", value.is_replacement);
+}
+
+void visit_fields(PushRestore& value, auto&& visit) {
+  visit("time", value.time);
+  visit("node", NodeField{value.node});
+  visit(kRowFieldName, RowField{value.row_index});
+  visit("ordered_by", NodeField{value.ordered_by, true});
 }
 
 void visit_fields(StationAddition& value, auto&& visit) {

@@ -109,6 +109,8 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   file->direction = is_push ? Direction::kPush : Direction::kPull;
   file->sha256 = hash_path(*present.disk, path).value();
   spdlog::info("visible {}", file->path);
+  if (!is_push && file->stream == kRestoreStream && !context_.settings.restores.empty())
+    return record_restored_file(*file);
   // A publication that a power loss interrupted is repeated under the same path.
   if (!recorded_files_.emplace(file->path, file->sha256).second)
     return track_repeated_pull(*file, *present.disk);
@@ -129,6 +131,18 @@ void PublicationMonitor::track_repeated_pull(const ObservedFile& file, Simulated
       std::ranges::count(present_files_, index, &PresentFile::file_index) == 0) {
     present_files_.push_back({index, &disk});
   }
+}
+
+void PublicationMonitor::record_restored_file(const ObservedFile& file) {
+  const std::size_t row_index = parse_transfer_name(file.name).value_or(SIZE_MAX);
+  const auto is_requested = [&](const PushRestore& restore) {
+    return restore.node == file.node && restore.row_index == row_index;
+  };
+  if (std::ranges::none_of(context_.settings.restores, is_requested))
+    return context_.observation.unexpected_paths.push_back(file.path);
+  if (file.sha256 != context_.observation.transfers[row_index].source_sha256)
+    context_.add_violation(Promise::kIntegrity, row_index, file.path + " differs from its source");
+  restored_rows_.emplace(file.node, row_index);
 }
 
 void PublicationMonitor::record_recovered_file(const SimulatedNode& node, const Path& path) {

@@ -20,6 +20,9 @@ class PublicationMonitor {
   bool was_deleted(const std::string& path) const { return deleted_paths_.contains(path); }
   void cancel_release_audits() { unaudited_pushes_.clear(); }
   void verify_files();  // Sets ObservedFile::is_intact_at_end.
+  bool was_restored(NodeId node, std::size_t row_index) const {
+    return restored_rows_.contains({node, row_index});
+  }
 
  private:
   struct PresentFile {
@@ -33,6 +36,7 @@ class PublicationMonitor {
   };
 
   void track_repeated_pull(const ObservedFile& file, SimulatedFileSystem& disk);
+  void record_restored_file(const ObservedFile& file);
   void record_recovered_file(const SimulatedNode& node, const Path& path);
   void delete_files_if(const std::function<bool(const ObservedFile&)>& is_selected);
   void record_file(const SimulatedNode& node, const Path& root, const Path& path);
@@ -45,6 +49,7 @@ class PublicationMonitor {
   std::vector<PresentFile> present_files_;
   std::set<std::string> deleted_paths_;
   std::map<std::size_t, StoredPush> unaudited_pushes_;  // By row index.
+  std::set<std::pair<NodeId, std::size_t>> restored_rows_;
 };
 
 }  // namespace obt

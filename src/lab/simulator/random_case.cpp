@@ -16,6 +16,8 @@ constexpr double kFastLinkProbability = 0.06;
 constexpr double kLongQueueProbability = 0.01;
 constexpr double kCheckpointProbability = 0.1;
 constexpr double kOverlapProbability = 0.15;
+constexpr double kShardPutProbability = 0.3;
+constexpr double kRestoreProbability = 0.25;
 constexpr Duration kDrainTimeout = 1800s;
 
 class CaseGenerator {
@@ -58,6 +60,8 @@ class CaseGenerator {
     fault_kinds.empty() ? add_random_faults(result_, random_)
                         : add_directed_faults(result_, fault_kinds, random_);
     if (random_.draw_bool(kDatagramGroundProbability)) scenario_.ground_protocol = *scenario_.protocol;
+    if (random_.draw_bool(kShardPutProbability)) add_shard_puts();
+    if (random_.draw_bool(kRestoreProbability)) add_restores();
     return std::move(result_);
   }
 
@@ -169,6 +173,32 @@ class CaseGenerator {
                                      .stream = "model",
                                      .size_bytes = size_bytes,
                                      .content = ContentKind::kCheckpoint});
+    }
+  }
+
+  // Shards are put after their pulls were submitted, and replaced while those are pending.
+  void add_shard_puts() {
+    for (std::size_t index = 0; index < scenario_.transfers.size(); ++index) {
+      if (scenario_.transfers[index].direction != Direction::kPull) continue;
+      Duration time = std::max<Duration>(scenario_.transfers[index].time - 500ms, 0s);
+      for (const bool is_replacement : {false, true}) {
+        if (!random_.draw_bool(0.6)) continue;
+        time = std::min(time + random_.draw_duration(0s, 6s), scenario_.duration);
+        result_.shard_puts.push_back({time, index, is_replacement});
+      }
+    }
+  }
+
+  void add_restores() {
+    for (std::uint64_t count = random_.draw_integer(1, 4); count > 0; --count) {
+      const std::size_t index = random_.draw_integer(0, scenario_.transfers.size() - 1);
+      if (scenario_.transfers[index].direction != Direction::kPush) continue;
+      const NodeId gateway = draw_choice(gateways_);
+      const bool is_destroyed = std::ranges::any_of(scenario_.events, [&](const ScenarioEvent& event) {
+        return event.target == gateway && event.action == EventAction::kKill && !event.duration;
+      });
+      result_.restores.push_back({draw_choice(orbital_nodes_), draw_time(), index,
+                                  !is_destroyed && random_.draw_bool(0.5) ? gateway : kNoNode});
     }
   }
 

@@ -16,7 +16,10 @@ constexpr Duration kRetryInterval = 200ms;
 void SimulatedClient::prepare_sources(Archive& archive) {
   for (std::size_t index = 0; index < context_.scenario.transfers.size(); ++index) {
     const RowContent content = open_row_content(context_.settings, index);
-    if (context_.scenario.transfers[index].direction == Direction::kPull)
+    const bool is_put_later = std::ranges::any_of(context_.settings.shard_puts, [&](const ShardPut& put) {
+      return put.row_index == index && !put.is_replacement;
+    });
+    if (context_.scenario.transfers[index].direction == Direction::kPull && !is_put_later)
       archive.put_shard({.object = format_transfer_name(index),
                          .is_directory = content.is_directory,
                          .source = content.source});

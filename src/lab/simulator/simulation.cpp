@@ -13,6 +13,8 @@
 #include "lab/simulator/file_losses.h"
 #include "lab/simulator/leak_audit.h"
 #include "lab/simulator/publication_monitor.h"
+#include "lab/simulator/restore_client.h"
+#include "lab/simulator/shard_writer.h"
 #include "lab/simulator/simulated_faults.h"
 #include "lab/simulator/status_monitor.h"
 #include "lab/simulator/store_faults.h"
@@ -84,7 +86,7 @@ class Simulation final : private NodeObserver {
     };
     while (context_.violations.empty()) {
       const std::optional<std::string> work = find_remaining_work();
-      if (!work && !statuses_.has_unsettled_problem()) return;
+      if (!work && !statuses_.has_unsettled_problem()) return restores_.check_outcomes();
       if (context_.get_time() >= end_time || get_stall_time() > kMaximumStallTime) {
         if (work && settings.must_drain) context_.add_violation(Promise::kLiveness, std::nullopt, *work);
         return;
@@ -96,6 +98,7 @@ class Simulation final : private NodeObserver {
 
   void advance_time(Duration end_time) {
     context_.scheduler.run_for(std::min<Duration>(1s, end_time - context_.get_time()));
+    shard_writer_.run_due_puts();
     if (context_.settings.deletes_pulled_files) publications_.delete_pulled_files();
     if (context_.observation.has_all_faults) statuses_.poll_nodes();
     if (options_.inspect_nodes) options_.inspect_nodes(context_, nodes_);
@@ -105,6 +108,7 @@ class Simulation final : private NodeObserver {
   std::optional<std::string> find_remaining_work() const {
     if (auto transfer = drain_.find_pending_transfer()) return transfer;
     if (!faults_.is_finished() || !store_faults_.is_finished()) return "a fault has not ended";
+    if (!shard_writer_.is_finished() || !restores_.is_finished()) return "a put or a restore has no reply";
     // The API answers no listing before that.
     for (const auto& [id, node] : nodes_) {
       if (node.is_running() && node.get_engine().get_snapshot().is_catching_up)
@@ -199,6 +203,8 @@ class Simulation final : private NodeObserver {
   ArchiveOperator archive_operator_{context_, nodes_};
   DrainMonitor drain_{context_, nodes_, client_, publications_};
   FileDeleter file_deleter_{context_, nodes_, client_, publications_};
+  ShardWriter shard_writer_{context_, *store_disk_};
+  RestoreClient restores_{context_, nodes_, client_, publications_};
   StatusMonitor statuses_{context_, nodes_};
   std::map<std::tuple<NodeId, std::uint64_t, TransferId>, IntervalSet> audited_ranges_;  // Also by process.
   std::map<std::pair<NodeId, TransferId>, std::string> logged_statuses_;

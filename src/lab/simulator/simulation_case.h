@@ -105,6 +105,22 @@ struct StationAddition {
   Duration reload_delay{};
 };
 
+// A put of the shard that a row pulls. A row without a first put has its shard from the start.
+struct ShardPut {
+  Duration time{};
+  std::size_t row_index = 0;
+  bool is_replacement = false;  // It has the same size as the first version, and another last byte.
+};
+
+// A pull of the file of a row's push. The user waits until that is published.
+struct PushRestore {
+  NodeId node = kNoNode;
+  Duration time{};
+  std::size_t row_index = 0;
+  NodeId ordered_by = kNoNode;
+};
+inline constexpr std::string_view kRestoreStream = "restore";
+
 struct DirectoryRow {  // The row's content is a directory.
   std::size_t row_index = 0;
 };
@@ -131,6 +147,8 @@ struct SimulationCase {
   std::vector<Decommission> decommissions;
   std::vector<StreamRelease> stream_releases;
   std::vector<FileDeletion> file_deletions;
+  std::vector<ShardPut> shard_puts;
+  std::vector<PushRestore> restores;
   std::optional<StationAddition> station_addition;
   std::vector<DirectoryRow> directory_rows;
   std::vector<Duration> key_rotation_times;  // Of up to three steps, in order.

@@ -20,8 +20,9 @@ struct LayoutRecord {
   std::string staging_name;
   std::uint64_t archive_bytes = 0;
   TarMembers members;
+  std::string link_key;  // Of a copy: the directory with hard links to the object's files.
 
-  OBT_FIELDS(key, staging_name, archive_bytes, members)
+  OBT_FIELDS(key, staging_name, archive_bytes, members, link_key)
 };
 
 // Visits the archive's nonempty ranges in order. The path of framing is empty.
@@ -47,6 +48,25 @@ std::pair<LayoutRecord, std::uint64_t> read_layout(File& file, const Path& path)
   Bytes record(std::min<std::uint64_t>(le64toh(std::bit_cast<std::uint64_t>(field)), file.get_size()));
   file.read_at(field.size(), record);
   return {decode_record<LayoutRecord>(path, record), field.size() + record.size()};
+}
+
+void write_layout(FileSystem& file_system, const Path& path, const LayoutRecord& layout, File& source,
+                  const std::vector<Range>& framing) {
+  const auto file = file_system.open_file(path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+  ChunkAssembler output(kBulkChunkBytes, std::bind_front(&File::write_at, file.get()));
+  const Bytes record = encode_record(layout);
+  output.append_bytes(std::bit_cast<SizeField>(std::uint64_t{htole64(record.size())}));
+  output.append_bytes(record);
+  for (Range range : framing) {
+    for (Bytes chunk; !range.empty(); range.begin += chunk.size()) {
+      chunk.resize(std::min(kBulkChunkBytes, range.size()));
+      if (source.read_at(range.begin, chunk) < chunk.size())
+        throw Error(ErrorCode::kUnavailable, "the staged archive of {} was truncated", layout.key);
+      output.append_bytes(chunk);
+    }
+  }
+  output.flush_chunk();
+  file->sync_data();
 }
 
 }  // namespace
@@ -85,27 +105,35 @@ Path TarLayoutStore::get_key_directory(const std::string& key) const {
 void TarLayoutStore::save_layout(const StagedObject& object, const TarMembers& members, File& tar_file,
                                  const Path& temporary_path) {
   const LayoutRecord layout{object.descriptor.key, object.staging_name, tar_file.get_size(), members};
-  const auto file = file_system_.open_file(temporary_path, OpenMode::kCreateExclusive, CacheMode::kBuffered);
-  ChunkAssembler output(kBulkChunkBytes, std::bind_front(&File::write_at, file.get()));
-  const Bytes record = encode_record(layout);
-  output.append_bytes(std::bit_cast<SizeField>(std::uint64_t{htole64(record.size())}));
-  output.append_bytes(record);
+  std::vector<Range> framing;
   visit_extents(layout, [&](Range range, const std::string& member_path) {
-    for (Bytes chunk; member_path.empty() && !range.empty(); range.begin += chunk.size()) {
-      chunk.resize(std::min(kBulkChunkBytes, range.size()));
-      if (tar_file.read_at(range.begin, chunk) < chunk.size())
-        throw Error(ErrorCode::kUnavailable, "the staged archive of {} was truncated", layout.key);
-      output.append_bytes(chunk);
-    }
+    if (member_path.empty()) framing.push_back(range);
   });
-  output.flush_chunk();
-  file->sync_data();
+  write_layout(file_system_, temporary_path, layout, tar_file, framing);
   const Path directory = get_key_directory(layout.key);
   const std::scoped_lock lock(mutex_);
   create_directories_durably(file_system_, directory);
   file_system_.rename_path(temporary_path, directory / format_hex(object.descriptor.sha256),
                            RenameMode::kReplace);
   file_system_.sync_directory(directory);
+}
+
+// The key's directory appears with its content, so collect_layouts() of another instance never finds it
+// empty.
+void TarLayoutStore::copy_layout(const ObjectDescriptor& source, const std::string& link_key,
+                                 const Path& temporary_path) {
+  const Path source_path = get_key_directory(source.key) / format_hex(source.sha256);
+  if (!file_system_.get_status(source_path)) return;
+  const auto file = file_system_.open_file(source_path, OpenMode::kRead, CacheMode::kBuffered);
+  auto [layout, framing_offset] = read_layout(*file, source_path);
+  layout.link_key = link_key;
+  create_directories_durably(file_system_, temporary_path);
+  write_layout(file_system_, temporary_path / source_path.filename(), layout, *file,
+               {{framing_offset, file->get_size()}});
+  file_system_.sync_directory(temporary_path);
+  remove_layouts(link_key);
+  file_system_.rename_path(temporary_path, get_key_directory(link_key), RenameMode::kNoReplace);
+  file_system_.sync_directory(store_root_ / kLayoutsKey);
 }
 
 std::unique_ptr<ForeignTarReader> TarLayoutStore::open_reader(const ObjectDescriptor& descriptor,
@@ -162,7 +190,8 @@ bool TarLayoutStore::is_layout_in_use(const Path& path) const {
     const LayoutRecord layout =
         read_layout(*file_system_.open_file(path, OpenMode::kRead, CacheMode::kBuffered), path).first;
     return file_system_.get_status(store_root_ / kStagingKey / layout.staging_name) ||
-           file_system_.get_status(store_root_ / layout.key);
+           file_system_.get_status(store_root_ / layout.key) ||
+           (!layout.link_key.empty() && file_system_.get_status(store_root_ / layout.link_key));
   } catch (const Error& error) {  // One unreadable layout or object must not stop other transfers.
     return error.get_code() != ErrorCode::kMalformedData;
   }

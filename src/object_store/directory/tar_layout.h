@@ -44,6 +44,9 @@ class TarLayoutStore {
   // Durable on return. The contents of `members` may be holes in `tar_file`.
   void save_layout(const StagedObject& object, const TarMembers& members, File& tar_file,
                    const Path& temporary_path);
+  // Call it before creating the directory link_key with hard links to the files of the visible object
+  // `source`.
+  void copy_layout(const ObjectDescriptor& source, const std::string& link_key, const Path& temporary_path);
   // Null if the object has no layout, or if the directory at `path` does not have the layout's members.
   std::unique_ptr<ForeignTarReader> open_reader(const ObjectDescriptor& descriptor, const Path& path) const;
   void remove_layouts(const std::string& key);

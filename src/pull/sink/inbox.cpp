@@ -134,6 +134,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
     request.content.reset();
     request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     request.ticket = {.boot_id = boot_id_};
+    if (offer.priority_nonce != 0) request.priority_nonce = offer.priority_nonce;
     ++request.revision;
     // A restored archive can forget a ground request, and accept its retry as a new one.
     const std::string key = derive_ground_request_key(request);

@@ -4,6 +4,7 @@
 
 #include "content/tar_packer.h"
 #include "core/file_operations.h"
+#include "object_store/directory/tar_layout.h"
 #include "publication/base_store.h"
 #include "pull/base_selection.h"
 
@@ -36,12 +37,13 @@ void link_directory(FileSystem& file_system, const Path& source, const Path& des
 }
 
 // If it fails, the delta is decoded against the visible file, or the pull does without this copy of its base.
-void link_atomically(FileSystem& file_system, const Path& source, const Path& destination,
-                     bool is_directory) {
+void link_atomically(FileSystem& file_system, const Path& source, const Path& destination, bool is_directory,
+                     const std::function<void(const Path& temporary_path)>& prepare_link = nullptr) {
   const Path temporary_path = Path(destination) += ".tmp";
   try {
     create_directories_durably(file_system, destination.parent_path());
     file_system.remove_path(temporary_path);
+    if (prepare_link) prepare_link(temporary_path);
     (is_directory ? link_directory : link_file)(file_system, source, temporary_path);
     file_system.rename_path(temporary_path, destination, RenameMode::kNoReplace);
     file_system.sync_directory(destination.parent_path());
@@ -288,9 +290,16 @@ KeptBase InboxBases::link_base(const BaseKey& key, const BaseSources& sources) c
     return status && !status->is_special && status->is_directory == sources.file.is_directory;
   });
   const bool is_visible = visible_path != sources.visible_paths.end();
-  if (!file_system.get_status(link_path) && !file_system.get_status(copy_path)) {
+  if (file_system.get_status(copy_path)) {
+    file_system.remove_path(link_path);  // The copy was fetched because the linked file had been changed.
+  } else if (!file_system.get_status(link_path)) {
     if (is_visible) {
-      link_atomically(file_system, *visible_path, link_path, sources.file.is_directory);
+      link_atomically(file_system, *visible_path, link_path, sources.file.is_directory,
+                      [&](const Path& temporary_path) {
+                        TarLayoutStore(file_system, data_directory_)
+                            .copy_layout({visible_path->lexically_relative(data_directory_), key.sha256},
+                                         format_inbox_link_key(key), temporary_path);
+                      });
     } else if (sources.copy_path) {
       link_atomically(file_system, *sources.copy_path, copy_path, /*is_directory=*/false);
     }

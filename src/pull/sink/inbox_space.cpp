@@ -37,10 +37,10 @@ InboxSpace::InboxSpace(EventLoop& loop, FileSystem& file_system, Ledger& ledger,
 }
 
 std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes) {
-  if (content.size_bytes <= compute_pull_limit(storage_bytes)) return std::nullopt;
+  if (get_reservation_bytes(content) <= compute_pull_limit(storage_bytes)) return std::nullopt;
   return Reason{ReasonCode::kStorageExhausted,
                 fmt::format("not enough storage: size_bytes={} exceeds the {} bytes that pulls may use",
-                            content.size_bytes, compute_pull_limit(storage_bytes))};
+                            get_reservation_bytes(content), compute_pull_limit(storage_bytes))};
 }
 
 std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) const {

@@ -7,6 +7,10 @@
 
 namespace obt {
 
+inline std::uint64_t get_reservation_bytes(const Content& content) {
+  return std::max(content.size_bytes, content.payload_bytes);
+}
+
 // The reason to refuse a pull that can never fit into storage_bytes.
 std::optional<Reason> find_size_refusal(const Content& content, std::uint64_t storage_bytes);
 

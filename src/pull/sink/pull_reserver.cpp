@@ -11,8 +11,7 @@ constexpr Duration kPublicationTime = 10s;
 constexpr Duration kStatusDelayPerEntry = 200us;  // Updating a stream's statuses visits all its pulls.
 
 std::uint64_t get_storage_bytes(const CustodyEntry& entry) {
-  const Content& content = *entry.manifest->content;
-  return std::max(content.size_bytes, content.payload_bytes);
+  return get_reservation_bytes(*entry.manifest->content);
 }
 
 bool is_supply_for(const CustodyEntry& supply, const CustodyEntry& pull) {

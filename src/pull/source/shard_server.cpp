@@ -14,6 +14,7 @@ constexpr std::size_t kPullsPerRetry = 16;
 constexpr int kRetryIdleFactor = 4;  // The retry of a damaged visible file reads all of it.
 constexpr Duration kClaimCollectionDelay = 5s;
 constexpr Duration kTicketTimeout = 2s;
+constexpr Duration kFailureLifetime = 10s;
 // It depends on no plan or clock, so that every gateway describes a payload alike.
 constexpr std::uint32_t kPullSegmentBytes = kMinimumSegmentBytes;
 constexpr Duration kDeviceErrorTime = 5s;  // By then, the outage of a whole store has another error code.
@@ -276,15 +277,26 @@ void ShardServer::handle_read_result(CustodyEntry& entry, Range range, const std
 
 void ShardServer::record_store_result(const CustodyEntry& entry, const std::optional<Error>& error) {
   if (!error) {
-    if (failing_ids_.erase(entry.id) > 0)
+    if (failure_times_.erase(entry.id) > 0)
       context_.problems.clear_problem(kStoreRequestFailed, to_string(entry.id));
     return;
   }
-  failing_ids_.insert(entry.id);
+  failure_times_[entry.id] = context_.get_time();
+  failure_timer_.arm_after(kFailureLifetime);
   context_.problems.report_problem(
       kStoreRequestFailed, {to_string(entry.id), entry.orbital_node,
                             fmt::format("cannot read \"{}\": {}", entry.manifest->name, error->what()),
                             RetryOptions().remedy, to_string(entry.id)});
+}
+
+// No read follows a failed one if another gateway has taken over the pull.
+void ShardServer::expire_failures() {
+  std::erase_if(failure_times_, [this](const auto& item) {
+    const bool is_expired = context_.get_time() - item.second >= kFailureLifetime;
+    if (is_expired) context_.problems.clear_problem(kStoreRequestFailed, to_string(item.first));
+    return is_expired;
+  });
+  if (!failure_times_.empty()) failure_timer_.arm_after(kFailureLifetime);
 }
 
 bool ShardServer::is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error) {

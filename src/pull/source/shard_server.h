@@ -84,6 +84,7 @@ class ShardServer {
   bool is_persistent_device_error(const CustodyEntry& entry, Range range, const Error& error);
   void schedule_retry(const TransferId& id);
   void finish_retries(CustodyEntry& entry);
+  void expire_failures();
   void retry_pulls();
   void retry_read(const CustodyEntry& entry);
   void look_up_replacement(const CustodyEntry& entry);
@@ -107,7 +108,8 @@ class ShardServer {
       context_.problems,
       {.subject = "restores", .action = "remove the claims of finished restores"},
       [this] { return JobAttempt{[this] { collect_restore_claims(get_object_store(), catalog_); }}; }};
-  std::set<TransferId> failing_ids_;  // Their last lookup or read failed, which is a listed problem.
+  std::map<TransferId, MonotonicTime> failure_times_;  // Of pulls whose last store request has failed.
+  Timer failure_timer_{context_.loop, [this] { expire_failures(); }};
   std::set<TransferId> delayed_ids_;  // reply_without_ticket() has yet to start their lookups.
   Timer retry_timer_{context_.loop, [this] { retry_pulls(); }};
 };

@@ -234,7 +234,9 @@ void TicketIssuer::propose_requests(PullRecord& record) const {
   }
   if (!record.tickets.empty()) return;
   const auto is_known_to_node = [this](const TransferId& id) {
-    return sources_.is_confirmed(*ledger_.find_entry(id)) && !sources_.get_knowledge(id).is_orphaned;
+    return sources_.is_confirmed(*ledger_.find_entry(id))
+               ? std::optional(!sources_.get_knowledge(id).is_orphaned)
+               : std::nullopt;
   };
   for (const TransferId& id : book_.list_next_requests(kBatchSize, is_known_to_node, may_order)) {
     record.tickets.push_back(describe_ticket(id));
@@ -358,6 +360,9 @@ void TicketIssuer::apply_ticket(const IssuedTicket& ticket) {
   if (entry == nullptr) return;
   if (const auto original = book_.find_ticket(request.id); original && original->number <= get_epoch_base())
     original_numbers_.try_emplace(request.id, original->number);
+  // A later restore can bring back the records that an earlier one had lost.
+  if (const auto original = original_numbers_.find(request.id); original != original_numbers_.end())
+    original->second = std::min(original->second, ticket.number);
   restore_ticket(*entry, ticket.number);
 }
 

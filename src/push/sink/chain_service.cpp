@@ -85,11 +85,8 @@ void ChainService::handle_wait_change(NodeId orbital_node) {
   const std::optional<Reason> reason = survey_.find_wait_reason(orbital_node);
   if (!reason) return context_.problems.clear_problem(kStreamsAwaitNode, name);
   context_.problems.report_problem(
-      kStreamsAwaitNode,
-      {name, orbital_node, fmt::format("the streams of {} are {}", name, reason->text),
-       fmt::format("restore {0}, or if it is gone for good run: obt decommission {0} --node {1}",
-                   context_.get_name(survey_.list_awaited_silent_nodes(orbital_node).front()),
-                   context_.get_name(context_.self))});
+      kStreamsAwaitNode, {name, orbital_node, fmt::format("the streams of {} are {}", name, reason->text),
+                          survey_.format_remedy(orbital_node)});
 }
 
 }  // namespace obt

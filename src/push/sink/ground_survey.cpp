@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kContactOpeningTime = 1s;
 constexpr Duration kReplyTime = 10s;
 constexpr Duration kSilenceDetectionDelay = 10s;  // Of a dormant contact.
+constexpr Duration kPushCheckInterval = 1s;
+constexpr Duration kDiskCheckInterval = 1h;  // The problem disk_replaced lasts 24 hours.
 constexpr std::size_t kMaximumSearchedPasses = 256;
 constexpr std::string_view kFirstStartTimeRecord = "first_start_time";
 
@@ -51,6 +53,10 @@ GroundSurvey::GroundSurvey(const NodeContext& context, PeerTable& peers, Message
       decommissions_(decommissions),
       start_time_(ensure_first_start_time(context)) {
   router_.add_handler<SurveyReply>(std::bind_front(&GroundSurvey::handle_reply, this));
+  receiver_.invalid_signature_observers.add_observer([this](NodeId, const CustodyEntry& entry) {
+    if (entry.direction == Direction::kPush) unverified_ids_[entry.orbital_node].insert(entry.id);
+  });
+  disk_check_timer_.arm_after(kDiskCheckInterval);
   decommissions_.change_observers.add_observer([this] { evaluation_timer_.arm_after(0s); });
   peers_.contact_observers.add_observer([this](NodeId node, ContactState) {
     for (auto& [orbital_node, survey] : surveys_) {
@@ -73,7 +79,8 @@ void GroundSurvey::cancel_survey(NodeId orbital_node) {
   const auto survey = surveys_.extract(orbital_node);
   if (!survey) return;
   for (const auto& [node, query] : survey.mapped().open_queries) queries_.remove_item(node, orbital_node);
-  if (!survey.mapped().awaited_silent_nodes.empty()) wait_observers.notify_observers(orbital_node);
+  if (!survey.mapped().awaited_silent_nodes.empty() || survey.mapped().awaited_push)
+    wait_observers.notify_observers(orbital_node);
 }
 
 std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node) const {
@@ -84,7 +91,13 @@ std::vector<NodeId> GroundSurvey::list_awaited_silent_nodes(NodeId orbital_node)
 // An unrecorded pass is no evidence of a lost disk: the node may only have been switched off.
 std::optional<Reason> GroundSurvey::find_wait_reason(NodeId orbital_node) const {
   const std::vector<NodeId> silent_nodes = list_awaited_silent_nodes(orbital_node);
-  if (silent_nodes.empty()) return std::nullopt;
+  if (silent_nodes.empty()) {
+    if (!surveys_.contains(orbital_node) || !surveys_.at(orbital_node).awaited_push) return std::nullopt;
+    return Reason{ReasonCode::kWaitingForPredecessor,
+                  fmt::format("waiting for push {}, whose stream is unknown because its manifest is signed "
+                              "with a key that was replaced",
+                              to_string(*surveys_.at(orbital_node).awaited_push))};
+  }
   const std::string name = context_.get_name(orbital_node);
   const std::string cause = surveys_.at(orbital_node).request.scope == SurveyScope::kUnrecordedPasses
                                 ? fmt::format(
@@ -94,6 +107,17 @@ std::optional<Reason> GroundSurvey::find_wait_reason(NodeId orbital_node) const 
                                 : fmt::format("may hold earlier transfers that {} lost with its disk", name);
   return Reason{ReasonCode::kWaitingForSilentNode,
                 fmt::format("waiting for {}, which {}", format_node_names(context_, silent_nodes), cause)};
+}
+
+std::string GroundSurvey::format_remedy(NodeId orbital_node) const {
+  const Survey& survey = surveys_.at(orbital_node);
+  const std::string gateway_name = context_.get_name(context_.self);
+  if (survey.awaited_silent_nodes.empty()) {
+    return fmt::format("restore the earlier keys of {} on every node, or run: obt abandon {} --node {}",
+                       context_.get_name(orbital_node), to_string(*survey.awaited_push), gateway_name);
+  }
+  return fmt::format("restore {0}, or if it is gone for good run: obt decommission {0} --node {1}",
+                     context_.get_name(survey.awaited_silent_nodes.front()), gateway_name);
 }
 
 void GroundSurvey::open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id) {
@@ -158,8 +182,22 @@ bool GroundSurvey::has_unrecorded_pass(NodeId orbital_node, const ChainHeader& h
   });
 }
 
+std::optional<TransferId> GroundSurvey::find_unverified_push(NodeId orbital_node) {
+  std::set<TransferId>& ids = unverified_ids_[orbital_node];
+  std::erase_if(ids, [this](const TransferId& id) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    return entry == nullptr || entry->manifest || entry->is_abandonment_requested;
+  });
+  return ids.empty() ? std::nullopt : std::optional(*ids.begin());
+}
+
+void GroundSurvey::update_start_time() {
+  if (is_disk_replaced(context_)) start_time_ = reset_first_start_time(context_);
+  disk_check_timer_.arm_after(kDiskCheckInterval);
+}
+
 void GroundSurvey::evaluate_surveys() {
-  if (!surveys_.empty() && is_disk_replaced(context_)) start_time_ = reset_first_start_time(context_);
+  if (!surveys_.empty()) update_start_time();
   for (auto next = surveys_.begin(); next != surveys_.end();) {
     auto& [orbital_node, survey] = *next++;
     std::vector<NodeId> silent_nodes;
@@ -178,10 +216,16 @@ void GroundSurvey::evaluate_surveys() {
         silent_nodes.push_back(node);
       }
     }
-    if (!is_reply_due && silent_nodes.empty()) {
+    const std::optional<TransferId> push_id = survey.request.scope == SurveyScope::kReachableNodes
+                                                  ? std::nullopt
+                                                  : find_unverified_push(orbital_node);
+    if (push_id) evaluation_timer_.arm_after(kPushCheckInterval);
+    if (!is_reply_due && silent_nodes.empty() && !push_id) {
       ledger_.call_after_events(std::bind_front(survey.request.callback, have_all_answered));
       cancel_survey(orbital_node);
-    } else if (std::exchange(survey.awaited_silent_nodes, silent_nodes) != silent_nodes) {
+    } else if (survey.awaited_silent_nodes != silent_nodes || survey.awaited_push != push_id) {
+      survey.awaited_silent_nodes = silent_nodes;
+      survey.awaited_push = push_id;
       wait_observers.notify_observers(orbital_node);
     }
   }

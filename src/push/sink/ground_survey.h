@@ -19,9 +19,11 @@ class GroundSurvey {
   void start_survey(const SurveyRequest& request);
   void cancel_survey(NodeId orbital_node);
   std::vector<NodeId> list_awaited_silent_nodes(NodeId orbital_node) const;
-  std::optional<Reason> find_wait_reason(NodeId orbital_node) const;  // Set while that list is not empty.
+  // Set while that list is not empty, or a push of the node has only a manifest with an invalid signature.
+  std::optional<Reason> find_wait_reason(NodeId orbital_node) const;
+  std::string format_remedy(NodeId orbital_node) const;  // Requires a wait reason.
 
-  ObserverList<NodeId> wait_observers;  // That list has changed for the orbital node.
+  ObserverList<NodeId> wait_observers;  // That reason has changed for the orbital node.
 
  private:
   struct OpenQuery : SurveyQuery {
@@ -31,6 +33,7 @@ class GroundSurvey {
     SurveyRequest request;
     std::map<NodeId, OpenQuery> open_queries;
     std::vector<NodeId> awaited_silent_nodes;
+    std::optional<TransferId> awaited_push;
   };
 
   void open_query(NodeId node, NodeId orbital_node, const std::optional<TransferId>& after_id);
@@ -39,6 +42,8 @@ class GroundSurvey {
   OpenQuery* find_query(NodeId node, const SurveyReply& reply);
   bool is_awaited(const SurveyRequest& request, NodeId silent_node) const;
   bool has_unrecorded_pass(NodeId orbital_node, const ChainHeader& header, NodeId station) const;
+  std::optional<TransferId> find_unverified_push(NodeId orbital_node);
+  void update_start_time();
   void evaluate_surveys();
 
   const NodeContext& context_;
@@ -49,7 +54,9 @@ class GroundSurvey {
   DecommissionList& decommissions_;
   MonotonicTime start_time_ = context_.get_time();
   std::map<NodeId, Survey> surveys_;
+  std::map<NodeId, std::set<TransferId>> unverified_ids_;  // By orbital node.
   std::uint64_t last_nonce_ = 0;
+  Timer disk_check_timer_{context_.loop, [this] { update_start_time(); }};
   Timer evaluation_timer_{context_.loop, [this] { evaluate_surveys(); }};
   // Its items are the orbital nodes that a ground node has yet to answer for.
   Outbox<NodeId> queries_{

@@ -1,0 +1,87 @@
+#include "lab/simulator/restore_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "lab/scenario_cluster.h"
+
+namespace obt {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+}  // namespace
+
+bool may_lack_published_file(const SimulationContext& context, std::size_t row_index) {
+  const FaultIndex faults = context.index_faults();
+  const Duration now = context.get_time();
+  return faults.find_file_loss(kObjectStore, row_index, now) ||
+         faults.find_record_loss(kObjectStore, {0s, now}, now);
+}
+
+RestoreClient::RestoreClient(SimulationContext& context, const SimulatedNodes& nodes, SimulatedClient& client,
+                             const PublicationMonitor& publications)
+    : context_(context), nodes_(nodes), client_(client), publications_(publications) {
+  for (std::size_t index = 0; index < context_.settings.restores.size(); ++index)
+    context_.scheduler.schedule_at(context_.settings.restores[index].time,
+                                   [this, index] { request_restore(index); });
+}
+
+void RestoreClient::request_restore(std::size_t index) {
+  const PushRestore& restore = context_.settings.restores[index];
+  const std::vector<ObservedFile>& files = context_.observation.files;
+  const auto file = std::ranges::find(files, format_transfer_name(restore.row_index), &ObservedFile::name);
+  // A file appears before its commit record exists.
+  const auto lists_file = [&](const auto& entry) {
+    const SimulatedNode& node = entry.second;
+    const std::optional<TransferStatus>& reply = context_.observation.transfers[restore.row_index].reply;
+    return reply && node.is_running() && node.find_archive() &&
+           node.get_engine().get_catalog().has_final_status(reply->id);
+  };
+  if (file == files.end() || std::ranges::none_of(nodes_, lists_file))
+    return context_.scheduler.schedule_after(kPollInterval, [this, index] { request_restore(index); });
+  const Submission submission{
+      .stream = std::string(kRestoreStream),
+      .name = fmt::format("objects/{}/{}/{}/{}", context_.scenario.get_node(file->node).name, file->stream,
+                          file->sequence, file->name),
+      .idempotency_key = fmt::format("restore-{}", index + 1)};
+  ++pending_count_;
+  client_.send_request(restore.ordered_by == kNoNode ? restore.node : restore.ordered_by,
+                       [=, this](SimulatedNode& node, const SimulatedClient::Completion& completion) {
+                         submit_restore(node, index, submission, completion);
+                       });
+}
+
+void RestoreClient::submit_restore(SimulatedNode& node, std::size_t index, const Submission& submission,
+                                   const SimulatedClient::Completion& completion) {
+  spdlog::info("client restores {}", submission.name);
+  node.get_engine().submit_pull(
+      context_.settings.restores[index].node, submission,
+      [=, this](const TransferStatus& reply) {
+        spdlog::info("reply to the restore of {}: id={} state={}", reply.name, to_string(reply.id),
+                     to_string(reply.state));
+        completion();
+        replies_[index] = reply;
+        --pending_count_;
+      },
+      [=, this, &node](const Error&) { submit_restore(node, index, submission, completion); });
+}
+
+void RestoreClient::check_outcomes() const {
+  const FaultIndex faults = context_.index_faults();
+  for (const auto& [index, reply] : replies_) {
+    const PushRestore& restore = context_.settings.restores[index];
+    const SimulatedNode& node = nodes_.at(restore.node);
+    if (publications_.was_restored(restore.node, restore.row_index) || !node.is_running()) continue;
+    const std::optional<TransferStatus> status = node.get_engine().get_catalog().read_status(reply.id);
+    const bool is_too_large =
+        status && status->reason.code == ReasonCode::kStorageExhausted && node.get_config().storage_bytes;
+    const bool is_request_lost = restore.ordered_by == kNoNode &&
+                                 faults.find_fault(restore.node, {FaultType::kDiskLoss}, {restore.time});
+    if (is_too_large || is_request_lost || may_lack_published_file(context_, restore.row_index)) continue;
+    context_.add_violation(
+        Promise::kNoSilentDrop, restore.row_index,
+        fmt::format("its restore {} never appeared on {}", to_string(reply.id), node.get_config().name));
+  }
+}
+
+}  // namespace obt
