@@ -8,6 +8,6 @@ Found by the `durability` and `clients` testers, models, at the start of the rou
 
 **Fix.** Lookups and listings sync the names that they return. `put --each` has the gateway read and check each unchanged shard, and puts it again if that fails.
 
-**Cost.** A repeated `put --each` reads the whole data set from the store. Against a 0.3.0 gateway, it uploads every file.
+**Cost.** A repeated `put --each` reads the whole data set from the store. A 0.3.0 gateway cannot check, so its listing is trusted.
 
 **Tests.** `test_put_of_a_data_set_repairs_a_lost_shard` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.

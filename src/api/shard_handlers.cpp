@@ -5,6 +5,7 @@
 #include "api/upload_permit.h"
 #include "manifest/restore_path.h"
 #include "pull/source/shard_collector.h"
+#include "shards/legacy_shards.h"
 #include "shards/shard_recompression.h"
 
 namespace obt {
@@ -110,8 +111,10 @@ HttpResponse put_shard(const ApiCall& call) {
                 *call.request.body_bytes, kMaximumPayloadBytes);
   }
   upload.size_bytes = call.request.body_bytes;
-  upload.may_inline =
-      call.node.get_archive().are_gateways_upgraded(call.node.read_cluster(list_gateway_names));
+  const GatewayNames gateways = call.node.read_cluster(list_gateway_names);
+  upload.may_inline = call.node.get_archive().are_gateways_upgraded(gateways);
+  if (!upload.may_inline)
+    update_outdated_gateways(get_store(call), gateways);  // ShardIndexer may not have run.
   UploadPermit permit(call.request);
   upload.source = std::bind_front(&UploadPermit::read_body, &permit, call.request.read_body);
   upload.thread_count = permit.get_thread_count();

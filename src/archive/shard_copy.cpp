@@ -29,6 +29,8 @@ class ShardCopier {
     // Gateways index the legacy names when they start.
     for (const std::string& key : list_keys(destination_, kShardIndexersKey, 1))
       destination_.remove_record(key);
+    for (const std::string& gateway : list_outdated_gateways(source_))
+      copier_.run_job(kShardIndexersKey, [&] { add_outdated_gateway(destination_, gateway); });
     const std::map<std::string, NameVersions> names = list_all_names(source_);
     const auto name_hashes = std::views::keys(names);
     visit_in_parallel({name_hashes.begin(), name_hashes.end()}, kRecordThreadCount,

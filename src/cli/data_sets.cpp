@@ -14,12 +14,14 @@ namespace {
 
 constexpr std::size_t kPullsPerBatch = 1000;
 
-// After any error the file is put again, which repairs the shard or reports the cause.
+// A needless put would make the shard the newest one for `prune --keep`.
 bool is_stored_intact(ApiClient& client, const Json& shard) {
   try {
     return client.list_shards({{"name", shard["object"]}, {"verify", "true"}}).at(0)["sha256"] ==
            shard["sha256"];
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kInvalidArgument) return true;  // Release 0.3.0 has no `verify`.
+    if (error.get_code() != ErrorCode::kNotFound) throw;
     return false;
   }
 }

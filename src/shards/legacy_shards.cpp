@@ -5,31 +5,41 @@
 namespace obt {
 namespace {
 
-constexpr std::string_view kUpgradeSuffix = "+upgraded";
-constexpr const char* kFormatName = "format";
+// Release 0.3.0 creates the child of kShardIndexersKey without a suffix each time it starts.
+constexpr std::string_view kUnknownReleaseSuffix = "+unknown";
+// Its `archive copy` decodes every commit before it changes anything, and its collector every name.
+constexpr const char* kFormatCommitKey = "logs/commands/format.commit";
+constexpr const char* kFormatNameKey = "shards/names/format";
 // Release 0.3.0 reports that this record has format version 3.
 constexpr std::string_view kFormatRecord = "OBTA\x03 The shards in this store need obt 0.4.0 or later.\n";
 
-void create_upgrade_marker(ObjectStore& store, const std::string& gateway) {
-  store.create_record(fmt::format("{}/{}{}", kShardIndexersKey, gateway, kUpgradeSuffix), wrap_record({}));
+// The gateway's name, by the key of its marker. This gateway's own marker is obsolete, and is removed.
+std::map<std::string, std::string> list_outdated_markers(ObjectStore& store) {
+  std::map<std::string, std::string> markers;
+  for (std::string name : store.list_children(kShardIndexersKey)) {
+    if (name.ends_with(kUpgradedIndexerSuffix)) continue;
+    const std::string key = join_key(kShardIndexersKey, name);
+    if (name.ends_with(kUnknownReleaseSuffix)) name.resize(name.size() - kUnknownReleaseSuffix.size());
+    if (store.is_staged_by_owner(name + '+')) {
+      store.remove_record(key);
+    } else {
+      markers.emplace(key, name);
+    }
+  }
+  return markers;
 }
 
 }  // namespace
 
 GatewayNames list_outdated_gateways(ObjectStore& store) {
-  const std::vector<std::string> names = store.list_children(kShardIndexersKey);
   GatewayNames gateways;
-  for (const std::string& name : names) {
-    if (name.ends_with(kUpgradeSuffix) ||
-        std::ranges::binary_search(names, name + std::string(kUpgradeSuffix)))
-      continue;
-    if (store.is_staged_by_owner(name + '+')) {
-      create_upgrade_marker(store, name);  // This gateway has just started.
-    } else {
-      gateways.insert(name);
-    }
-  }
+  for (const auto& [key, gateway] : list_outdated_markers(store)) gateways.insert(gateway);
   return gateways;
+}
+
+void add_outdated_gateway(ObjectStore& store, const std::string& gateway) {
+  store.create_record(fmt::format("{}/{}{}", kShardIndexersKey, gateway, kUnknownReleaseSuffix),
+                      wrap_record({}));
 }
 
 void require_upgraded_gateways(ObjectStore& store) {
@@ -37,23 +47,28 @@ void require_upgraded_gateways(ObjectStore& store) {
   if (gateways.empty()) return;
   throw Error(
       ErrorCode::kUnavailable,
-      "archive node {} last ran release 0.3.0, beside which no shard can be deleted safely: upgrade and "
+      "archive node {} may still run release 0.3.0, beside which no shard can be deleted safely: upgrade and "
       "start it, or remove it from cluster.toml",
       *gateways.begin());
 }
 
-void register_upgraded_gateway(ObjectStore& store, const std::string& gateway,
-                               const GatewayNames& cluster_gateways) {
-  if (!store.read_record(fmt::format("{}/{}{}", kShardIndexersKey, gateway, kUpgradeSuffix)))
-    create_upgrade_marker(store, gateway);
-  for (const std::string& name : list_outdated_gateways(store)) {
-    if (!cluster_gateways.contains(name)) store.remove_record(join_key(kShardIndexersKey, name));
+void update_outdated_gateways(ObjectStore& store, const GatewayNames& cluster_gateways) {
+  for (const auto& [key, gateway] : list_outdated_markers(store)) {
+    if (!cluster_gateways.contains(gateway)) store.remove_record(key);
+  }
+  if (store.read_record(kFormatNameKey)) return;
+  const GatewayNames outdated_gateways = list_outdated_gateways(store);
+  for (const std::string& gateway : cluster_gateways) {
+    if (!store.is_staged_by_owner(gateway + '+') && !outdated_gateways.contains(gateway) &&
+        !is_shard_index_complete(store, {gateway}) && !list_legacy_names(store).empty())
+      add_outdated_gateway(store, gateway);
   }
 }
 
 void exclude_outdated_gateways(ObjectStore& store) {
-  const std::string key = join_key(kShardNamesKey, kFormatName);
-  if (!store.read_record(key)) store.create_record(key, as_bytes(kFormatRecord));
+  if (store.read_record(kFormatNameKey)) return;
+  for (const char* key : {kFormatCommitKey, kFormatNameKey})
+    store.create_record(key, as_bytes(kFormatRecord));
 }
 
 std::vector<std::string> list_legacy_names(ObjectStore& store) {

@@ -7,14 +7,15 @@
 
 namespace obt {
 
-// The gateways that have used the store with release 0.3.0, and not yet with a later one.
+// The gateways that may run release 0.3.0.
 GatewayNames list_outdated_gateways(ObjectStore& store);
 void require_upgraded_gateways(ObjectStore& store);  // Throws kUnavailable if there is one.
-// Records that `gateway` is upgraded, and forgets the outdated gateways that are not in cluster_gateways.
-void register_upgraded_gateway(ObjectStore& store, const std::string& gateway,
-                               const GatewayNames& cluster_gateways);
-// Makes the listings and the collector of release 0.3.0 fail, which would take the data of versions for
-// unused.
+void add_outdated_gateway(ObjectStore& store, const std::string& gateway);
+// Forgets the outdated gateways that are not in cluster_gateways. In a store with only legacy names, as after
+// a restore, it adds those of which the store knows nothing.
+void update_outdated_gateways(ObjectStore& store, const GatewayNames& cluster_gateways);
+// Makes the listings, the collector and the backups of release 0.3.0 fail, which would omit or delete
+// versions.
 void exclude_outdated_gateways(ObjectStore& store);
 
 std::vector<std::string> list_legacy_names(ObjectStore& store);  // Their hashes, sorted.

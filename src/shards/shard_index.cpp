@@ -94,11 +94,15 @@ void index_shards(ObjectStore& store, const std::string& gateway) {
   }
   store.run_jobs(jobs);
   if (!is_shard_index_complete(store, {gateway}))
-    store.create_record(join_key(kShardIndexersKey, gateway), wrap_record({}));
+    store.create_record(join_key(kShardIndexersKey, gateway + kUpgradedIndexerSuffix), wrap_record({}));
 }
 
 bool is_shard_index_complete(ObjectStore& store, const GatewayNames& gateways) {
-  return std::ranges::includes(store.list_children(kShardIndexersKey), gateways);
+  const std::vector<std::string> names = store.list_children(kShardIndexersKey);
+  return std::ranges::all_of(gateways, [&](const std::string& gateway) {
+    return std::ranges::binary_search(names, gateway) ||
+           std::ranges::binary_search(names, gateway + kUpgradedIndexerSuffix);
+  });
 }
 
 }  // namespace obt

@@ -5,6 +5,9 @@
 
 namespace obt {
 
+// Ends a gateway's child of kShardIndexersKey from release 0.4.0 on.
+inline constexpr const char* kUpgradedIndexerSuffix = "+upgraded";
+
 // Each put has its own key, so the collector cannot remove the key of a later put. Does not block.
 std::string format_index_key(const ShardEntry& entry);
 // The name hashes for `prefix`. It may include some that are deleted or have another prefix.

@@ -218,7 +218,8 @@ class ShardScanner {
   // An interrupted put leaves objects that no location names.
   void mark_unlocated_objects() {
     std::size_t location_count = 0;
-    for (const auto& [digest, keys] : locations_) location_count += keys.size();
+    for (const std::string& key : locations_ | std::views::values | std::views::join)
+      location_count += scan_.unused_keys.contains(key) ? 0 : 1;  // An unused one may have no objects left.
     if (data_names_.size() <= 2 * location_count) return;
     // If a location record is lost, its objects are the only copy of a shard.
     for (const Sha256Digest& digest : usage_.payload_digests) {

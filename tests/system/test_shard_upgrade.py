@@ -2,6 +2,7 @@
 
 import pytest
 from backup_support import copy_archive, restore_on_empty_gateway
+from command_support import read_tree, write_random_file
 from lab_support import OBT, OLD_OBT, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import INLINE_BYTES, LARGE_BYTES, list_payloads, put_shard, read_shards
@@ -37,14 +38,19 @@ def test_both_releases_share_the_shards(cluster, new_gateway, old_gateway):
         expected_shards |= put_both_sizes(cluster, f"set/{writer}", writer)
         assert read_shards(cluster, "set/", reader) == expected_shards
     prune = (new_gateway, "prune", "shards/deleted/", "--keep", 0)
-    assert f"{old_gateway} last ran release 0.3.0" in cluster.run_command(*prune, expected_status=None).stderr
+    assert (
+        f"{old_gateway} may still run release 0.3.0"
+        in cluster.run_command(*prune, expected_status=None).stderr
+    )
 
     cluster.upgrade_nodes(old_gateway)
     wait_until(lambda: cluster.run_command(*prune, expected_status=None).returncode == 0)
     expected_shards |= put_both_sizes(cluster, "set/replaced")
     wait_until(lambda: not list(cluster.store.glob("shards/retirements/*")), timeout_s=120)
     assert read_shards(cluster) == read_shards(cluster, "set/", "archive-2") == expected_shards
-    assert len(list_payloads(cluster.store)) == 5  # One small shard is not inline.
+    # MinIO stores an object as a directory. Small shards of the mixed fleet may be inline or not.
+    files = [file for path in list_payloads(cluster.store) for file in (path, *path.rglob("*"))]
+    assert sum(file.stat().st_size >= LARGE_BYTES for file in files) == 4
 
 
 def test_backup_of_the_release_is_continued(cluster, tmp_path):
@@ -63,3 +69,48 @@ def test_backup_of_the_release_is_continued(cluster, tmp_path):
     cluster.kill_nodes("archive-2")
     restore_on_empty_gateway(cluster, backup)
     assert read_shards(cluster) == expected_shards
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+@pytest.mark.parametrize("event", ["rollback", "restore", "move_without_shards"])
+def test_gateway_of_the_release_is_not_taken_for_upgraded(cluster, tmp_path, event):
+    if event != "move_without_shards":
+        put_shard(cluster, "a")
+    if event == "rollback":
+        cluster.upgrade_nodes("archive-2")
+        wait_until((cluster.store / "shards/indexers/archive-2+upgraded").exists)
+        cluster.kill_nodes("archive-2")
+        cluster.upgraded_nodes.clear()
+        cluster.start_nodes("archive-2")
+        wait_until((cluster.store / "shards/indexers/archive-2").exists)
+    cluster.upgrade_nodes("archive-1")
+    cluster.kill_nodes("archive-2")
+    if event != "rollback":
+        cluster.tool_binary = OLD_OBT if event == "restore" else OBT
+        copy_archive(cluster, tmp_path / "backup")
+        restore_on_empty_gateway(cluster, tmp_path / "backup")
+    content = put_shard(cluster, "a")
+    cluster.start_nodes("archive-2")
+    assert read_shards(cluster, node="archive-2") == {"a": content}
+    assert {"a": put_shard(cluster, "a", node="archive-2")} == read_shards(cluster)
+
+
+def test_copy_of_the_release_refuses_an_upgraded_store(cluster, tmp_path):
+    put_shard(cluster, "a")
+    copy_archive(cluster, tmp_path / "backup")
+    expected_tree = read_tree(tmp_path / "backup/shards")
+    cluster.upgrade_nodes(*GATEWAYS)
+    put_shard(cluster, "a", node="archive-1")
+    put_shard(cluster, "a", node="archive-2")
+    assert (
+        "format version 3"
+        in cluster.run_tool("archive", "copy", tmp_path / "backup", expected_status=1).stderr
+    )
+    assert read_tree(tmp_path / "backup/shards") == expected_tree
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_new_client_puts_no_unchanged_file_again(cluster, tmp_path):
+    arguments = ("archive-1", "put", write_random_file(tmp_path / "set/a").parent, "set", "--each")
+    cluster.run_command(*arguments)
+    assert "0 stored" in cluster.run_command(*arguments, binary=OBT).stdout

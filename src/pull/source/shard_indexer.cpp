@@ -20,7 +20,7 @@ JobAttempt ShardIndexer::prepare_indexing() {
   job_.schedule_attempt(gateways == indexed_gateways_ ? kGatewayCheckInterval : kStoreCheckInterval);
   if (gateways == indexed_gateways_ || !is_store_ready_()) return {};
   return {[this, gateways, name = context_.get_name(context_.self)] {
-            register_upgraded_gateway(store_, name, gateways);
+            update_outdated_gateways(store_, gateways);
             index_shards(store_, name);
           },
           [this, gateways] { indexed_gateways_ = gateways; }};
