@@ -104,6 +104,7 @@ class Engine {
   // Call it after nodes were added to the ClusterConfig that the environment refers to.
   virtual void handle_cluster_change() = 0;
 
+  virtual ProblemRegistry& get_problems() = 0;
   virtual Catalog& get_catalog() = 0;
   virtual const PassHistory& get_pass_history() const = 0;
   virtual NodeSnapshot get_snapshot() const = 0;

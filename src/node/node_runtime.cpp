@@ -7,6 +7,7 @@
 #include "config/text_values.h"
 #include "core/file_operations.h"
 #include "node/data_permissions.h"
+#include "link/ltp/plain_link_layer.h"
 #include "node/known_nodes.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
@@ -16,6 +17,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kArchiveIdPollInterval = 2s;
+constexpr ProblemKind kReloadFailed{"reload_failed"};
 
 FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig& cluster,
                                    const NodeConfig& node) {
@@ -55,6 +57,9 @@ void check_public_keys_retained(const ClusterConfig& cluster, const NodeConfig& 
 }
 
 void check_transports_retained(const ClusterConfig& current, const ClusterConfig& updated, NodeId self) {
+  // They determine the number of link threads.
+  if (list_plain_peers(current, self) != list_plain_peers(updated, self))
+    throw Error(ErrorCode::kInvalidArgument, "adding or removing a plain-ltp link of this node needs a restart");
   for (const NodeConfig& node : current.nodes) {
     const auto uses_tcp = [&](const ClusterConfig& cluster) {
       return cluster.get_link_protocol(self, node.id) == LinkProtocol::kTcp;
@@ -197,7 +202,14 @@ void NodeRuntime::reload_configuration() {
         keys_.replace_keys(std::move(keys));
       },
       [this, cluster, credentials](const std::optional<Error>& error) {
-        if (error) return spdlog::error("configuration not reloaded: {}", error->what());
+        ProblemRegistry& problems = engine_->get_problems();
+        problems.clear_problem(kReloadFailed);
+        if (error) {
+          spdlog::error("configuration not reloaded: {}", error->what());
+          return problems.report_problem(kReloadFailed,
+              {.message = fmt::format("the node keeps its previous configuration and keys: {}", error->what()),
+               .remedy = "Correct the file and send SIGHUP again, or restart the node if the change needs that."});
+        }
         apply_configuration(std::move(*cluster), std::move(*credentials));
       });
 }

@@ -1,5 +1,6 @@
 #include "security/key_files.h"
 
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -97,6 +98,13 @@ std::vector<KeyRecord> read_secret_keys(const ClusterConfig& cluster, const Node
   return records;
 }
 
+KeyId compute_public_keys_id(const std::vector<KeyRecord>& records) {
+  const std::string text = format_key_records(records);
+  PublicKey digest;
+  crypto_generichash(digest.data(), digest.size(), as_bytes(text).data(), text.size(), nullptr, 0);
+  return derive_key_id(digest);
+}
+
 KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node) {
   KeySet keys;
   for (const KeyRecord& record : read_secret_keys(cluster, node)) {
@@ -106,6 +114,7 @@ KeySet load_key_set(const ClusterConfig& cluster, const NodeConfig& node) {
   const std::vector<KeyRecord> records = read_key_records(path);
   keys.list_public_keys = std::bind_front(select_node_keys, records, /*is_retired=*/false);
   keys.list_retired_keys = std::bind_front(select_node_keys, records, /*is_retired=*/true);
+  keys.public_keys_id = compute_public_keys_id(records);
   if (std::ranges::count(keys.list_public_keys(node.id), keys.own_keys.front().get_public_key()) == 0) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} does not list this secret key for node {} (id={}): the directory belongs to another "

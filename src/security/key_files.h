@@ -29,6 +29,7 @@ struct KeyPaths {
 KeyPaths get_key_paths(const ClusterConfig& cluster, const NodeConfig& node);
 Path get_authority_path(const ClusterConfig& cluster);  // The certificate that API clients trust.
 std::string format_key_records(const std::vector<KeyRecord>& records);
+KeyId compute_public_keys_id(const std::vector<KeyRecord>& records);  // A digest of a public_keys file.
 
 // These throw an Error that names the file and the remedy. A secret that other users can access is refused.
 void check_private_file(const Path& path);

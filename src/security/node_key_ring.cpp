@@ -83,6 +83,11 @@ std::vector<KeyId> NodeKeyRing::list_accepted_key_ids() const {
   return ids;
 }
 
+KeyId NodeKeyRing::get_public_keys_id() const {
+  const std::lock_guard lock(mutex_);
+  return keys_.public_keys_id;
+}
+
 Signature NodeKeyRing::sign_message(ByteView message) const {
   const std::lock_guard lock(mutex_);
   return keys_.own_keys.front().sign_message(message);

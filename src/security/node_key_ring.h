@@ -33,6 +33,7 @@ struct KeySet {
   std::vector<KeyPair> own_keys;
   std::function<std::vector<PublicKey>(NodeId)> list_public_keys;
   std::function<std::vector<PublicKey>(NodeId)> list_retired_keys;
+  KeyId public_keys_id{};
 };
 
 class NodeKeyRing final : public KeyRing {
@@ -45,6 +46,7 @@ class NodeKeyRing final : public KeyRing {
   std::uint64_t get_generation() const override { return generation_; }
   KeyId get_key_id() const override;
   std::vector<KeyId> list_accepted_key_ids() const override;
+  KeyId get_public_keys_id() const override;
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;

@@ -29,6 +29,7 @@ struct NodeSummary {
   std::string version;  // Of obt. It is empty, like the following members, from a node of an older version.
   KeyId key_id{};
   std::vector<KeyId> accepted_key_ids;
+  std::optional<KeyId> public_keys_id;
   std::uint64_t growth_bytes_per_second = 0;  // The trend of get_pinned_bytes(), if it rises.
   PushTotals push_totals;
   bool is_draining = false;
@@ -38,7 +39,7 @@ struct NodeSummary {
   std::uint64_t get_pinned_bytes() const { return subtract_saturating(used_bytes, evictable_bytes); }
   OBT_FIELDS(node, update_time, plan_version, capacity_bytes, used_bytes, evictable_bytes, push_backlog_bytes,
              pull_backlog_bytes, problems, version, key_id, growth_bytes_per_second, push_totals, is_draining,
-             clock_offset, accepted_key_ids)
+             clock_offset, accepted_key_ids, public_keys_id)
 };
 
 }  // namespace obt

@@ -56,6 +56,7 @@ NodeSummary StorageMonitor::summarize_node() const {
           .version = OBT_VERSION,
           .key_id = context_.keys.get_key_id(),
           .accepted_key_ids = context_.keys.list_accepted_key_ids(),
+          .public_keys_id = context_.keys.get_public_keys_id(),
           .growth_bytes_per_second = growth_bytes_per_second_,
           .push_totals = get_push_totals()};
 }

@@ -13,6 +13,7 @@ constexpr const char* kPlansKey = "plans";
 constexpr std::uint64_t kMaximumVersionLead = 1'000'000 * kPlanVersionStep;
 constexpr ProblemKind kPlanNotStored = {"plan_not_stored"};
 constexpr ProblemKind kPlanMissing = {"plan_missing"};
+constexpr ProblemKind kNodeNotInPlan = {"node_not_in_plan"};
 
 std::string format_plan_key(std::uint64_t version) { return fmt::format("{}/{}", kPlansKey, version); }
 
@@ -63,8 +64,24 @@ PlanIssuer::PlanIssuer(NodeContext& context, PeerTable& peers, PlanDistributor& 
       [this](NodeId peer, const PeerStatus& status) { handle_reported_version(peer, status.plan_version); });
   distributor_.change_observers.add_observer([this] {
     if (get_version() >= highest_reported_version_) context_.problems.clear_problem(kPlanMissing);
+    report_unplanned_nodes();
   });
+  report_unplanned_nodes();
   if (get_version() > 0) synchronization_job_.schedule_attempt();
+}
+
+// A loaded plan names nodes by id, so it has no contacts for a replacement either.
+void PlanIssuer::report_unplanned_nodes() {
+  for (const NodeConfig& node : context_.cluster.nodes) {
+    if (node.role == Role::kArchive || node.transmit != TransmitPolicy::kPlanned ||
+        !context_.plan->list_upcoming_contacts(node.id, WallTime::min(), 1).empty()) {
+      context_.problems.clear_problem(kNodeNotInPlan, node.name);
+      continue;
+    }
+    context_.problems.report_problem(kNodeNotInPlan,
+        {node.name, node.id, fmt::format("it transmits only in planned contacts, and the plan has none for id {}", node.id),
+         "Load a plan with its contacts: obt plan load FILE --node " + context_.get_name(context_.self)});
+  }
 }
 
 void PlanIssuer::load_plan(const SharedPlan& plan, const LoadCallback& callback) {

@@ -22,6 +22,8 @@ class PlanIssuer {
   void handle_reported_version(NodeId peer, std::uint64_t version);
   void synchronize_with_store() { synchronization_job_.schedule_attempt(); }
 
+  void report_unplanned_nodes();  // Call it when the cluster has changed.
+
  private:
   std::uint64_t get_version() const { return context_.plan->get_version(); }
   bool has_station_status() const;
