@@ -84,6 +84,7 @@ HttpResponse set_inhibited(const ApiCall& call) {
 HttpResponse decommission_node(const ApiCall& call) {
   const NodeId node = call.get_node_parameter();
   if (node == kNoNode) throw Error(ErrorCode::kInvalidArgument, "the parameter node is required");
+  call.check_gateway_releases();
   const auto error = call.node.call_engine<std::optional<Error>>(
       [&](Engine& engine, const auto& callback) { engine.decommission_node(node, callback); });
   if (error) throw Error(*error);
@@ -95,10 +96,11 @@ HttpResponse set_draining(const ApiCall& call) {
   const bool is_pending = call.node.call_engine<bool>([&](Engine& engine, const auto& callback) {
     engine.commit_changes(std::bind_front(callback, engine.set_draining(is_draining)));
   });
-  const NodeSummary summary = call.get_snapshot().nodes.front();
+  std::uint64_t remaining_bytes = 0;
+  call.node.run_on_engine([&](Engine& engine) { remaining_bytes = engine.count_handover_bytes(); });
   Json document{{"node", call.node.get_self().name},
                 {"draining", is_draining},
-                {"remaining_bytes", summary.used_bytes - summary.evictable_bytes}};
+                {"remaining_bytes", remaining_bytes}};
   if (is_pending) document["pending"] = true;
   return make_json_response(document);
 }

@@ -224,6 +224,7 @@ HttpResponse verify_content(const ApiCall& call) {
 }
 
 HttpResponse delete_file(const ApiCall& call) {
+  call.check_gateway_releases();
   const TransferStatus file = get_published_transfer(call);
   call.node.get_catalog().wait_until_durable();
   const bool has_reappeared =
@@ -241,6 +242,7 @@ HttpResponse delete_file(const ApiCall& call) {
 }
 
 HttpResponse prune_files(const ApiCall& call) {
+  call.check_gateway_releases();
   reject_empty_parameter(call.request.target);
   const bool selects_vanished = get_boolean_parameter(call.query, "vanished");
   if ((call.query.contains("keep") || call.query.contains("older_than")) == selects_vanished)
@@ -285,6 +287,7 @@ HttpResponse prune_files(const ApiCall& call) {
 }
 
 HttpResponse accept_store(const ApiCall& call) {
+  call.check_gateway_releases();
   const auto error = call.node.call_engine<std::optional<Error>>(
       [](Engine& engine, const auto& callback) { engine.accept_store(callback); });
   if (error) throw Error(*error);

@@ -43,7 +43,7 @@ std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
 }
 
 std::uint64_t StorageBudget::get_capacity_bytes() const {
-  return std::min(configured_bytes_, get_disk_capacity_bytes());
+  return std::min(std::max(configured_bytes_, minimum_capacity_bytes_), get_disk_capacity_bytes());
 }
 
 std::uint64_t StorageBudget::get_used_bytes() const {

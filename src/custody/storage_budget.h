@@ -30,6 +30,7 @@ class StorageBudget {
   }
   std::uint64_t get_obtainable_bytes() const;  // Free after evicting everything that may be evicted.
   // Call it when the policy's selection changes for a reason other than kHoldingEvents.
+  void set_minimum_capacity(std::uint64_t size_bytes) { minimum_capacity_bytes_ = size_bytes; }
   void update_evictable_bytes(const CustodyEntry& entry);
   // Evicts until size_bytes are free. Returns false, and evicts nothing, if that is not obtainable.
   bool evict_until_free(std::uint64_t size_bytes);
@@ -59,6 +60,7 @@ class StorageBudget {
   Ledger& ledger_;
   StorageCache* cache_ = nullptr;
   std::uint64_t configured_bytes_;
+  std::uint64_t minimum_capacity_bytes_ = 0;
   std::uint64_t external_file_bytes_ = 0;
   ByteTotal reserved_;
   ByteTotal uploads_;

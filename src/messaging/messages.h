@@ -74,9 +74,11 @@ enum class ServiceState { kInService, kDrained, kDecommissioned, kMaximum = kDec
 struct ServiceRecord {
   ServiceState state = ServiceState::kInService;
   std::uint64_t version = 0;
+  // Of a station's drains. Release 0.3.0 drops it, so it is not compared.
+  std::uint64_t cancellation_count = 0;
 
-  bool operator==(const ServiceRecord&) const = default;
-  OBT_FIELDS(state, version)
+  bool operator==(const ServiceRecord& other) const { return state == other.state && version == other.version; }
+  OBT_FIELDS(state, version, cancellation_count)
 };
 
 struct PeerStatus {
@@ -101,9 +103,10 @@ struct PeerStatus {
   std::optional<std::uint64_t> plan_signature_id;
   // From an orbital node: it has a loaded plan whose contacts it has not verified.
   bool has_unsigned_plan = false;
+  bool is_draining = false;  // From a station.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan)
+             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan, is_draining)
 };
 
 struct StatusRequest {

@@ -151,6 +151,7 @@ class NodeEngine final : public Engine {
   void commit_changes(std::function<void()> callback) override {
     agent_.ledger.commit_changes(std::move(callback));
   }
+  std::uint64_t count_handover_bytes() override { return get_role<StationRole>("drain", "a station").count_handover_bytes(); }
   bool set_draining(bool is_draining) override {
     return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }

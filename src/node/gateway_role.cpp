@@ -49,6 +49,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
+  services.passes.change_observers.add_observer(std::bind_front(&DecommissionList::handle_pass, &decommissions_));
   connect_commands();
   services.receipts.receipt_observers.add_observer(
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
@@ -181,7 +182,7 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
   if (agent_.context.is_station(peer))
-    status.service = command_log_.get_service(agent_.context.get_name(peer));
+    status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
 }
 
 std::vector<NodeSummary> GatewayRole::list_summaries() const {

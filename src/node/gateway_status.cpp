@@ -93,7 +93,7 @@ std::optional<Reason> GatewayRole::explain_obstacle(const CustodyEntry& entry,
     return reason;
   if (obstacle.kind == ObstacleKind::kNone) return bases_.find_wait_reason(entry);
   if (obstacle.id) return explain_blocking(*obstacle.id);
-  if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_wait(entry.orbital_node);
+  if (obstacle.kind != ObstacleKind::kMissingManifest) return chains_.explain_push_wait(entry);
   return Reason{ReasonCode::kWaitingForManifest,
                 fmt::format("waiting for the manifests of earlier pushes; if they are lost, run: obt abandon "
                             "{} --predecessors --node {}",

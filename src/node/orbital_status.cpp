@@ -117,8 +117,12 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
   if (std::ranges::all_of(stations, [&](NodeId station) {
         return ground_obstacles_.is_full(station) || agent_.get_flow(station).is_peer_full();
       })) {
+    const bool are_draining = std::ranges::all_of(stations, [&](NodeId station) {
+      const PeerStatus* station_status = agent_.peers.find_status(station);
+      return station_status != nullptr && station_status->is_draining;
+    });
     return {ReasonCode::kWaitingForStationStorage,
-            "waiting for storage at the station " +
+            (are_draining ? "waiting for another station, or for the end of the drain of " : "waiting for storage at the station ") +
                 format_node_names(agent_.context, std::vector(stations.begin(), stations.end()))};
   }
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {

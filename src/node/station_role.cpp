@@ -51,7 +51,6 @@ StationRole::StationRole(const RoleServices& services)
 }
 
 bool StationRole::set_draining(bool is_draining) {
-  forwarder_.set_draining(is_draining);
   drain_.set_draining(is_draining);
   return drain_.is_drain_pending();
 }
@@ -89,6 +88,7 @@ std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
 
 void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.gateway = get_gateway(peer);
+  status.is_draining = forwarder_.is_draining() || drain_.is_out_of_service();
   if (agent_.context.is_gateway(peer)) status.service = drain_.get_report();
   status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
   BitRate rate = replicator_.get_saturated_rate();

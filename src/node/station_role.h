@@ -18,6 +18,7 @@ class StationRole final : public NodeRole {
   explicit StationRole(const RoleServices& services);
 
   bool set_draining(bool is_draining);  // See Engine.
+  std::uint64_t count_handover_bytes() const { return forwarder_.count_handover_bytes(); }
   std::vector<NodeSummary> list_summaries() const override;
   PassLoad get_pass_load(NodeId orbital_node) const override;
 
@@ -58,7 +59,7 @@ class StationRole final : public NodeRole {
   PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
                            agent_.receiver, agent_.flows, topology_,     replicator_};
   DrainReporter drain_{agent_.context, agent_.peers,   agent_.ledger,
-                       agent_.storage, agent_.signals, forwarder_.is_draining()};
+                       forwarder_, agent_.signals};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   PayloadDeduplicator deduplicator_{agent_.context, agent_.ledger, agent_.storage, agent_.receiver};
   ShardCache shard_cache_{agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage,

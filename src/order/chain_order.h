@@ -9,7 +9,7 @@ namespace obt {
 
 enum class ChainVerdict {
   kLink,     // It becomes the head. Its header proves that it comes after the previous head.
-  kAdopt,    // It becomes the head, but only a descendant, linked in the same record, has that proof.
+  kAdopt,    // It becomes the head without that proof.
   kExclude,  // It has no ordinal, and all of its pushes are superseded.
   kMaximum = kExclude,
 };
@@ -46,6 +46,8 @@ class ChainOrder {
   std::set<std::uint64_t> list_ordinals() const;  // 1 to the head's, unless the log has lost records.
   bool is_decided(const ChainId& chain) const { return chain == kInitialChain || decisions_.contains(chain); }
   bool has_verdict(const ChainId& chain, ChainVerdict verdict) const;
+  // Whether every ground node has reported its chains since the head was linked.
+  bool is_head_surveyed() const { return surveyed_ordinal_ == head_.ordinal; }
   bool is_loss_suspected() const { return suspected_ordinal_.has_value(); }
   // Whether streams must wait for a complete survey before they enter the linked chain.
   bool awaits_survey(const ChainId& chain) const {

@@ -106,12 +106,12 @@ bool ChainPlanner::has_sign_of_loss(std::uint64_t head_push_count) const {
          list_undecided_ancestors(order_, *newest).size() + 1 < undecided.size();
 }
 
-std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) const {
+std::vector<ChainDecision> ChainPlanner::plan_decisions(const std::optional<NodeDecommission>& decommission) const {
   if (std::vector<ChainDecision> restored = restore_lost_ordinals(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
-  if (list_undecided(order_).empty() || (newest == nullptr && !has_node_ended)) return {};
+  if (list_undecided(order_).empty() || (newest == nullptr && !decommission)) return {};
   // The links of its ancestors may be lost too, and only the node's report names those.
-  if (disk_history_.empty() && !has_node_ended &&
+  if (disk_history_.empty() && !decommission &&
       std::ranges::any_of(list_undecided(order_), &Statement::has_lost_link))
     return {};
   ChainOrder order = order_;
@@ -122,6 +122,18 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
         {statement.header.chain, verdict, statement.header.start_time, ordinal, order.get_head().chain});
     order.apply_decision(decisions.back());
   };
+  const Statement* first_link = select_next_link(order, newest);
+  const Statement* adopted = select_adoption([&](const Statement& statement) {
+    const ChainId& chain = statement.header.chain;
+    if (first_link == nullptr) return newest == nullptr && decommission->chains_with_files.contains(chain);
+    return first_link->is_after(chain) && list_undecided_ancestors(order, *first_link).empty() &&
+           statement.header.start_time <= first_link->header.start_time;
+  });
+  if (adopted != nullptr) {
+    for (const Statement* ancestor : list_undecided_ancestors(order, *adopted))
+      decide_chain(*ancestor, ChainVerdict::kAdopt);
+    decide_chain(*adopted, ChainVerdict::kAdopt);
+  }
   while (const Statement* next = select_next_link(order, newest)) {
     const Statements ancestors = list_undecided_ancestors(order, *next);
     const auto last_vetoed =
@@ -132,8 +144,9 @@ std::vector<ChainDecision> ChainPlanner::plan_decisions(bool has_node_ended) con
       decide_chain(**ancestor, ancestor < last_vetoed.base() ? ChainVerdict::kExclude : ChainVerdict::kAdopt);
     decide_chain(*next, ChainVerdict::kLink);
   }
+  if (newest == nullptr && !decommission->may_exclude) return decisions;  // One of the rest may be running.
   // A remaining chain may have had a lost ordinal, which only the node's report can tell.
-  if (disk_history_.empty() && !has_node_ended && order.list_ordinals().size() < order.get_head().ordinal)
+  if (disk_history_.empty() && !decommission && order.list_ordinals().size() < order.get_head().ordinal)
     return decisions;
   for (const Statement* statement : list_undecided(order)) decide_chain(*statement, ChainVerdict::kExclude);
   return decisions;
@@ -168,6 +181,24 @@ const ChainPlanner::Statement* ChainPlanner::find_newest() const {
       return &entry.second;
   }
   return nullptr;
+}
+
+// A chain that never heard of the head started after it, if the head's complete survey did not find it and the
+// node's clock agrees. Of several, this takes the last.
+const ChainPlanner::Statement* ChainPlanner::select_adoption(
+    const std::function<bool(const Statement&)>& is_eligible) const {
+  const ChainDecision& head = order_.get_head();
+  if (!order_.is_head_surveyed() || head.start_time <= kEarliestSetClock) return nullptr;
+  Statements candidates = list_undecided(order_);
+  std::erase_if(candidates, [&](const Statement* statement) {
+    const auto is_vetoed = [&](const Statement* ancestor) {
+      return appears_older_than_head(ancestor->header, head, statement->header);
+    };
+    return !statement->has_manifest || statement->header.start_time <= head.start_time || !is_eligible(*statement) ||
+           std::ranges::any_of(list_undecided_ancestors(order_, *statement), is_vetoed);
+  });
+  const auto last = std::ranges::max_element(candidates, {}, [](const Statement* statement) { return statement->header.start_time; });
+  return last == candidates.end() ? nullptr : *last;
 }
 
 // Any chain that passes the guard is safe to link. Of several, this takes the one that excludes least.

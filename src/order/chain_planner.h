@@ -11,6 +11,12 @@ namespace obt {
 // kLinkedManifest: its node had heard that its chain was linked, so it omits the chain's ancestors.
 enum class LineageSource { kReport, kManifest, kLinkedManifest };
 
+// An operator has declared the node gone. Its process may nevertheless run, and return.
+struct NodeDecommission {
+  std::set<ChainId> chains_with_files;  // Undecided chains of which the gateway has a complete push.
+  bool may_exclude = false;             // An operator has released a stream of an undecided chain.
+};
+
 class ChainPlanner {
  public:
   explicit ChainPlanner(const ChainOrder& order) : order_(order) {}
@@ -28,8 +34,8 @@ class ChainPlanner {
   // Whether no single disk has both the head, with head_push_count pushes, and every undecided chain.
   bool has_sign_of_loss(std::uint64_t head_push_count = 0) const;
   // Decides every undecided chain, or none: the running process is unknown until a header comes after all the
-  // others and the head. has_node_ended: an operator has declared that no process is running.
-  std::vector<ChainDecision> plan_decisions(bool has_node_ended) const;
+  // others and the head. For a decommissioned node it decides those that need no report.
+  std::vector<ChainDecision> plan_decisions(const std::optional<NodeDecommission>& decommission = std::nullopt) const;
 
  private:
   // The union of what a chain's process has stated.
@@ -49,6 +55,7 @@ class ChainPlanner {
   Statements list_undecided_ancestors(const ChainOrder& order, const Statement& statement) const;
   std::vector<ChainDecision> restore_lost_ordinals() const;
   const Statement* find_newest() const;
+  const Statement* select_adoption(const std::function<bool(const Statement&)>& is_eligible) const;
   const Statement* select_next_link(const ChainOrder& order, const Statement* newest) const;
 
   const ChainOrder& order_;

@@ -19,16 +19,17 @@ void ChainPublisher::force_link(const ChainId& chain) {
   request_update_();
 }
 
-std::optional<ChainUpdate> ChainPublisher::propose_update() {
+std::optional<ChainUpdate> ChainPublisher::propose_update(std::optional<NodeDecommission> decommission) {
   is_survey_outdated_ |= planner_.add_forgotten_ancestors();
-  const bool has_undecided_chains = !planner_.list_undecided_headers().empty();
-  ChainUpdate update{planner_.plan_decisions(client_.is_decommissioned(orbital_node_))};
+  const bool is_forced = forced_chain_ && !chains_.is_decided(*forced_chain_);
+  if (decommission) decommission->may_exclude = is_forced;
+  ChainUpdate update{planner_.plan_decisions(decommission)};
   // These decisions restore lost ordinals. Without them, a cursor in such a chain passes its successors.
   const bool restores_ordinal = std::ranges::any_of(update.decisions, [this](const ChainDecision& decision) {
     return decision.ordinal > 0 && decision.ordinal < chains_.get_head().ordinal;
   });
   if (restores_ordinal) return update;
-  if (!has_undecided_chains && !chains_.is_loss_suspected()) {
+  if (!has_undecided_chains() && !chains_.is_loss_suspected()) {
     if (std::exchange(survey_, nullptr)) client_.cancel_survey(orbital_node_);
     return std::nullopt;
   }
@@ -38,7 +39,7 @@ std::optional<ChainUpdate> ChainPublisher::propose_update() {
   if (!survey_ || is_survey_outdated_) head_push_count_ = count_head_pushes();
   const bool is_loss_suspected = chains_.is_loss_suspected() || planner_.has_sign_of_loss(head_push_count_);
   SurveyScope scope = is_loss_suspected ? SurveyScope::kAllNodes : SurveyScope::kUnrecordedPasses;
-  if (has_link && forced_chain_ && !chains_.is_decided(*forced_chain_)) scope = SurveyScope::kReachableNodes;
+  if (has_link && is_forced) scope = SurveyScope::kReachableNodes;
   if (!survey_ || is_survey_outdated_ || (survey_->scope != scope && survey_->have_all_answered != true))
     start_survey(scope);
 

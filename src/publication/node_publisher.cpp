@@ -251,7 +251,12 @@ std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
   const bool awaits_history =
       !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
   if (context_.is_recovering || !restatements_.empty() || awaits_history) return std::nullopt;
-  return chain_publisher_.propose_update();
+  if (!context_.client.is_decommissioned(node_.id)) return chain_publisher_.propose_update(std::nullopt);
+  NodeDecommission decommission;
+  if (chain_publisher_.has_undecided_chains()) {
+    for (const auto& [name, stream] : streams_) decommission.chains_with_files.merge(stream.list_chains_with_files());
+  }
+  return chain_publisher_.propose_update(std::move(decommission));
 }
 
 NodePublisher::CandidatesByStream NodePublisher::advance_streams() {

@@ -66,9 +66,22 @@ void CommandLog::erase_commands(const TransferId& id) {
                            transfer_commands_.upper_bound({id, CommandType::kMaximum}));
 }
 
-ServiceRecord CommandLog::get_service(const std::string& node_name) const {
-  const auto command = service_commands_.find(node_name);
-  return command == service_commands_.end() ? ServiceRecord() : command->second.service;
+const LoggedCommand* CommandLog::find_service_command(const std::string& node_name, NodeId node) const {
+  const LoggedCommand* newest = nullptr;
+  for (const auto& [key, command] : service_commands_) {
+    const bool is_match = command.node == kNoNode ? command.node_name == node_name : command.node == node;
+    if (is_match && (newest == nullptr || newest->service.version < command.service.version)) newest = &command;
+  }
+  return newest;
+}
+
+ServiceRecord CommandLog::get_service(const std::string& node_name, NodeId node) const {
+  const LoggedCommand* command = find_service_command(node_name, node);
+  ServiceRecord service = command == nullptr ? ServiceRecord() : command->service;
+  for (auto other = service_commands_.lower_bound({node_name, 0});
+       other != service_commands_.end() && other->first.first == node_name; ++other)
+    service.version = std::max(service.version, other->second.service.version);
+  return service;
 }
 
 std::optional<CommandRecord> CommandLog::propose_record() {
@@ -79,7 +92,7 @@ std::optional<CommandRecord> CommandLog::propose_record() {
     LoggedCommand& command = record.commands.emplace_back(queued.command);
     if (command.type != CommandType::kSetService) continue;
     std::uint64_t& version =
-        versions.try_emplace(command.node_name, get_service(command.node_name).version).first->second;
+        versions.try_emplace(command.node_name, get_service(command.node_name, command.node).version).first->second;
     if (command.service.version == 0) command.service.version = version + 1;
     version = std::max(version, command.service.version);
   }
@@ -114,8 +127,9 @@ void CommandLog::apply_command(const LoggedCommand& command) {
     return true;
   });
   if (command.type == CommandType::kSetService) {
-    if (command.service.version <= get_service(command.node_name).version) return;
-    service_commands_[command.node_name] = command;
+    const LoggedCommand* previous = find_service_command(command.node_name, command.node);
+    if (previous != nullptr && command.service.version <= previous->service.version) return;
+    service_commands_[{command.node_name, command.node}] = command;
     changed_names_.insert(command.node_name);
   } else if (command.type == CommandType::kConfirmPriority) {
     const LoggedCommand* pending = find_command(command.id, CommandType::kSetPriority);

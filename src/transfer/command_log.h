@@ -33,8 +33,10 @@ struct LoggedCommand {
   ServiceRecord service;    // If it is submitted with version 0, it gets the next version of node_name.
   std::uint64_t nonce = 0;  // Set by CommandLog, which recognizes it after an append whose reply was lost.
   std::string token_name;
+  NodeId node = kNoNode;  // Without it, as from release 0.3.0, `service` applies to any id of node_name.
+  WallTime time;          // Of a decommission.
 
-  OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name)
+  OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name, node, time)
 };
 
 struct CommandRecord {
@@ -57,7 +59,9 @@ class CommandLog final : private LogClient<CommandRecord> {
   const LoggedCommand* find_command(const TransferId& id,
                                     CommandType type) const;  // Null unless it is pending.
   void erase_commands(const TransferId& id);                  // The transfer is final.
-  ServiceRecord get_service(const std::string& node_name) const;
+  // The state of the id, with the highest version of either the id or the name.
+  ServiceRecord get_service(const std::string& node_name, NodeId node) const;
+  const LoggedCommand* find_service_command(const std::string& node_name, NodeId node) const;
 
   // These run at the end of the log, so they never see a command that a later record supersedes.
   ObserverList<const std::vector<TransferId>&> transfer_observers;
@@ -87,7 +91,7 @@ class CommandLog final : private LogClient<CommandRecord> {
   ProblemRegistry& problems_;
   CustodyStore& local_store_;
   std::map<std::pair<TransferId, CommandType>, LoggedCommand> transfer_commands_;
-  std::map<std::string, LoggedCommand> service_commands_;  // The highest version of each node.
+  std::map<std::pair<std::string, NodeId>, LoggedCommand> service_commands_;  // The highest version of each node.
   std::deque<QueuedCommand> queue_;
   // These three await the end of the log.
   std::vector<TransferId> changed_ids_;

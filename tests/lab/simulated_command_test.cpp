@@ -165,6 +165,56 @@ TEST_P(SimulatedCommandTest, DrainedStationTakesNoCustodyBeforeItsReturnIsRecord
   expect_all_visible();
 }
 
+TEST_P(SimulatedCommandTest, DrainEndsWhileAPushThatUsedTheStationIsUnfinished) {
+  add_push(10 * kBytesPerSecond);
+  add_pass(kStation, 1s, 6s);
+  add_pass(kOtherStation, 30s, 45s);
+  run_at(10s, kStation, [](Engine& engine) {
+    engine.set_draining(true);
+    EXPECT_GT(engine.count_handover_bytes(), 0);
+  });
+  run_at(20s, kStation, [](Engine& engine) {
+    EXPECT_FALSE(engine.set_draining(true));
+    EXPECT_EQ(engine.count_handover_bytes(), 0);
+  });
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCommandTest, EmptyFileContinuesAfterADrainIsCancelled) {
+  add_push(0, 8s);
+  add_push(1000, 9s);
+  add_pass(kStation, 1s, 40s);
+  run_at(5s, kStation, [](Engine& engine) { engine.set_draining(true); });
+  run_at(14s, kSatellite, [](Engine& engine) { EXPECT_THAT(get_last_status(engine).reason.text, HasSubstr("drain of gs-1")); });
+  run_at(15s, kStation, [](Engine& engine) { engine.set_draining(false); });
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCommandTest, PassWithoutAnUplinkEndsADecommission) {
+  add_push(1000);
+  add_push(10 * kBytesPerSecond, 12s);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 24s);
+  add_pass(kStation, 50s, 65s);
+  drop_packets({kStation, kSatellite}, 10s, 40s);
+  simulation_case.decommissions = {{kArchive, 10s, kSatellite}};
+  run_at(40s, kArchive, [](Engine& engine) { EXPECT_EQ(get_last_status(engine).state, TransferState::kQueued); });
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCommandTest, PushesResumeIfASatelliteReturnsAfterADiskLossAndADecommission) {
+  add_push(1000);
+  add_push(10 * kBytesPerSecond, 12s);
+  add_push(1000, 40s);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 24s);
+  add_pass(kStation, 50s, 70s);
+  drop_packets({kStation, kSatellite}, 5s, 40s);
+  scenario.events = {{8s, kWipe, kSatellite, 1s}};
+  simulation_case.decommissions = {{kArchive, 35s, kSatellite}};
+  expect_all_visible();
+}
+
 TEST_P(SimulatedCommandTest, PullToADecommissionedSatelliteFailsAndCanBeAbandoned) {
   add_pull(1000, 3s, kArchive);
   add_pass(kStation, 30s, 40s);

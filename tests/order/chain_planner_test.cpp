@@ -26,10 +26,10 @@ class ChainPlannerTest : public testing::Test {
     return lineage;
   }
 
-  std::vector<std::string> log_decisions(bool has_node_ended = false) {
+  std::vector<std::string> log_decisions(const std::optional<NodeDecommission>& decommission = std::nullopt) {
     constexpr std::array kVerdictNames{"link", "adopt", "exclude"};
     std::vector<std::string> texts;
-    for (const ChainDecision& decision : planner.plan_decisions(has_node_ended)) {
+    for (const ChainDecision& decision : planner.plan_decisions(decommission)) {
       order.apply_decision(decision);
       texts.push_back(fmt::format("{} {}", kVerdictNames.at(static_cast<std::size_t>(decision.verdict)),
                                   decision.chain[0]));
@@ -67,7 +67,7 @@ TEST_F(ChainPlannerTest, LinkRestoresThePreviousOneIfItsRecordHasExpired) {
   link_first_chain();
   add_push({make_header(1), make_header(2)});
   ChainOrder reread_order;
-  reread_order.apply_decision(planner.plan_decisions(/*has_node_ended=*/false).at(0));
+  reread_order.apply_decision(planner.plan_decisions().at(0));
   EXPECT_EQ(reread_order.find_ordinal({1}), 1);
 }
 
@@ -131,11 +131,32 @@ TEST_F(ChainPlannerTest, LostChainWithoutPushesDisplacesNoOther) {
   EXPECT_THAT(log_decisions(), ElementsAre("link 2", "link 3", "exclude 1"));
 }
 
-TEST_F(ChainPlannerTest, DecidesTheChainsOfADecommissionedNodeWithoutIt) {
+TEST_F(ChainPlannerTest, DecommissionExcludesAChainOnlyOnRequest) {
   link_first_chain();
   add_push({make_header(1), make_header(2)});
   add_push({make_header(3)});
-  EXPECT_THAT(log_decisions(/*has_node_ended=*/true), ElementsAre("link 2", "exclude 3"));
+  EXPECT_THAT(log_decisions(NodeDecommission()), ElementsAre("link 2"));
+  EXPECT_THAT(log_decisions(NodeDecommission{.may_exclude = true}), ElementsAre("exclude 3"));
+}
+
+TEST_F(ChainPlannerTest, DecommissionAdoptsAChainWithAFileIfSurveyAndClockShowThatItIsNew) {
+  link_first_chain(5);
+  add_push({make_header(2)});
+  add_push({make_header(7)});
+  const NodeDecommission decommission{{ChainId{2}, ChainId{7}}};
+  EXPECT_THAT(log_decisions(decommission), IsEmpty());
+  order.apply_survey(SurveyOutcome::kComplete);
+  EXPECT_THAT(log_decisions(NodeDecommission{{ChainId{2}}}), IsEmpty());
+  EXPECT_THAT(log_decisions(decommission), ElementsAre("adopt 7"));
+}
+
+TEST_F(ChainPlannerTest, AdoptsAChainBetweenTwoDiskLossesWhoseReportIsLost) {
+  link_first_chain(2);
+  order.apply_survey(SurveyOutcome::kComplete);
+  add_push({make_header(1)});
+  add_push({make_header(3)});
+  exchange_lineage({make_header(4)});
+  EXPECT_THAT(log_decisions(), ElementsAre("adopt 3", "link 4", "exclude 1"));
 }
 
 TEST_F(ChainPlannerTest, LineageShrinksOnceLinkedAndSurvivesAStaleSummary) {

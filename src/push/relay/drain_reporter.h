@@ -2,14 +2,14 @@
 #pragma once
 
 #include "custody/signal_sender.h"
-#include "custody/storage_budget.h"
+#include "push/relay/push_forwarder.h"
 
 namespace obt {
 
 class DrainReporter {
  public:
-  DrainReporter(NodeContext& context, PeerTable& peers, const Ledger& ledger, const StorageBudget& storage,
-                SignalSender& signals, bool is_draining);
+  DrainReporter(NodeContext& context, PeerTable& peers, const Ledger& ledger, PushForwarder& forwarder,
+                SignalSender& signals);
 
   void set_draining(bool is_draining);
   // True while the store may list this station as drained. The station must then accept nothing new.
@@ -22,19 +22,22 @@ class DrainReporter {
   struct StoredState {
     ServiceRecord report;
     bool is_out_of_service = false;
+    std::uint64_t cancellation_count = 0;  // The highest that this disk has reported or seen in the log.
+    bool has_unreported_cancellation = false;
 
     bool operator==(const StoredState&) const = default;
-    OBT_FIELDS(report, is_out_of_service)
+    OBT_FIELDS(report, is_out_of_service, cancellation_count, has_unreported_cancellation)
   };
 
   bool is_handover_complete() const;
+  void apply_logged_cancellations();
   void update_report();
 
   NodeContext& context_;
   const Ledger& ledger_;
-  const StorageBudget& storage_;
+  PushForwarder& forwarder_;
   SignalSender& signals_;
-  bool is_draining_;
+  bool has_command_ = false;  // In this process.
   StoredState state_;
   ServiceRecord durable_report_ = state_.report;
   bool has_gateway_status_ = false;

@@ -10,6 +10,7 @@ constexpr std::string_view kDrainingRecord = "draining";
 // Storage for this much downlink time is never pinned, so that a file of any size passes through at full
 // rate.
 constexpr Duration kTransitTime = 1s;
+constexpr std::uint64_t kMinimumTransitBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
 constexpr Duration kPinInterval = 100ms;
 constexpr std::size_t kMaximumPinsPerRound = 4096;
 constexpr Duration kFullPinInterval = 1s;
@@ -63,7 +64,7 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
   receiver.stored_observers.add_observer(std::bind_front(&PushForwarder::handle_stored_fragment, this));
   ledger_.drop_observers.add_observer(std::bind_front(&PushForwarder::handle_dropped_ranges, this));
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
-    pinned_bytes_.set_bytes(entry.id, 0);
+    set_pinned_bytes(entry.id, 0);
     unforwarded_bytes_.set_bytes(entry.id, 0);
     pin_candidates_.erase(entry.id);
     shares_.remove_file(entry.id);
@@ -84,8 +85,31 @@ std::uint64_t PushForwarder::get_pinnable_bytes() const {
   const BitRate downlink = estimate_planned_rate(context_, context_.self, Direction::kPush);
   const std::uint64_t transit_bytes = std::max(
       std::clamp(compute_capacity_bytes(downlink, kTransitTime), capacity_bytes / 8, capacity_bytes / 4 * 3),
-      2 * std::uint64_t{kMaximumSegmentBytes});
+      kMinimumTransitBytes);
   return subtract_saturating(capacity_bytes, transit_bytes + pinned_bytes_.get_total());
+}
+
+// Pins end only when their file is final, which needs transit storage. So if storage_bytes was lowered to less
+// than they occupy, that storage comes on top of them.
+void PushForwarder::set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes) {
+  pinned_bytes_.set_bytes(id, size_bytes);
+  const std::optional<std::uint64_t> limit_bytes = context_.cluster.get_node(context_.self).storage_bytes;
+  const std::uint64_t total_bytes = pinned_bytes_.get_total();
+  const bool is_exceeded = limit_bytes && total_bytes > 0 && total_bytes + kMaximumSegmentBytes > *limit_bytes;
+  storage_.set_minimum_capacity(is_exceeded ? total_bytes + std::max(*limit_bytes / 8, kMinimumTransitBytes) : 0);
+}
+
+std::uint64_t PushForwarder::count_handover_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    if (entry.direction != Direction::kPush || entry.is_closed()) continue;
+    const IntervalSet at_gateways = entry.unite_ranges([this](NodeId peer, const PeerProgress& progress) {
+      return context_.is_gateway(peer) ? get_second_copy(peer, progress) : IntervalSet();
+    });
+    size_bytes += ((ledger_.get_held_ranges(entry) - at_gateways) | get_unforwarded_ranges(entry) |
+                   get_unreplicated_ranges(entry)).count_bytes();
+  }
+  return size_bytes;
 }
 
 std::uint64_t PushForwarder::get_backlog_bytes() const {
@@ -116,7 +140,7 @@ std::optional<Duration> PushForwarder::compute_nominal_delay() const {
 void PushForwarder::update_entry(const CustodyEntry& entry) {
   if (entry.direction == Direction::kPush) {
     const std::uint64_t unforwarded_bytes = get_unforwarded_ranges(entry).count_bytes();
-    pinned_bytes_.set_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
+    set_pinned_bytes(entry.id, pins_.get(entry.id).pinned.count_bytes());
     if (unforwarded_bytes > 0 && unforwarded_bytes_.get_total() == 0) {
       meter_.record_backlog_start(context_.get_time());
       has_outage_backlog_ = false;
@@ -252,7 +276,7 @@ void PushForwarder::pin_ranges(const CustodyEntry& entry, const IntervalSet& ran
   Pins& pins = pins_.edit(entry);
   pins.pinned |= ranges;
   pins.evicted -= ranges;
-  pinned_bytes_.set_bytes(entry.id, pins.pinned.count_bytes());
+  set_pinned_bytes(entry.id, pins.pinned.count_bytes());
 }
 
 void PushForwarder::pin_replicated_ranges() {

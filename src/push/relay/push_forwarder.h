@@ -37,6 +37,8 @@ class PushForwarder {
 
   std::uint64_t get_pinnable_bytes() const;
   std::uint64_t get_backlog_bytes() const;
+  // What this station must keep during a drain: no gateway has it, or it is pinned and no other station has.
+  std::uint64_t count_handover_bytes() const;
   bool has_gateway() const { return !peers_.get_open_gateways().empty(); }
   bool is_draining() const { return is_draining_; }
   void set_draining(bool is_draining);
@@ -66,6 +68,7 @@ class PushForwarder {
   IntervalSet get_pin_candidates(const CustodyEntry& entry) const;
   void pin_ranges(const CustodyEntry& entry, const IntervalSet& ranges);
   void pin_replicated_ranges();
+  void set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes);
 
   NodeContext& context_;
   PeerTable& peers_;

@@ -49,6 +49,15 @@ Reason ChainService::explain_wait(NodeId orbital_node) const {
                                    context_.get_name(orbital_node))});
 }
 
+Reason ChainService::explain_push_wait(const CustodyEntry& entry) const {
+  Reason reason = explain_wait(entry.orbital_node);
+  if (reason.code == ReasonCode::kWaitingForReport && decommissions_.is_decommissioned(entry.orbital_node)) {
+    reason.text += fmt::format("; to put this file into recovered/ instead, run: obt abandon {} --predecessors --node {}",
+                               to_string(entry.id), context_.get_name(context_.self));
+  }
+  return reason;
+}
+
 void ChainService::handle_report(const MessageOrigin& origin, const ChainReport& report) {
   if (!context_.is_orbital(origin.node) || report.lineage.empty()) return;
   decommissions_.handle_node_heard(origin.node);

@@ -13,6 +13,7 @@ class ChainService {
   // Whether the ledger has what ground nodes hold of the processes before boot_id, or need not wait for it.
   bool is_history_known(NodeId orbital_node, const BootId& boot_id) const;
   Reason explain_wait(NodeId orbital_node) const;
+  Reason explain_push_wait(const CustodyEntry& entry) const;
 
   ObserverList<NodeId> history_observers;  // is_history_known() may have changed for the orbital node.
 

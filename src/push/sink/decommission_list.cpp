@@ -10,6 +10,7 @@ namespace {
 constexpr const char* kListKey = "decommissioned";  // Its children are named after the nodes.
 constexpr std::uint64_t kMaximumReportedVersion =
     UINT32_MAX;  // A faulty station cannot exhaust the versions.
+constexpr Duration kMaximumClockOffset = 5s;  // Between a station and this gateway.
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
                 "{} cannot decommission itself; stop it and ask another archive node", name);
   }
   log_.submit_command(
-      {.type = CommandType::kSetService, .node_name = name, .service = {ServiceState::kDecommissioned}},
+      {.type = CommandType::kSetService, .node_name = name, .service = {ServiceState::kDecommissioned, 0, get_service(node).cancellation_count}, .node = node, .time = context_.get_wall_time()},
       std::move(completion));
 }
 
@@ -48,7 +49,16 @@ void DecommissionList::handle_node_heard(NodeId node) {
   const ServiceRecord service = get_service(node);
   if (service.state != ServiceState::kDecommissioned) return;
   spdlog::warn("event=decommissioned_node_returned node={}", context_.get_name(node));
-  submit_service(node, {ServiceState::kInService, service.version + 1});
+  submit_service(node, {ServiceState::kInService, service.version + 1, service.cancellation_count});
+}
+
+void DecommissionList::handle_pass(const PassRecord& pass) {
+  if (pass.is_missed || get_service(pass.node).state != ServiceState::kDecommissioned) return;
+  const LoggedCommand* command = log_.find_service_command(context_.get_name(pass.node), pass.node);
+  const WallTime time = command != nullptr && command->time != WallTime() ? command->time : start_time_;
+  if (pass.end > time &&
+      pass.end <= context_.get_wall_time() + kMaximumClockOffset)
+    handle_node_heard(pass.node);
 }
 
 bool DecommissionList::is_decommissioned(NodeId node) const {
@@ -65,7 +75,7 @@ bool DecommissionList::is_out_of_service(NodeId node) const {
 
 ServiceRecord DecommissionList::get_service(NodeId node) const {
   const std::string name = context_.get_name(node);
-  const ServiceRecord logged = log_.get_service(name);
+  const ServiceRecord logged = log_.get_service(name, node);
   const auto submitted = submitted_services_.find(node);
   if (submitted != submitted_services_.end() && submitted->second.version > logged.version)
     return submitted->second;
@@ -77,7 +87,7 @@ void DecommissionList::submit_service(NodeId node, const ServiceRecord& service)
   if (service.version <= get_service(node).version) return;
   submitted_services_[node] = service;
   log_.submit_command(
-      {.type = CommandType::kSetService, .node_name = context_.get_name(node), .service = service});
+      {.type = CommandType::kSetService, .node_name = context_.get_name(node), .service = service, .node = node});
   change_observers.notify_observers();
 }
 

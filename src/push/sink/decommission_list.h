@@ -3,6 +3,7 @@
 
 #include "core/retried_job.h"
 #include "messaging/message_router.h"
+#include "status/pass_record.h"
 #include "transfer/command_log.h"
 
 namespace obt {
@@ -14,6 +15,7 @@ class DecommissionList {
 
   void add_node(NodeId node, EventLoop::Completion completion);  // Completes once the store has the command.
   void handle_node_heard(NodeId node);                           // It ends the node's decommission.
+  void handle_pass(const PassRecord& pass);  // Without an uplink, only the station hears an orbital node.
   bool is_decommissioned(NodeId node) const;
   bool is_out_of_service(NodeId node) const;  // Decommissioned, or drained and silent.
 
@@ -29,6 +31,7 @@ class DecommissionList {
   const PeerTable& peers_;
   MessageRouter& router_;
   CommandLog& log_;
+  const WallTime start_time_ = context_.get_wall_time();
   std::map<NodeId, ServiceRecord> submitted_services_;  // They count before the log has them.
   std::set<std::string> listed_names_;                  // Release 23e9e9e stored its decommissions as a list.
   RetriedJob listing_job_;
