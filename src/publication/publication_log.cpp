@@ -135,6 +135,7 @@ BatchSegment PublicationLog::append_batch(const LogPosition& position, const Int
   if (!commits_.check_position(position) ||
       !store_.create_record(commits_.format_key(position.next_index, kIntentSuffix), encode_record(intent)))
     return read_batches(position);
+  forget_exposures();  // A restore has removed the intent that they belonged to, and their files with it.
   return finish_batch(position, intent, StagingOrigin::kThisProcess);
 }
 
