@@ -7,7 +7,7 @@ Found by the `recovery` tester (`revoked_token_returns_with_old_disk`, `truncate
 |---|---|---|
 | A revoked token deleted a file after the data directory was restored. | The token file was trusted even while the node listed `disk_rolled_back`. | When a witness shows that a later disk was in use, the node revokes every token that `api_token` has not created in this process. The journal records that, so a crash or a full disk does not undo it. |
 | A power loss brought back a stolen key, or left an empty token. | `keygen` synced only rotations. | It syncs every file before its rename, and the directories after. A node also syncs the files that it loads, because `scp` does not. |
-| SIGHUP accepted a `public_keys` that was cut at a line end. | Only the node's own key was checked. | A reload that would lose a peer's key is ignored. |
+| SIGHUP accepted a `public_keys` that was cut at a line end. | Only the node's own key was checked. | A peer that the file lacks keeps its key. |
 
 Revoking only if a witness remembers a later revocation was rejected: a satellite may revoke a token and lose its disk before any contact.
 

@@ -98,9 +98,8 @@ HttpResponse set_draining(const ApiCall& call) {
   });
   std::uint64_t remaining_bytes = 0;
   call.node.run_on_engine([&](Engine& engine) { remaining_bytes = engine.count_handover_bytes(); });
-  Json document{{"node", call.node.get_self().name},
-                {"draining", is_draining},
-                {"remaining_bytes", remaining_bytes}};
+  Json document{
+      {"node", call.node.get_self().name}, {"draining", is_draining}, {"remaining_bytes", remaining_bytes}};
   if (is_pending) document["pending"] = true;
   return make_json_response(document);
 }

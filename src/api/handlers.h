@@ -25,7 +25,8 @@ struct ApiCall {
   TransferStatus request_status(
       const std::function<void(Engine&, StatusCallback, ErrorCallback)>& operation) const;
   void wait_until_caught_up() const;  // Throws kUnavailable after a timeout.
-  void check_gateway_releases() const;  // Throws if a running gateway would ignore the logs of commands and deletions.
+  void check_gateway_releases()
+      const;  // Throws if a running gateway would ignore the logs of commands and deletions.
   NodeNameLookup get_name_lookup() const;
   NodeId get_node_parameter() const;    // kNoNode if `node` is absent.
   TransferStatus get_transfer() const;  // Throws kNotFound.

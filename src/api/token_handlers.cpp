@@ -52,8 +52,9 @@ HttpResponse list_tokens(const ApiCall& call) {
 }
 
 HttpResponse revoke_token(const ApiCall& call) {
-  return make_json_response(
-      describe_token(call.node.get_token_store().revoke_token(get_required_parameter(call.query, "name"))));
+  const ApiToken token = call.node.get_token_store().revoke_token(get_required_parameter(call.query, "name"));
+  call.node.run_on_engine([](Engine& engine) { engine.record_revocation(); });
+  return make_json_response(describe_token(token));
 }
 
 }  // namespace obt

@@ -14,7 +14,8 @@ constexpr int kConnectionCount = 128;
 class DistributionCheck {
  public:
   DistributionCheck(const ClusterConfig& cluster, KeyState state) : cluster_(cluster), state_(state) {
-    const std::vector<KeyRecord> records = read_key_records(get_key_paths(cluster, cluster.nodes.front()).public_keys);
+    const std::vector<KeyRecord> records =
+        read_key_records(get_key_paths(cluster, cluster.nodes.front()).public_keys);
     public_keys_id_ = format_hex(compute_public_keys_id(records));
     for (const KeyRecord& record : records) {
       if (record.state == state)
@@ -69,15 +70,16 @@ class DistributionCheck {
     const Json key_id = report.value("key_id", Json());
     const auto accepted_ids = report.value("accepted_key_ids", std::set<std::string>());
     const bool has_own_key = key_id == node.expected_key_id ||
-        (state_ == KeyState::kStaged && accepted_ids.contains(node.expected_key_id));
+                             (state_ == KeyState::kStaged && accepted_ids.contains(node.expected_key_id));
     const std::string public_keys_id = report.value("public_keys_id", "");
     // A node that was added during the rotation has keys that are newer than this node's own.
     if (report.value("state", "") == "out_of_service" ||
         (has_own_key && (state_ == KeyState::kActive || public_keys_id == public_keys_id_))) {
       pending_nodes_.erase(entry);
     } else if (has_own_key) {
-      node.finding = public_keys_id.empty() ? "its version of obt does not report whether it has its peers' keys"
-                                            : "its public_keys file is outdated";
+      node.finding = public_keys_id.empty()
+                         ? "its version of obt does not report whether it has its peers' keys"
+                         : "its public_keys file is outdated";
     } else if (report.contains("report_time")) {
       node.finding = key_id.is_null() ? "its version of obt does not report keys"
                                       : fmt::format("it reported key {} at {}", key_id.get<std::string>(),

@@ -162,8 +162,8 @@ bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<Monoton
   bool has_query = false;
   for (const auto& [peer, progress] : entry.peers) {
     // A station may have refused the manifest, and an empty file has no ranges whose audit would show that.
-    const bool may_hold_transfer =
-        progress.is_custodian() || (entry.orbital_node == context_.self && progress.sent_manifest_revision > 0);
+    const bool may_hold_transfer = progress.is_custodian() || (entry.orbital_node == context_.self &&
+                                                               progress.sent_manifest_revision > 0);
     const bool is_due =
         progress.is_audit_due || (progress.audit_reply_time < stale_time && may_hold_transfer);
     if (peer == gateway || !is_due || !router_.has_path(peer)) continue;

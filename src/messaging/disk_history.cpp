@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/chain.h"
+
 namespace obt {
 namespace {
 
@@ -28,6 +30,15 @@ void DiskHistory::add_boot(const Boot& boot) {
 bool DiskHistory::contains_state(const DiskState& state) const {
   const auto boot = std::ranges::find(boots, state.boot_id, &Boot::boot_id);
   return boot != boots.end() && (boot + 1 == boots.end() || state.position <= boot[1].start_position);
+}
+
+bool DiskHistory::precedes_disk(const DiskState& state, bool is_superseded) const {
+  if (is_superseded) return true;
+  if (std::min(creation_time, state.creation_time) >= kEarliestSetClock)
+    return creation_time < state.creation_time;
+  // The other disk came first if this one started empty, and witnesses keep naming it for a while.
+  return !is_unchecked &&
+         std::ranges::none_of(losses, [&](const Loss& loss) { return loss.state.disk_id == state.disk_id; });
 }
 
 bool DiskHistory::add_loss(const Loss& loss) {

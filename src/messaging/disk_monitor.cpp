@@ -18,12 +18,7 @@ constexpr Duration kLossProblemLifetime = 24h;
 constexpr const char* kRemedy =
     "Check that the right disk is mounted there. If not, stop the node, mount it and start the node again.";
 
-struct PeerRecord {
-  NodeId node = kNoNode;
-  DiskState state;
-
-  OBT_FIELDS(node, state)
-};
+constexpr std::size_t kMaximumEarlierDiskCount = 16;
 
 }  // namespace
 
@@ -37,9 +32,10 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
   context_.store.visit_records(RecordTable::kNode, [&](ByteView key, ByteView value) {
     if (!as_text(key).starts_with(kPeerRecordPrefix)) return;
     const auto record = decode_stored_value<PeerRecord>(value);
-    remembered_states_[record.node] = record.state;
+    peer_records_[record.node] = record;
   });
-  history_.add_boot({context_.boot_id, context_.store.get_integrity().get_position()});
+  if (history_.boots.empty() && get_state().position == 0) history_.creation_time = context_.get_wall_time();
+  history_.add_boot({context_.boot_id, get_state().position});
   spdlog::info("event=disk_opened disk_id={} position={} is_empty={}", format_hex(history_.disk_id),
                get_state().position, get_state().position == 0);
   save_history();
@@ -52,7 +48,16 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
 }
 
 DiskState DiskMonitor::get_state() const {
-  return {history_.disk_id, context_.boot_id, context_.store.get_integrity().get_position()};
+  return {history_.disk_id, context_.boot_id,
+          context_.store.get_integrity().get_position(), history_.creation_time};
+}
+
+void DiskMonitor::record_revocation() {
+  context_.store.get_integrity().advance_position();
+  save_history();
+  context_.store.request_commit([this] {
+    send_reports();
+  });
 }
 
 std::set<NodeId> DiskMonitor::list_witnesses() const {
@@ -88,17 +93,21 @@ void DiskMonitor::send_report(NodeId witness_id) {
 }
 
 void DiskMonitor::handle_report(const MessageOrigin& origin, const DiskReport& report) {
-  const auto [item, is_first] = remembered_states_.try_emplace(origin.node);
-  DiskState& remembered = item->second;
+  const auto [item, is_first] = peer_records_.try_emplace(origin.node, PeerRecord{origin.node});
+  DiskState& remembered = item->second.state;
+  std::vector<BootId>& earlier_ids = item->second.earlier_disk_ids;
   if (is_first ||
       (remembered.boot_id == report.state.boot_id ? report.state.position > remembered.position
                                                   : report.checked_boot_id == remembered.boot_id)) {
+    if (!is_first && remembered.disk_id != report.state.disk_id) earlier_ids.push_back(remembered.disk_id);
+    std::erase(earlier_ids, report.state.disk_id);
+    if (earlier_ids.size() > kMaximumEarlierDiskCount) earlier_ids.erase(earlier_ids.begin());
     remembered = report.state;
-    put_node_record(context_.store, fmt::format("{}{}", kPeerRecordPrefix, origin.node),
-                    PeerRecord{origin.node, remembered});
+    put_node_record(context_.store, fmt::format("{}{}", kPeerRecordPrefix, origin.node), item->second);
   }
   if (report.requests_reply || remembered.boot_id != report.state.boot_id) {
-    router_.send_message(origin.node, DiskReportReply{remembered});
+    router_.send_message(
+        origin.node, DiskReportReply{remembered, std::ranges::count(earlier_ids, report.state.disk_id) > 0});
   }
 }
 
@@ -106,25 +115,25 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
   const auto witness = witnesses_.find(origin.node);
   if (witness == witnesses_.end()) return;
   const DiskState& remembered = reply.remembered_state;
-  // Another disk preceded this one if this one started empty, and witnesses keep naming it for a while.
-  const bool is_earlier_disk =
-      remembered.disk_id != history_.disk_id &&
-      (history_.is_unchecked || std::ranges::any_of(history_.losses, [&](const auto& loss) {
-         return loss.state.disk_id == remembered.disk_id;
-       }));
+  const bool is_same_disk = remembered.disk_id == history_.disk_id;
+  const bool is_new_later_disk = !is_same_disk && history_.precedes_disk(remembered, reply.is_superseded) &&
+                                 std::ranges::none_of(history_.losses, [&](const DiskHistory::Loss& loss) {
+                                   return loss.is_later && loss.state.disk_id == remembered.disk_id;
+                                 });
   const bool is_new_loss =
       !history_.contains_state(remembered) && history_.add_loss({origin.node, remembered});
   if (is_new_loss) {
     spdlog::warn("event={} witness={} remembered_disk_id={} remembered_position={}",
-                 (remembered.disk_id == history_.disk_id ? kDiskRolledBack : kDiskReplaced).name,
-                 context_.get_name(origin.node), format_hex(remembered.disk_id), remembered.position);
+                 (is_same_disk ? kDiskRolledBack : kDiskReplaced).name, context_.get_name(origin.node),
+                 format_hex(remembered.disk_id), remembered.position);
     expiry_timer_.cancel();
   }
-  if (is_new_loss && !is_earlier_disk) {
+  if (is_new_later_disk || (is_new_loss && is_same_disk)) {
+    for (DiskHistory::Loss& loss : history_.losses) loss.is_later |= loss.state.disk_id == remembered.disk_id;
     history_.old_disk_boot_id = context_.boot_id;
     if (handle_old_disk_) handle_old_disk_(context_.boot_id);
   }
-  if (std::exchange(history_.is_unchecked, false) || is_new_loss) save_history();
+  if (std::exchange(history_.is_unchecked, false) || is_new_loss || is_new_later_disk) save_history();
 
   const bool knew_boot = std::exchange(witness->second.knows_boot, remembered.boot_id == context_.boot_id);
   if (witness->second.knows_boot) {

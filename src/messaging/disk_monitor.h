@@ -22,8 +22,9 @@ struct DiskReport {
 struct DiskReportReply {
   static constexpr MessageType kType = MessageType::kDiskReportReply;
   DiskState remembered_state;
+  bool is_superseded = false;  // The witness knew the reported disk before the remembered one.
 
-  OBT_FIELDS(remembered_state)
+  OBT_FIELDS(remembered_state, is_superseded)
 };
 
 class DiskMonitor {
@@ -31,7 +32,16 @@ class DiskMonitor {
   DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
               OldDiskHandler handle_old_disk = nullptr);
 
+  void record_revocation();  // Witnesses then recognize an earlier copy of this disk.
+
  private:
+  struct PeerRecord {
+    NodeId node = kNoNode;
+    DiskState state;
+    std::vector<BootId> earlier_disk_ids;
+
+    OBT_FIELDS(node, state, earlier_disk_ids)
+  };
   struct Witness {
     std::optional<BootId> checked_boot_id;
     bool knows_boot = false;
@@ -58,7 +68,7 @@ class DiskMonitor {
                                       context_.plan->get_contacts().front().start < context_.get_wall_time();
   bool is_boot_durable_ = false;
   std::map<NodeId, Witness> witnesses_;
-  std::map<NodeId, DiskState> remembered_states_;
+  std::map<NodeId, PeerRecord> peer_records_;
   Timer report_timer_{context_.loop, [this] { send_reports(); }};
   Timer expiry_timer_{context_.loop, [this] { expire_losses(); }};
 };

@@ -77,7 +77,9 @@ struct ServiceRecord {
   // Of a station's drains. Release 0.3.0 drops it, so it is not compared.
   std::uint64_t cancellation_count = 0;
 
-  bool operator==(const ServiceRecord& other) const { return state == other.state && version == other.version; }
+  bool operator==(const ServiceRecord& other) const {
+    return state == other.state && version == other.version;
+  }
   OBT_FIELDS(state, version, cancellation_count)
 };
 
@@ -106,7 +108,8 @@ struct PeerStatus {
   bool is_draining = false;  // From a station.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
-             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan, is_draining)
+             replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
+             is_draining)
 };
 
 struct StatusRequest {

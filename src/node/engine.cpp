@@ -151,7 +151,9 @@ class NodeEngine final : public Engine {
   void commit_changes(std::function<void()> callback) override {
     agent_.ledger.commit_changes(std::move(callback));
   }
-  std::uint64_t count_handover_bytes() override { return get_role<StationRole>("drain", "a station").count_handover_bytes(); }
+  std::uint64_t count_handover_bytes() override {
+    return get_role<StationRole>("drain", "a station").count_handover_bytes();
+  }
   bool set_draining(bool is_draining) override {
     return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }
@@ -171,6 +173,7 @@ class NodeEngine final : public Engine {
     if (plan_broadcaster_) plan_broadcaster_->update_broadcasts();
   }
 
+  void record_revocation() override { disk_monitor_.record_revocation(); }
   ProblemRegistry& get_problems() override { return problems_; }
   Catalog& get_catalog() override { return catalog_; }
   const PassHistory& get_pass_history() const override { return passes_; }

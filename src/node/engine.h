@@ -105,6 +105,7 @@ class Engine {
   // Call it after nodes were added to the ClusterConfig that the environment refers to.
   virtual void handle_cluster_change() = 0;
 
+  virtual void record_revocation() = 0;  // Of an API token.
   virtual ProblemRegistry& get_problems() = 0;
   virtual Catalog& get_catalog() = 0;
   virtual const PassHistory& get_pass_history() const = 0;

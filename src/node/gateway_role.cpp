@@ -49,7 +49,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
-  services.passes.change_observers.add_observer(std::bind_front(&DecommissionList::handle_pass, &decommissions_));
+  services.passes.change_observers.add_observer(
+      std::bind_front(&DecommissionList::handle_pass, &decommissions_));
   connect_commands();
   services.receipts.receipt_observers.add_observer(
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));

@@ -3,11 +3,12 @@
 #include <sodium/utils.h>
 #include <spdlog/spdlog.h>
 
+#include "config/removed_node.h"
 #include "config/text_file.h"
 #include "config/text_values.h"
 #include "core/file_operations.h"
-#include "node/data_permissions.h"
 #include "link/ltp/plain_link_layer.h"
+#include "node/data_permissions.h"
 #include "node/known_nodes.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
@@ -46,20 +47,30 @@ void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& upd
   }
 }
 
-// `obt keygen` lists every node, also an excluded one.
-void check_public_keys_retained(const ClusterConfig& cluster, const NodeConfig& self, const KeyRing& current,
-                                const KeySet& updated) {
+// `obt keygen` lists every node, also an excluded one. So a peer that the file lacks keeps its keys.
+void reload_keys(NodeKeyRing& ring, KeySet keys, const ClusterConfig& cluster, const NodeConfig& self) {
+  std::map<NodeId, std::vector<PublicKey>> retained_keys;
   for (const NodeConfig& node : cluster.nodes) {
-    if (!updated.list_public_keys(node.id).empty() || current.get_pair_keys(node.id).empty()) continue;
-    throw Error(ErrorCode::kInvalidArgument, "{} lacks the key of node {}: it is truncated or outdated",
-                get_key_paths(cluster, self).public_keys.string(), node.name);
+    if (keys.list_public_keys(node.id).empty() && !ring.list_public_keys(node.id).empty())
+      retained_keys[node.id] = ring.list_public_keys(node.id);
   }
+  keys.list_public_keys = [retained_keys, list_keys = keys.list_public_keys](NodeId node) {
+    return retained_keys.contains(node) ? retained_keys.at(node) : list_keys(node);
+  };
+  ring.replace_keys(std::move(keys));
+  if (retained_keys.empty()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              "{} lacks the key of node {}, which stays valid: the file is truncated, or that node's removal "
+              "needs a restart",
+              get_key_paths(cluster, self).public_keys.string(),
+              cluster.get_node(retained_keys.begin()->first).name);
 }
 
 void check_transports_retained(const ClusterConfig& current, const ClusterConfig& updated, NodeId self) {
   // They determine the number of link threads.
   if (list_plain_peers(current, self) != list_plain_peers(updated, self))
-    throw Error(ErrorCode::kInvalidArgument, "adding or removing a plain-ltp link of this node needs a restart");
+    throw Error(ErrorCode::kInvalidArgument,
+                "adding or removing a plain-ltp link of this node needs a restart");
   for (const NodeConfig& node : current.nodes) {
     const auto uses_tcp = [&](const ClusterConfig& cluster) {
       return cluster.get_link_protocol(self, node.id) == LinkProtocol::kTcp;
@@ -185,32 +196,53 @@ void NodeRuntime::load_clock_offset() {
   link_threads_.set_wall_clock_offset(offset);
 }
 
+// Each file is loaded by itself, so that an error in another cannot keep a stolen key or token valid.
 void NodeRuntime::reload_configuration() {
-  const auto cluster = std::make_shared<ClusterConfig>();
-  const auto credentials = std::make_shared<ApiCredentials>();
+  struct Reload {
+    std::optional<ClusterConfig> cluster;
+    std::optional<ApiCredentials> credentials;
+    std::vector<std::string> errors;
+  };
+  const auto reload = std::make_shared<Reload>();
+  const auto run_step = [reload](const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const Error& error) {
+      reload->errors.emplace_back(error.what());
+    }
+  };
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, cluster, credentials] {
-        *cluster = load_cluster_config(options_.cluster_path);
-        KeySet keys = load_keys_and_removed_nodes(file_system_, *cluster, self_);
-        read_cluster([&](const ClusterConfig& current) {
-          check_nodes_retained(current, *cluster);
-          check_transports_retained(current, *cluster, self_.id);
+      [this, reload, run_step] {
+        ClusterConfig cluster = read_cluster(std::identity());
+        run_step([&] {
+          ClusterConfig updated = load_cluster_config(options_.cluster_path);
+          updated = KnownNodes(file_system_, updated, self_).add_removed_nodes(updated);
+          check_nodes_retained(cluster, updated);
+          check_transports_retained(cluster, updated, self_.id);
+          reload->cluster = cluster = std::move(updated);
         });
-        check_public_keys_retained(*cluster, self_, keys_, keys);
-        *credentials = load_api_credentials(*cluster, self_);
-        keys_.replace_keys(std::move(keys));
+        run_step([&] {
+          ClusterConfig configured = cluster;
+          std::erase_if(configured.nodes, is_removed_node);
+          reload_keys(keys_, load_keys_and_removed_nodes(file_system_, configured, self_), cluster, self_);
+        });
+        run_step([&] { reload->credentials = load_api_credentials(cluster, self_); });
       },
-      [this, cluster, credentials](const std::optional<Error>& error) {
+      [this, reload](const std::optional<Error>& error) {
+        if (error) reload->errors.emplace_back(error->what());
+        apply_configuration(reload->cluster.value_or(cluster_), reload->credentials.value_or(credentials_));
         ProblemRegistry& problems = engine_->get_problems();
         problems.clear_problem(kReloadFailed);
-        if (error) {
-          spdlog::error("configuration not reloaded: {}", error->what());
-          return problems.report_problem(kReloadFailed,
-              {.message = fmt::format("the node keeps its previous configuration and keys: {}", error->what()),
-               .remedy = "Correct the file and send SIGHUP again, or restart the node if the change needs that."});
-        }
-        apply_configuration(std::move(*cluster), std::move(*credentials));
+        if (reload->errors.empty())
+          return spdlog::info("configuration reloaded: node_count={}", cluster_.nodes.size());
+        const std::string causes = fmt::to_string(fmt::join(reload->errors, "; "));
+        spdlog::error("configuration not reloaded: {}", causes);
+        problems.report_problem(
+            kReloadFailed,
+            {.message = "the node has applied only its other files: " + causes,
+             .remedy =
+                 "Correct the file and send SIGHUP again, or restart the node if the change needs that."});
       });
 }
 
@@ -227,7 +259,6 @@ void NodeRuntime::apply_configuration(ClusterConfig cluster, ApiCredentials cred
   }
   link_threads_.set_cluster(cluster_);
   engine_->handle_cluster_change();
-  spdlog::info("configuration reloaded: node_count={}", cluster_.nodes.size());
 }
 
 }  // namespace obt

@@ -122,7 +122,8 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
       return station_status != nullptr && station_status->is_draining;
     });
     return {ReasonCode::kWaitingForStationStorage,
-            (are_draining ? "waiting for another station, or for the end of the drain of " : "waiting for storage at the station ") +
+            (are_draining ? "waiting for another station, or for the end of the drain of "
+                          : "waiting for storage at the station ") +
                 format_node_names(agent_.context, std::vector(stations.begin(), stations.end()))};
   }
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {

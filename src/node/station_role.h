@@ -58,8 +58,7 @@ class StationRole final : public NodeRole {
                          agent_.router,  agent_.ledger, agent_.flows};
   PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
                            agent_.receiver, agent_.flows, topology_,     replicator_};
-  DrainReporter drain_{agent_.context, agent_.peers,   agent_.ledger,
-                       forwarder_, agent_.signals};
+  DrainReporter drain_{agent_.context, agent_.peers, agent_.ledger, forwarder_, agent_.signals};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   PayloadDeduplicator deduplicator_{agent_.context, agent_.ledger, agent_.storage, agent_.receiver};
   ShardCache shard_cache_{agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage,

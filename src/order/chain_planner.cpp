@@ -106,7 +106,8 @@ bool ChainPlanner::has_sign_of_loss(std::uint64_t head_push_count) const {
          list_undecided_ancestors(order_, *newest).size() + 1 < undecided.size();
 }
 
-std::vector<ChainDecision> ChainPlanner::plan_decisions(const std::optional<NodeDecommission>& decommission) const {
+std::vector<ChainDecision> ChainPlanner::plan_decisions(
+    const std::optional<NodeDecommission>& decommission) const {
   if (std::vector<ChainDecision> restored = restore_lost_ordinals(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
   if (list_undecided(order_).empty() || (newest == nullptr && !decommission)) return {};
@@ -183,8 +184,8 @@ const ChainPlanner::Statement* ChainPlanner::find_newest() const {
   return nullptr;
 }
 
-// A chain that never heard of the head started after it, if the head's complete survey did not find it and the
-// node's clock agrees. Of several, this takes the last.
+// A chain that never heard of the head started after it, if the head's complete survey did not find it and
+// the node's clock agrees. Of several, this takes the last.
 const ChainPlanner::Statement* ChainPlanner::select_adoption(
     const std::function<bool(const Statement&)>& is_eligible) const {
   const ChainDecision& head = order_.get_head();
@@ -194,10 +195,12 @@ const ChainPlanner::Statement* ChainPlanner::select_adoption(
     const auto is_vetoed = [&](const Statement* ancestor) {
       return appears_older_than_head(ancestor->header, head, statement->header);
     };
-    return !statement->has_manifest || statement->header.start_time <= head.start_time || !is_eligible(*statement) ||
+    return !statement->has_manifest || statement->header.start_time <= head.start_time ||
+           !is_eligible(*statement) ||
            std::ranges::any_of(list_undecided_ancestors(order_, *statement), is_vetoed);
   });
-  const auto last = std::ranges::max_element(candidates, {}, [](const Statement* statement) { return statement->header.start_time; });
+  const auto last = std::ranges::max_element(
+      candidates, {}, [](const Statement* statement) { return statement->header.start_time; });
   return last == candidates.end() ? nullptr : *last;
 }
 

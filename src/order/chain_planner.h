@@ -35,7 +35,8 @@ class ChainPlanner {
   bool has_sign_of_loss(std::uint64_t head_push_count = 0) const;
   // Decides every undecided chain, or none: the running process is unknown until a header comes after all the
   // others and the head. For a decommissioned node it decides those that need no report.
-  std::vector<ChainDecision> plan_decisions(const std::optional<NodeDecommission>& decommission = std::nullopt) const;
+  std::vector<ChainDecision> plan_decisions(
+      const std::optional<NodeDecommission>& decommission = std::nullopt) const;
 
  private:
   // The union of what a chain's process has stated.

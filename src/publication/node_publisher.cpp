@@ -254,7 +254,8 @@ std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
   if (!context_.client.is_decommissioned(node_.id)) return chain_publisher_.propose_update(std::nullopt);
   NodeDecommission decommission;
   if (chain_publisher_.has_undecided_chains()) {
-    for (const auto& [name, stream] : streams_) decommission.chains_with_files.merge(stream.list_chains_with_files());
+    for (const auto& [name, stream] : streams_)
+      decommission.chains_with_files.merge(stream.list_chains_with_files());
   }
   return chain_publisher_.propose_update(std::move(decommission));
 }

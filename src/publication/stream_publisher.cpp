@@ -79,7 +79,8 @@ std::vector<ChainEnd> StreamPublisher::list_chain_ends(const ChainUpdate& update
 std::set<ChainId> StreamPublisher::list_chains_with_files() const {
   std::set<ChainId> chains;
   for (const auto& [id, transfer] : transfers_) {
-    if (transfer.manifest.content && is_source_complete(transfer)) chains.insert(transfer.manifest.position.chain);
+    if (transfer.manifest.content && is_source_complete(transfer))
+      chains.insert(transfer.manifest.position.chain);
   }
   return chains;
 }

@@ -21,7 +21,7 @@ class KeyRing {
   virtual std::uint64_t get_generation() const = 0;  // Changes when get_pair_keys() may have changed.
   virtual KeyId get_key_id() const { return {}; }    // Of the key that this node sends and signs with.
   virtual std::vector<KeyId> list_accepted_key_ids() const { return {}; }  // Its staged and previous keys.
-  virtual KeyId get_public_keys_id() const { return {}; }  // See compute_public_keys_id().
+  virtual KeyId get_public_keys_id() const { return {}; }                  // See compute_public_keys_id().
   virtual Signature sign_message(ByteView message) const = 0;
   virtual bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const = 0;
   // Checks the keys that `signer` had before its rotations.

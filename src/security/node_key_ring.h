@@ -47,13 +47,12 @@ class NodeKeyRing final : public KeyRing {
   KeyId get_key_id() const override;
   std::vector<KeyId> list_accepted_key_ids() const override;
   KeyId get_public_keys_id() const override;
+  std::vector<PublicKey> list_public_keys(NodeId node) const;
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;
 
  private:
-  std::vector<PublicKey> list_public_keys(NodeId node) const;
-
   mutable std::mutex mutex_;
   KeySet keys_;
   mutable std::unordered_map<NodeId, std::vector<PairKey>> pair_key_cache_;

@@ -167,6 +167,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
   };
 
   std::uint64_t get_position() const override { return position_; }
+  void advance_position() override { has_counted_changes_ = true; }
   bool has_lost_commits() const override { return has_lost_commits_; }
   std::uint64_t get_releasing_bytes() const override {
     return index_.get_released_bytes() - index_.get_freed_bytes();

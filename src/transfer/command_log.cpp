@@ -70,7 +70,8 @@ const LoggedCommand* CommandLog::find_service_command(const std::string& node_na
   const LoggedCommand* newest = nullptr;
   for (const auto& [key, command] : service_commands_) {
     const bool is_match = command.node == kNoNode ? command.node_name == node_name : command.node == node;
-    if (is_match && (newest == nullptr || newest->service.version < command.service.version)) newest = &command;
+    if (is_match && (newest == nullptr || newest->service.version < command.service.version))
+      newest = &command;
   }
   return newest;
 }
@@ -92,7 +93,8 @@ std::optional<CommandRecord> CommandLog::propose_record() {
     LoggedCommand& command = record.commands.emplace_back(queued.command);
     if (command.type != CommandType::kSetService) continue;
     std::uint64_t& version =
-        versions.try_emplace(command.node_name, get_service(command.node_name, command.node).version).first->second;
+        versions.try_emplace(command.node_name, get_service(command.node_name, command.node).version)
+            .first->second;
     if (command.service.version == 0) command.service.version = version + 1;
     version = std::max(version, command.service.version);
   }

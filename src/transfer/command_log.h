@@ -91,7 +91,8 @@ class CommandLog final : private LogClient<CommandRecord> {
   ProblemRegistry& problems_;
   CustodyStore& local_store_;
   std::map<std::pair<TransferId, CommandType>, LoggedCommand> transfer_commands_;
-  std::map<std::pair<std::string, NodeId>, LoggedCommand> service_commands_;  // The highest version of each node.
+  std::map<std::pair<std::string, NodeId>, LoggedCommand>
+      service_commands_;  // The highest version of each node.
   std::deque<QueuedCommand> queue_;
   // These three await the end of the log.
   std::vector<TransferId> changed_ids_;

@@ -78,8 +78,10 @@ void PlanIssuer::report_unplanned_nodes() {
       context_.problems.clear_problem(kNodeNotInPlan, node.name);
       continue;
     }
-    context_.problems.report_problem(kNodeNotInPlan,
-        {node.name, node.id, fmt::format("it transmits only in planned contacts, and the plan has none for id {}", node.id),
+    context_.problems.report_problem(
+        kNodeNotInPlan,
+        {node.name, node.id,
+         fmt::format("it transmits only in planned contacts, and the plan has none for id {}", node.id),
          "Load a plan with its contacts: obt plan load FILE --node " + context_.get_name(context_.self)});
   }
 }

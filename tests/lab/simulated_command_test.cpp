@@ -185,7 +185,9 @@ TEST_P(SimulatedCommandTest, EmptyFileContinuesAfterADrainIsCancelled) {
   add_push(1000, 9s);
   add_pass(kStation, 1s, 40s);
   run_at(5s, kStation, [](Engine& engine) { engine.set_draining(true); });
-  run_at(14s, kSatellite, [](Engine& engine) { EXPECT_THAT(get_last_status(engine).reason.text, HasSubstr("drain of gs-1")); });
+  run_at(14s, kSatellite, [](Engine& engine) {
+    EXPECT_THAT(get_last_status(engine).reason.text, HasSubstr("drain of gs-1"));
+  });
   run_at(15s, kStation, [](Engine& engine) { engine.set_draining(false); });
   expect_all_visible();
 }
@@ -198,7 +200,8 @@ TEST_P(SimulatedCommandTest, PassWithoutAnUplinkEndsADecommission) {
   add_pass(kStation, 50s, 65s);
   drop_packets({kStation, kSatellite}, 10s, 40s);
   simulation_case.decommissions = {{kArchive, 10s, kSatellite}};
-  run_at(40s, kArchive, [](Engine& engine) { EXPECT_EQ(get_last_status(engine).state, TransferState::kQueued); });
+  run_at(40s, kArchive,
+         [](Engine& engine) { EXPECT_EQ(get_last_status(engine).state, TransferState::kQueued); });
   expect_all_visible();
 }
 

@@ -71,7 +71,9 @@ def test_rotation_waits_until_every_node_has_the_keys_of_a_station_that_joined_d
 
 
 def test_reload_with_a_new_plain_ltp_link_asks_for_a_restart(cluster):
-    add_node(cluster, "sat-02", 2, "orbital", '[[links]]\nfrom = "sat-02"\nto = "gs-01"\nprotocol = "plain-ltp"')
+    add_node(
+        cluster, "sat-02", 2, "orbital", '[[links]]\nfrom = "sat-02"\nto = "gs-01"\nprotocol = "plain-ltp"'
+    )
     reload_nodes(cluster, *cluster.processes)
     wait_until(lambda: "needs a restart" in cluster.run_command("gs-01", "status").stdout)
     cluster.kill_nodes("gs-01")

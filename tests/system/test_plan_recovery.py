@@ -149,6 +149,7 @@ def restart_old_release(cluster, node):
     wait_until(lambda: cluster.is_serving(node))
 
 
+@requires_old_release
 @pytest.mark.parametrize("ground_nodes", [("archive-1", "gs-01"), ("gs-01", "archive-1")], ids="-then-".join)
 @requires_old_release
 def test_plans_reach_the_orbital_node_throughout_a_rolling_upgrade(cluster, ground_nodes):

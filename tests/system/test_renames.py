@@ -6,6 +6,7 @@ import pytest
 from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
 from command_support import hash_file, write_random_file
 from lab_support import OLD_OBT, wait_until
+from mixed_cluster import requires_old_release
 from test_compression import write_checkpoint
 
 GROUND_IDS = {"gs-01": 11, "archive-1": 21}
@@ -170,6 +171,7 @@ def test_pending_delta_uses_the_base_of_the_former_name(cluster, tmp_path):
     assert hash_file(cluster.store / "objects/sat-09/s/00000002" / path.name) == hash_file(path)
 
 
+@requires_old_release
 @on_directory_store
 def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
     for node in list(cluster.nodes):

@@ -92,7 +92,7 @@ def test_replaced_keys_are_synced_by_keygen_and_by_the_node(cluster, tmp_path, p
     assert {f"sync {keys / name}" for name in names} <= set(trace.read_text().splitlines())
 
 
-def test_truncated_public_keys_are_not_reloaded(cluster):
+def test_truncated_public_keys_cut_off_no_peer(cluster):
     log = restart_with_log(cluster, "sat-01")
     path = cluster.directory / "keys/sat-01/public_keys"
     path.write_text("".join(path.read_text().splitlines(keepends=True)[:2]))
@@ -100,3 +100,75 @@ def test_truncated_public_keys_are_not_reloaded(cluster):
     wait_until(lambda: "reloaded" in log.read_text())
     assert "lacks the key of node gs-01" in log.read_text()
     assert cluster.publish_file("a")["state"] == "visible"
+
+
+@pytest.mark.parametrize("is_removal_distributed", [False, True])
+def test_stolen_key_is_replaced_although_another_node_was_removed(cluster, is_removal_distributed):
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "gs-02": 12})
+    cluster.start_nodes("gs-01", "archive-1")
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text[: text.rindex("[[nodes]]")])
+    shutil.rmtree(cluster.directory / "keys/gs-01")
+    cluster.run_tool("keygen")
+    if not is_removal_distributed:
+        cluster.cluster_file.write_text(text)
+    cluster.processes["archive-1"].send_signal(signal.SIGHUP)
+    wait_until(lambda: "reload_failed" in cluster.list_problem_kinds())
+    cluster.kill_nodes("gs-01")
+    cluster.start_nodes("gs-01", "sat-01")
+    cluster.publish_file("a")  # The gateway has the new key instead of the stolen one.
+
+
+def wait_for_witnesses(log, *witnesses):
+    wait_until(lambda: all(f"event=disk_remembered witness={name}" in log.read_text() for name in witnesses))
+
+
+def test_revocation_alone_makes_a_snapshot_old(cluster, tmp_path):
+    cluster.kill_nodes("sat-01")
+    wait_for_witnesses(restart_with_log(cluster, "archive-1"), "gs-01")
+    token = create_token(cluster, "archive-1", "revoked")
+    cluster.processes["archive-1"].send_signal(signal.SIGSTOP)
+    shutil.copytree(cluster.get_data_directory("archive-1"), tmp_path / "snapshot")
+    cluster.processes["archive-1"].send_signal(signal.SIGCONT)
+    cluster.run_command("archive-1", "token", "revoke", "revoked")
+    cluster.run_command("gs-01", "drain", "--timeout", 60)  # A round trip that follows the gateway's report.
+    cluster.wipe_node("archive-1")
+    (tmp_path / "snapshot").rename(cluster.get_data_directory("archive-1"))
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: not is_accepted(cluster, "archive-1", token))
+
+
+def test_image_from_before_the_first_contact_is_older_than_the_next_disk(cluster, tmp_path):
+    cluster.wipe_node("sat-01")
+    cluster.kill_nodes("gs-01")
+    log = restart_with_log(cluster, "sat-01")
+    token = create_token(cluster, "sat-01", "old")
+    cluster.submit_file("a")  # Commits the disk's identity.
+    cluster.kill_nodes("sat-01")
+    shutil.copytree(cluster.get_data_directory("sat-01"), tmp_path / "image")
+    cluster.start_nodes("gs-01")
+    for _ in range(2):
+        restart_with_log(cluster, "sat-01")
+        wait_for_witnesses(log, "gs-01", "archive-1")
+        cluster.wipe_node("sat-01")
+    (tmp_path / "image").rename(cluster.get_data_directory("sat-01"))
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: not is_accepted(cluster, "sat-01", token))
+
+
+def test_token_of_a_new_disk_stays_valid_if_its_first_witness_is_new(cluster):
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    plan = cluster.directory / "plan.csv"
+    plan.write_text(plan.read_text() + plan.read_text().splitlines()[1].replace("gs-01", "gs-02"))
+    cluster.start_nodes("gs-01")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("sat-01")
+    token = create_token(cluster, "sat-01", "job")
+    log = restart_with_log(cluster, "sat-01")
+    cluster.start_nodes("gs-02")
+    wait_for_witnesses(log, "gs-02")
+    cluster.processes["gs-01"].send_signal(signal.SIGCONT)
+    wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
+    assert is_accepted(cluster, "sat-01", token)

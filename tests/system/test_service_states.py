@@ -54,7 +54,9 @@ def test_files_pass_through_a_station_whose_pins_exceed_its_lowered_limit(cluste
     wait_until(is_pinned)
     cluster.kill_nodes("gs-01")
     text = cluster.cluster_file.read_text()
-    cluster.cluster_file.write_text(text.replace('role = "station"', 'role = "station"\nstorage_bytes = 2000000'))
+    cluster.cluster_file.write_text(
+        text.replace('role = "station"', 'role = "station"\nstorage_bytes = 2000000')
+    )
     cluster.start_nodes("gs-01")
     cluster.wait_for_file(push_path(cluster, tmp_path / "large"))
     occupant.unlink()

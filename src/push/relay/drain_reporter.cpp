@@ -41,7 +41,8 @@ void DrainReporter::set_draining(bool is_draining) {
 // Gateways whose statuses lack `service` record no drains.
 bool DrainReporter::is_drain_pending() const {
   if (!logged_service_) return forwarder_.is_draining() && !has_gateway_status_;
-  return forwarder_.is_draining() && (logged_service_ != state_.report || state_.report.state != ServiceState::kDrained);
+  return forwarder_.is_draining() &&
+         (logged_service_ != state_.report || state_.report.state != ServiceState::kDrained);
 }
 
 bool DrainReporter::is_handover_complete() const {
@@ -50,8 +51,7 @@ bool DrainReporter::is_handover_complete() const {
       return context_.is_gateway(item.first) && item.second.claim.manifest_revision != 0;
     });
   };
-  return forwarder_.count_handover_bytes() == 0 &&
-         context_.store.get_pending_bytes() == 0 &&
+  return forwarder_.count_handover_bytes() == 0 && context_.store.get_pending_bytes() == 0 &&
          std::ranges::all_of(ledger_.get_entries() | std::views::values, is_known_to_gateway);
 }
 
@@ -59,7 +59,8 @@ bool DrainReporter::is_handover_complete() const {
 void DrainReporter::apply_logged_cancellations() {
   if (logged_service_->cancellation_count <= state_.cancellation_count) return;
   state_.cancellation_count = logged_service_->cancellation_count;
-  if (forwarder_.is_draining() && !has_command_ && logged_service_->state != ServiceState::kDrained) forwarder_.set_draining(false);
+  if (forwarder_.is_draining() && !has_command_ && logged_service_->state != ServiceState::kDrained)
+    forwarder_.set_draining(false);
 }
 
 void DrainReporter::update_report() {
@@ -67,7 +68,8 @@ void DrainReporter::update_report() {
   const StoredState previous_state = state_;
   apply_logged_cancellations();
   ServiceRecord& report = state_.report;
-  const bool is_drained = forwarder_.is_draining() && (report.state == ServiceState::kDrained || is_handover_complete());
+  const bool is_drained =
+      forwarder_.is_draining() && (report.state == ServiceState::kDrained || is_handover_complete());
   if (forwarder_.is_draining() && !is_drained) update_timer_.arm_after(kHandoverCheckInterval);
   const ServiceState actual_state = is_drained ? ServiceState::kDrained : ServiceState::kInService;
   if (logged_service_->version >= report.version) report = *logged_service_;
@@ -76,7 +78,8 @@ void DrainReporter::update_report() {
       is_drained || (!is_logged && (state_.is_out_of_service || report.state == ServiceState::kDrained));
   const bool has_cancellation = std::exchange(state_.has_unreported_cancellation, false);
   if (has_cancellation) ++state_.cancellation_count;
-  if (has_cancellation || report.state != actual_state) report = {actual_state, report.version + 1, state_.cancellation_count};
+  if (has_cancellation || report.state != actual_state)
+    report = {actual_state, report.version + 1, state_.cancellation_count};
   if (state_ == previous_state) return;
   // A report that a crash could erase would let the station accept data while it is listed as drained.
   put_node_record(context_.store, kStateRecord, state_);

@@ -89,14 +89,16 @@ std::uint64_t PushForwarder::get_pinnable_bytes() const {
   return subtract_saturating(capacity_bytes, transit_bytes + pinned_bytes_.get_total());
 }
 
-// Pins end only when their file is final, which needs transit storage. So if storage_bytes was lowered to less
-// than they occupy, that storage comes on top of them.
+// Pins end only when their file is final, which needs transit storage. So if storage_bytes was lowered to
+// less than they occupy, that storage comes on top of them.
 void PushForwarder::set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes) {
   pinned_bytes_.set_bytes(id, size_bytes);
   const std::optional<std::uint64_t> limit_bytes = context_.cluster.get_node(context_.self).storage_bytes;
   const std::uint64_t total_bytes = pinned_bytes_.get_total();
-  const bool is_exceeded = limit_bytes && total_bytes > 0 && total_bytes + kMaximumSegmentBytes > *limit_bytes;
-  storage_.set_minimum_capacity(is_exceeded ? total_bytes + std::max(*limit_bytes / 8, kMinimumTransitBytes) : 0);
+  const bool is_exceeded =
+      limit_bytes && total_bytes > 0 && total_bytes + kMaximumSegmentBytes > *limit_bytes;
+  storage_.set_minimum_capacity(is_exceeded ? total_bytes + std::max(*limit_bytes / 8, kMinimumTransitBytes)
+                                            : 0);
 }
 
 std::uint64_t PushForwarder::count_handover_bytes() const {
@@ -107,7 +109,8 @@ std::uint64_t PushForwarder::count_handover_bytes() const {
       return context_.is_gateway(peer) ? get_second_copy(peer, progress) : IntervalSet();
     });
     size_bytes += ((ledger_.get_held_ranges(entry) - at_gateways) | get_unforwarded_ranges(entry) |
-                   get_unreplicated_ranges(entry)).count_bytes();
+                   get_unreplicated_ranges(entry))
+                      .count_bytes();
   }
   return size_bytes;
 }

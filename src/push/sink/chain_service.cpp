@@ -52,8 +52,9 @@ Reason ChainService::explain_wait(NodeId orbital_node) const {
 Reason ChainService::explain_push_wait(const CustodyEntry& entry) const {
   Reason reason = explain_wait(entry.orbital_node);
   if (reason.code == ReasonCode::kWaitingForReport && decommissions_.is_decommissioned(entry.orbital_node)) {
-    reason.text += fmt::format("; to put this file into recovered/ instead, run: obt abandon {} --predecessors --node {}",
-                               to_string(entry.id), context_.get_name(context_.self));
+    reason.text += fmt::format(
+        "; to put this file into recovered/ instead, run: obt abandon {} --predecessors --node {}",
+        to_string(entry.id), context_.get_name(context_.self));
   }
   return reason;
 }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kListKey = "decommissioned";  // Its children are named after the nodes.
 constexpr std::uint64_t kMaximumReportedVersion =
-    UINT32_MAX;  // A faulty station cannot exhaust the versions.
+    UINT32_MAX;                               // A faulty station cannot exhaust the versions.
 constexpr Duration kMaximumClockOffset = 5s;  // Between a station and this gateway.
 
 }  // namespace
@@ -40,9 +40,12 @@ void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
     throw Error(ErrorCode::kInvalidArgument,
                 "{} cannot decommission itself; stop it and ask another archive node", name);
   }
-  log_.submit_command(
-      {.type = CommandType::kSetService, .node_name = name, .service = {ServiceState::kDecommissioned, 0, get_service(node).cancellation_count}, .node = node, .time = context_.get_wall_time()},
-      std::move(completion));
+  log_.submit_command({.type = CommandType::kSetService,
+                       .node_name = name,
+                       .service = {ServiceState::kDecommissioned, 0, get_service(node).cancellation_count},
+                       .node = node,
+                       .time = context_.get_wall_time()},
+                      std::move(completion));
 }
 
 void DecommissionList::handle_node_heard(NodeId node) {
@@ -56,8 +59,7 @@ void DecommissionList::handle_pass(const PassRecord& pass) {
   if (pass.is_missed || get_service(pass.node).state != ServiceState::kDecommissioned) return;
   const LoggedCommand* command = log_.find_service_command(context_.get_name(pass.node), pass.node);
   const WallTime time = command != nullptr && command->time != WallTime() ? command->time : start_time_;
-  if (pass.end > time &&
-      pass.end <= context_.get_wall_time() + kMaximumClockOffset)
+  if (pass.end > time && pass.end <= context_.get_wall_time() + kMaximumClockOffset)
     handle_node_heard(pass.node);
 }
 
@@ -86,8 +88,10 @@ ServiceRecord DecommissionList::get_service(NodeId node) const {
 void DecommissionList::submit_service(NodeId node, const ServiceRecord& service) {
   if (service.version <= get_service(node).version) return;
   submitted_services_[node] = service;
-  log_.submit_command(
-      {.type = CommandType::kSetService, .node_name = context_.get_name(node), .service = service, .node = node});
+  log_.submit_command({.type = CommandType::kSetService,
+                       .node_name = context_.get_name(node),
+                       .service = service,
+                       .node = node});
   change_observers.notify_observers();
 }
 
