@@ -215,7 +215,11 @@ void ClaimTracker::bypass_station(CustodyEntry& entry, NodeId station) {
   Claim claim = progress.claim;
   claim.ranges -= claim.provisional;
   replace_claim(entry, station, std::move(claim));
-  progress.resolve_ranges(entry.get_payload_range());
+  forget_unconfirmed_ranges(entry, station);
+}
+
+void ClaimTracker::forget_unconfirmed_ranges(CustodyEntry& entry, NodeId station) {
+  entry.peers[station].resolve_ranges(entry.get_payload_range());
   ledger_.raise_event(entry, EntryEvent::kSendAborted);
 }
 

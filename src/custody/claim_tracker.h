@@ -20,6 +20,8 @@ class ClaimTracker {
   void revoke_claim(CustodyEntry& entry, NodeId custodian);
   // Stops counting on the ranges that were sent to `station` and that it has not acknowledged.
   void bypass_station(CustodyEntry& entry, NodeId station);
+  void forget_unconfirmed_ranges(CustodyEntry& entry,
+                                 NodeId station);           // The same, but its provisional ranges stay.
   void cancel_bypass(CustodyEntry& entry, NodeId station);  // Counts on its provisional ranges again.
 
   ObserverList<NodeId, const CustodySignal&> signal_observers;  // Called after the signal is applied.

@@ -48,16 +48,14 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
 }
 
 DiskState DiskMonitor::get_state() const {
-  return {history_.disk_id, context_.boot_id,
-          context_.store.get_integrity().get_position(), history_.creation_time};
+  return {history_.disk_id, context_.boot_id, context_.store.get_integrity().get_position(),
+          history_.creation_time};
 }
 
 void DiskMonitor::record_revocation() {
   context_.store.get_integrity().advance_position();
   save_history();
-  context_.store.request_commit([this] {
-    send_reports();
-  });
+  context_.store.request_commit([this] { send_reports(); });
 }
 
 std::set<NodeId> DiskMonitor::list_witnesses() const {

@@ -157,7 +157,7 @@ struct CustodySignal {
   // From a station to an orbital node, if it may not pass its backlog on promptly: the expected time for
   // that. The ranges that such a signal adds to a claim are provisional.
   std::optional<Duration> forwarding_delay;
-  std::optional<Duration> nominal_delay;  // The same time at the station's backhaul_mbps, if that is set.
+  std::optional<Duration> nominal_delay;             // The same time at the station's normal rate.
   std::map<std::uint32_t, PayloadTag> payload_tags;  // By the index of a pull's holding that has segments.
 
   OBT_FIELDS(version, query_nonce, credit_units, holdings, silent_nodes, second_copies, forwarding_delay,

@@ -69,7 +69,7 @@ class DiskIntegrity {
   virtual ~DiskIntegrity() = default;
   // Grows with each durable change to payloads or to a table other than kNode. It is 0 on an empty disk.
   virtual std::uint64_t get_position() const = 0;
-  virtual void advance_position() = 0;  // With the next commit, whatever that changes.
+  virtual void advance_position() = 0;        // With the next commit, whatever that changes.
   virtual bool has_lost_commits() const = 0;  // Whether start-up found journal damage beyond repair.
   // Why a payload that was submitted on this node lacks ranges that were not released. Otherwise empty.
   virtual std::string get_loss_cause(const TransferId& id) const = 0;

@@ -102,6 +102,9 @@ struct SimulatedDegradationTest : SimulatedFleet {
     const NodeId node = role == Role::kStation
                             ? kStation
                             : rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
+    // Without a configured rate, a slow backhaul is no fault.
+    if (role == Role::kStation && degradation == Degradation::kSlowLink)
+      scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(10);
     const SimulationCase empty_case = simulation_case;
     for (auto [seed, last_seed] = get_seed_range(default_seed); seed <= last_seed; ++seed) {
       SCOPED_TRACE(testing::Message() << "seed=" << seed);
@@ -177,6 +180,18 @@ TEST_P(SimulatedDegradationTest, ArchiveOutageCausesNoResendAroundAnUnconfigured
   EXPECT_EQ(expect_all_visible().downlink.repair_bytes, 0);
 }
 
+TEST_P(SimulatedDegradationTest, IdleLinkResendsNothingAroundAnUnconfiguredThinBackhaul) {
+  for (int index = 0; index < 12; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
+  for (Duration time = 0s; time < 8s; time += 2s) add_push(5 * kBytesPerSecond / 4, time);
+  for (const double rate_mbps : {0.7, 1.0, 2.0}) {
+    options.inspect_nodes = [rate_mbps](const SimulationContext&, SimulatedNodes& nodes) {
+      nodes.at(kStation).set_tcp_backhaul(BitRate::from_mbps(rate_mbps));
+    };
+    const Metrics metrics = expect_all_visible();
+    EXPECT_EQ(metrics.downlink.repair_bytes, 0) << "rate_mbps=" << rate_mbps;
+  }
+}
+
 TEST_P(SimulatedDegradationTest, BusyLinkResendsNothingAroundAThinBackhaul) {
   for (int index = 0; index < 4; ++index) add_pass(kStation + index % 2, 1s + index * 7s, 7s + index * 7s);
   for (int index = 0; index < 20; ++index) add_push(2 * kBytesPerSecond);
@@ -201,12 +216,7 @@ TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
 }
 
 // The backhaul degrades just before the station signals a file, and is never silent.
-TEST_P(SimulatedDegradationTest, BacklogFromBeforeASlowdownIsBypassed) {
-  compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
-}
-
 TEST_P(SimulatedDegradationTest, StationFarBelowItsConfiguredRateIsBypassed) {
-  scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(10);
   compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
 }
 

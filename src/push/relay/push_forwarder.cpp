@@ -11,6 +11,8 @@ constexpr std::string_view kDrainingRecord = "draining";
 // rate.
 constexpr Duration kTransitTime = 1s;
 constexpr std::uint64_t kMinimumTransitBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+// Without an acknowledgment for this long, forwarding has stopped.
+constexpr Duration kForwardingTimeout = 30s;
 constexpr Duration kPinInterval = 100ms;
 constexpr std::size_t kMaximumPinsPerRound = 4096;
 constexpr Duration kFullPinInterval = 1s;
@@ -135,8 +137,11 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
 
 std::optional<Duration> PushForwarder::compute_nominal_delay() const {
   const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
-  if (!backhaul)
-    return has_outage_backlog_ && has_gateway() ? std::optional(kMaximumForwardingDelay) : std::nullopt;
+  if (!backhaul) {
+    const bool is_forwarding =
+        has_outage_backlog_ || meter_.get_stall_time(context_.get_time()) < kForwardingTimeout;
+    return is_forwarding && has_gateway() ? std::optional(kMaximumForwardingDelay) : std::nullopt;
+  }
   return compute_transmission_time(get_backlog_bytes() + context_.store.get_pending_bytes(), *backhaul);
 }
 

@@ -31,8 +31,8 @@ class PushForwarder {
   void record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges);
   // The expected time to pass the backlog on, or nullopt if there is none.
   std::optional<Duration> estimate_forwarding_delay() const;
-  // The time to forward the backlog at this station's backhaul_mbps. Without that, the maximum if an outage
-  // explains the backlog, and otherwise nullopt.
+  // The time to forward the backlog at this station's backhaul_mbps. Without that, the maximum while it
+  // forwards at any rate, and otherwise nullopt.
   std::optional<Duration> compute_nominal_delay() const;
 
   std::uint64_t get_pinnable_bytes() const;

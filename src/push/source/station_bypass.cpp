@@ -15,7 +15,7 @@ constexpr Duration kReplyTimeout = 750ms;   // For a late station to signal that
 // To save link time, a file waits for a station for this fraction of its age at most.
 constexpr double kWaitPerAge = 0.15;
 constexpr Duration kPassEndMargin = 1s;
-constexpr int kMaximumNominalSlowdown = 2;  // Relative to backhaul_mbps.
+constexpr int kMaximumNominalSlowdown = 10;  // Relative to backhaul_mbps.
 
 Duration clamp_delay(std::optional<Duration> delay) {
   return std::clamp<Duration>(delay.value_or(0s), 0s, kMaximumForwardingDelay);
@@ -91,6 +91,7 @@ bool StationBypass::is_cut_off(NodeId station, Duration ground_silence) const {
 
 void StationBypass::handle_station_signal(NodeId station, const CustodySignal& signal) {
   Custodian& state = custodians_[station];
+  state.query_time.reset();
   state.forwarding_time = context_.get_time() + clamp_delay(signal.forwarding_delay);
   state.nominal_deadline = context_.get_time() + kMaximumNominalSlowdown * clamp_delay(signal.nominal_delay);
   // A reply from a station that is not in contact proves a path from it to the other ground nodes.
@@ -138,9 +139,7 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
   // A station that has missed its own estimate is assumed to need as long again.
   Duration remaining_time = std::chrono::abs(state.forwarding_time - context_.get_time());
   // Its estimate does not cover ranges that it has yet to sync, which have been overdue since the pass.
-  const CustodyEntry& newest_entry =
-      *ledger_.find_entry(state.unacknowledged_bytes.get_parts().rbegin()->first);
-  if (!newest_entry.get_progress(station).unconfirmed.empty())
+  if (has_overdue_ranges(station, state))
     remaining_time = std::max(remaining_time, peers_.get_silence(station));
   const Duration tolerance = from_seconds(kWaitPerAge * to_seconds(get_oldest_age(state)));
   // A resend delays the unsent data, so it pays only if the link finishes both before the station would.
@@ -149,11 +148,22 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
          estimate_resend_time(alternative, size_bytes + unsent_bytes) + std::max(kReplyTimeout, tolerance);
 }
 
-// A thin backhaul that carries its configured rate is part of the fleet's capacity, which a bypass would
-// waste.
+// A thin backhaul is part of the fleet's capacity, which a bypass would waste.
+bool StationBypass::is_forwarding(const Custodian& state) const {
+  const MonotonicTime now = context_.get_time();
+  return std::max(state.forwarding_time, now) < state.nominal_deadline &&
+         now - state.query_time.value_or(now) < kTransientPartitionTime;
+}
+
+// The station must have unacknowledged bytes.
+bool StationBypass::has_overdue_ranges(NodeId station, const Custodian& state) const {
+  const CustodyEntry& newest_entry =
+      *ledger_.find_entry(state.unacknowledged_bytes.get_parts().rbegin()->first);
+  return !peers_.is_open(station) && !newest_entry.get_progress(station).unconfirmed.empty();
+}
+
 bool StationBypass::is_degraded(NodeId station, const Custodian& state) const {
-  return std::max(state.forwarding_time, context_.get_time()) >= state.nominal_deadline &&
-         is_late(station, state);
+  return is_late(station, state) && (!is_forwarding(state) || has_overdue_ranges(station, state));
 }
 
 // Returns how long after late_time the bypass starts, or nullopt if the station is not to be bypassed.
@@ -217,7 +227,12 @@ void StationBypass::bypass_entries(NodeId station, NodeId gateway, const Custody
   for (const Holding& holding : reply.holdings) {
     if (bypassable_bytes.get_bytes(holding.id) == 0) continue;
     bypassable_bytes.set_bytes(holding.id, 0);
-    claims_.bypass_station(*ledger_.find_entry(holding.id), station);
+    CustodyEntry& entry = *ledger_.find_entry(holding.id);
+    if (is_forwarding(custodians_[station]) && !reply.silent_nodes.contains(station)) {
+      claims_.forget_unconfirmed_ranges(entry, station);
+    } else {
+      claims_.bypass_station(entry, station);
+    }
   }
   std::size_t audit_count = 0;
   for (const auto& [id, size_bytes] : bypassable_bytes.get_parts()) {
@@ -232,10 +247,12 @@ void StationBypass::audit_late_stations() {
     if (state.exclusive_bytes.get_total() == 0 || gateway == kNoNode ||
         find_alternative(station) == kNoNode) {
       state.late_time.reset();
+      state.query_time.reset();
     } else if (state.late_time || is_late(station, state)) {
       const ByteTotal& bytes =
           state.bypassable_bytes.get_total() > 0 ? state.bypassable_bytes : state.exclusive_bytes;
       const TransferId oldest_id = bytes.get_parts().begin()->first;
+      if (!state.query_time) state.query_time = context_.get_time();
       for (const NodeId custodian : {station, gateway}) auditor_.send_query(custodian, {&oldest_id, 1});
       audit_timer_.arm_after(kAuditInterval);
     }

@@ -36,7 +36,9 @@ class StationBypass {
     MonotonicTime forwarding_time;           // When its backlog should be gone, according to its last signal.
     MonotonicTime nominal_deadline;          // Until then, its backhaul_mbps explains that backlog.
     std::optional<MonotonicTime> late_time;  // Since when gateway replies have shown it to be late.
-    bool had_gateway = true;                 // In its last status.
+    std::optional<MonotonicTime>
+        query_time;           // Of the first audit of a late station that it has not answered.
+    bool had_gateway = true;  // In its last status.
     bool is_bypassed = false;
   };
 
@@ -46,6 +48,8 @@ class StationBypass {
   Duration get_oldest_age(const Custodian& state) const;
   Duration estimate_resend_time(NodeId alternative, std::uint64_t size_bytes) const;
   bool is_late(NodeId station, const Custodian& state) const;
+  bool is_forwarding(const Custodian& state) const;
+  bool has_overdue_ranges(NodeId station, const Custodian& state) const;
   bool is_degraded(NodeId station, const Custodian& state) const;
   std::optional<Duration> compute_grace_time(NodeId station, const Custodian& state,
                                              const CustodySignal& reply) const;
