@@ -114,3 +114,17 @@ def test_new_client_puts_no_unchanged_file_again(cluster, tmp_path):
     arguments = ("archive-1", "put", write_random_file(tmp_path / "set/a").parent, "set", "--each")
     cluster.run_command(*arguments)
     assert "0 stored" in cluster.run_command(*arguments, binary=OBT).stdout
+
+
+@pytest.mark.xfail(strict=True, reason="a 0.3.0 gateway is not refused after the layout has changed")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_downgraded_gateway_confirms_no_put_that_is_lost(cluster, tmp_path):
+    cluster.upgrade_nodes(*GATEWAYS)
+    for node in GATEWAYS:
+        put_shard(cluster, "a", node=node)
+    cluster.kill_nodes("archive-2")
+    cluster.upgraded_nodes.remove("archive-2")
+    cluster.start_nodes("archive-2")
+    path = write_random_file(tmp_path / "a")
+    result = cluster.run_command("archive-2", "put", path, "a", expected_status=None)
+    assert result.returncode != 0 or read_shards(cluster) == {"a": path.read_bytes()}
