@@ -80,6 +80,8 @@ def test_damage_to_a_shard_is_reported_and_spares_its_backup(cluster, tmp_path):
     assert "corrupt" in copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"][0]
     shutil.rmtree(payload.parent)
     assert "does not exist" in copy_archive(cluster, tmp_path / "other", expected_status=1)["errors"][0]
+    assert not copy_archive(cluster, tmp_path / "backup")["errors"]  # It has an intact copy.
+    assert read_tree(tmp_path / "backup/shards") == expected_tree
     shutil.rmtree(cluster.store / "shards/copies")
     copy_archive(cluster, tmp_path / "backup")
     assert read_tree(tmp_path / "backup/shards") == expected_tree

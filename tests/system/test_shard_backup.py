@@ -110,3 +110,25 @@ def test_shard_is_replaced_and_collected_during_its_copy(minio, cluster, key_par
     run_obt("archive", "copy", cluster.directory / "backup", "--cluster", cluster.directory / "backup.toml")
     restore_on_empty_gateway(cluster, cluster.directory / "backup")
     assert read_shards(cluster) == expected_shards
+
+
+@on_directory_store
+def test_full_backup_drops_deleted_shards(minio, cluster):
+    backup = minio.directory / "data" / BUCKET / "backup"
+
+    def refuse_write(request, body):
+        if request.command == "PUT" and "/shards/" in request.path and list_payloads(backup):
+            return request.create_response(507, "")
+        return None
+
+    put_shard(cluster, "a")
+    with FaultyProxy(minio.port, [None]) as proxy:
+        arguments = (S3_BACKUP, "--endpoint", f"http://127.0.0.1:{proxy.server_port}")
+        copy_archive(cluster, *arguments)
+        cluster.run_command("archive-1", "rm", "shards/a")
+        wait_until(lambda: not list(cluster.store.glob("shards/retirements/*")))
+        assert list_payloads(backup)
+        proxy.intercept_request = refuse_write
+        copy_archive(cluster, *arguments, expected_status=1)
+        assert not list_payloads(backup)
+        copy_archive(cluster, *arguments)
