@@ -76,9 +76,10 @@ struct PullOffer {
   std::optional<Content> replacement;  // With `failure`: another payload of the same file.
   std::uint64_t priority_nonce =
       0;  // Not in `request`, because a node of release 0.3.0 would never change it there.
+  std::string requested_name;  // If it is set, request.name was resolved from it.
 
   OBT_FIELDS(request, is_abandonment_requested, failure, abandoned_by, abandoned_prefix, replacement,
-             priority_nonce)
+             priority_nonce, requested_name)
 };
 
 // From a gateway to an orbital node, which adopts the pulls that it does not know.

@@ -20,6 +20,13 @@ std::vector<TransferId> list_next_requests(const TicketBook& book, std::size_t l
       [](const std::string& stream) { return stream != "waiting"; });
 }
 
+TEST(TicketOrderTest, WaitingStreamDelaysNoOtherStream) {
+  TicketBook book;
+  book.add_request(kFirst, "waiting", std::nullopt);
+  book.add_request(kSecond, "working", std::nullopt);
+  EXPECT_EQ(list_next_requests(book), std::vector{kSecond});
+}
+
 std::vector<TransferId> take_pulls(TicketQueue& queue, const TransferId& unknown_id = {}) {
   std::vector<TransferId> ids;
   while (const std::optional<TransferId> id =

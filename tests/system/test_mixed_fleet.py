@@ -1,10 +1,12 @@
 """A fleet that release 0.3.0 created, upgraded in part."""
 
 import os
+from pathlib import Path
 
 import pytest
+from lab_support import run_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
-from test_pull_contents import put_shard, request_pull
+from test_pull_contents import publish_content, put_shard, request_pull
 from test_store_restore import create_backup, restore_backup, wait_for_state
 
 pytestmark = requires_old_release
@@ -60,3 +62,35 @@ def test_pending_pulls_and_commands_survive_the_next_upgrade(cluster):
     assert [path.read_bytes() for path in paths] == [*contents[1:], b"b"]
     assert paths[-1].name == "b"
     assert cluster.get_status(pulls[2], "sat-01")["priority"] == 5
+
+
+@pytest.mark.parametrize("cluster", ["archive-1 gs-01"], indirect=True)
+def test_old_node_confirms_a_priority_after_one_that_came_with_the_offer(cluster):
+    cluster.kill_nodes("sat-01")
+    pull = request_pull(cluster, "missing", expected_status=None)
+    cluster.run_command("archive-1", "priority", pull["id"], 5)
+    cluster.start_nodes("sat-01")
+    wait_until(lambda: cluster.get_status(pull, "sat-01").get("priority") == 5)
+    cluster.run_command("archive-1", "priority", pull["id"], 7)
+    wait_until(lambda: cluster.get_status(pull, "sat-01")["priority"] == 7)
+    cluster.publish_file("c")  # Its round trip also carries the confirmation.
+    cluster.run_command("sat-01", "priority", pull["id"], 9)
+    wait_until(lambda: cluster.get_status(pull)["priority"] == 9)
+
+
+@pytest.mark.skipif("OBT_23E9E9E_BINARY" not in os.environ, reason="OBT_23E9E9E_BINARY is not set")
+def test_restore_has_its_file_name_on_a_node_of_23e9e9e(tmp_path, monkeypatch):
+    monkeypatch.setattr("mixed_cluster.OLD_OBT", os.environ["OBT_23E9E9E_BINARY"])
+    monkeypatch.setattr(MixedCluster, "format_store", lambda cluster: None)
+    cluster = MixedCluster(tmp_path)
+    try:
+        cluster.start_nodes(*cluster.nodes)
+        publish_content(cluster, b"weights\n" * 100_000)
+        cluster.kill_nodes("archive-1")
+        run_obt("archive", "format", "--cluster", cluster.cluster_file)
+        cluster.upgraded_nodes.add("archive-1")
+        cluster.start_nodes("archive-1")
+        path = Path(request_pull(cluster, "objects/sat-01/s/latest", "--wait")["path"])
+        assert (path.name, path.exists()) == ("model", True)
+    finally:
+        cluster.kill_nodes(*cluster.processes)

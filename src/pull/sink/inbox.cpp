@@ -132,6 +132,7 @@ void Inbox::accept_offer(const PullOffer& offer) {
     if (offer.request.ticket.value_or(Ticket{}).number == 0) return;
     Manifest request = offer.request;
     request.content.reset();
+    if (!offer.requested_name.empty()) request.name = offer.requested_name;
     request.accepts_encoded_restore = parse_restore_path(request.name).has_value();
     request.ticket = {.boot_id = boot_id_};
     if (offer.priority_nonce != 0) request.priority_nonce = offer.priority_nonce;

@@ -31,6 +31,7 @@ void OfferReceiver::handle_offers(const MessageOrigin& origin, const PullOfferLi
   std::vector<TransferId> new_ids;
   for (const PullOffer& offer : list.offers) {
     validate_manifest(offer.request);
+    if (!offer.requested_name.empty()) validate_object_name(offer.requested_name);
     if (offer.replacement) {
       Manifest replaced_request = offer.request;
       replaced_request.content = offer.replacement;

@@ -426,6 +426,12 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
   }
   if (const Content* content = entry.find_content(); content != nullptr && !shards_.is_provisional(entry.id))
     offer.request.content = *content;
+  // A node of release 23e9e9e names a restored file after its request.
+  if (!sources_.has_reported_version(entry.orbital_node) && parse_restore_path(offer.request.name)) {
+    offer.requested_name = offer.request.name;
+    const std::optional<PlannedPull> plan = shards_.find_plan(entry);
+    offer.request.name = plan ? plan->file.origin : std::string(offer.request.get_resolved_name());
+  }
   return offer;
 }
 
