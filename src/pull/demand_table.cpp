@@ -1,6 +1,12 @@
 #include "pull/demand_table.h"
 
 namespace obt {
+namespace {
+
+// A node repeats its demand, so ranges that it has lost since its signal are sent after this time.
+constexpr Duration kSignalPrecedenceTime = 500ms;
+
+}  // namespace
 
 IntervalSet clip_to_segments(const IntervalSet& ranges, const PayloadDescriptor& descriptor) {
   return convert_to_ranges(convert_to_segments(ranges & Range{0, descriptor.size_bytes}, descriptor),
@@ -24,6 +30,11 @@ void DemandTable::set_demand(NodeId peer, const Demand& demand) {
   for (std::size_t index = 0; index < demand.items.size(); ++index) {
     const DemandItem& item = demand.items[index];
     demands_[key].indices[item.id] = affected[item.id] = index;
+    // A signal can overtake an earlier demand.
+    if (const auto& time = orbital_signal_times_.get(item.id);
+        time && peer == demand.orbital_node && context_.get_time() - *time < kSignalPrecedenceTime)
+      demands_[key].demand.items[index].ranges -=
+          ledger_.find_entry(item.id)->get_progress(peer).claim.ranges;
     if (const auto known = previous.indices.find(item.id); known != previous.indices.end())
       has_new_ranks |= known->second != index || previous.demand.items[known->second].rank != item.rank;
   }
@@ -88,6 +99,8 @@ void DemandTable::offer_entry(const CustodyEntry& entry) {
 void DemandTable::handle_signal(NodeId peer, const CustodySignal& signal) {
   for (const Holding& holding : signal.holdings) {
     const CustodyEntry* entry = ledger_.find_entry(holding.id);
+    if (entry != nullptr && entry->direction == Direction::kPull && peer == entry->orbital_node)
+      orbital_signal_times_.edit(*entry) = context_.get_time();
     if (entry == nullptr || find_item(*entry, peer) == nullptr) continue;
     IndexedDemand& indexed = demands_.at({entry->orbital_node, peer});
     indexed.demand.items[indexed.indices.at(entry->id)].ranges -= entry->get_progress(peer).claim.ranges;

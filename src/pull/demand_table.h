@@ -42,6 +42,7 @@ class DemandTable {
   FlowTable& flows_;
   ReplyTable& replies_;
   std::map<Key, IndexedDemand> demands_;
+  EntryTable<std::optional<MonotonicTime>> orbital_signal_times_{ledger_};
 };
 
 // The whole segments of the payload that begin within `ranges`.
