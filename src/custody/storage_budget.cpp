@@ -1,6 +1,7 @@
 #include "custody/storage_budget.h"
 
 #include "custody/custody_policy.h"
+#include "store/disk_space.h"
 
 namespace obt {
 namespace {
@@ -43,7 +44,12 @@ std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
 }
 
 std::uint64_t StorageBudget::get_capacity_bytes() const {
-  return std::min(std::max(configured_bytes_, minimum_capacity_bytes_), get_disk_capacity_bytes());
+  const std::uint64_t disk_bytes = get_disk_capacity_bytes();
+  const std::uint64_t limit_bytes = std::min(configured_bytes_, is_station_ ? subtract_disk_margin(disk_bytes) : disk_bytes);
+  if (pinned_bytes_ == 0 || pinned_bytes_ + kMaximumSegmentBytes <= limit_bytes) return limit_bytes;
+  // Pins end only when their file is final, which needs transit storage. So if the limit has fallen to what
+  // they occupy, that storage comes on top of them.
+  return std::min(pinned_bytes_ + std::max(limit_bytes / 8, kMinimumTransitBytes), disk_bytes);
 }
 
 std::uint64_t StorageBudget::get_used_bytes() const {
@@ -66,6 +72,12 @@ bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
     return false;
   if (cache_) cache_->limit_disposable_bytes(subtract_saturating(get_free_bytes(), size_bytes));
   return true;
+}
+
+void StorageBudget::evict_for_unbudgeted_bytes(std::uint64_t size_bytes) {
+  const std::uint64_t capacity_bytes = subtract_saturating(get_disk_capacity_bytes(), size_bytes);
+  if (get_used_bytes() > capacity_bytes) evict_ranges(get_used_bytes() - capacity_bytes);
+  if (cache_) cache_->limit_disposable_bytes(subtract_saturating(capacity_bytes, get_used_bytes()));
 }
 
 std::uint64_t StorageBudget::get_releasing_bytes() const {

@@ -7,6 +7,9 @@
 
 namespace obt {
 
+// The least storage that a station leaves unpinned.
+inline constexpr std::uint64_t kMinimumTransitBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
+
 // Files whose storage counts as free, except for a required part.
 class StorageCache {
  public:
@@ -30,15 +33,17 @@ class StorageBudget {
   }
   std::uint64_t get_obtainable_bytes() const;  // Free after evicting everything that may be evicted.
   // Call it when the policy's selection changes for a reason other than kHoldingEvents.
-  void set_minimum_capacity(std::uint64_t size_bytes) { minimum_capacity_bytes_ = size_bytes; }
   void update_evictable_bytes(const CustodyEntry& entry);
   // Evicts until size_bytes are free. Returns false, and evicts nothing, if that is not obtainable.
   bool evict_until_free(std::uint64_t size_bytes);
+  // Evicts what it can until the disk holds size_bytes in addition to the used storage.
+  void evict_for_unbudgeted_bytes(std::uint64_t size_bytes);
   // Free storage is not free disk space while it holds the cache, parity, or bytes that are being released.
   std::uint64_t get_releasing_bytes() const;
   // Returns whether the disk has size_bytes for payloads now. If not, it starts to free them.
   bool reclaim_disk_space(std::uint64_t size_bytes);
 
+  void set_pinned_bytes(std::uint64_t size_bytes) { pinned_bytes_ = size_bytes; }
   void set_cache(StorageCache& cache) { cache_ = &cache; }
   // Storage in use outside the custody store: files on the disk, and reservations.
   void set_external_file_bytes(std::uint64_t size_bytes) { external_file_bytes_ = size_bytes; }
@@ -60,7 +65,8 @@ class StorageBudget {
   Ledger& ledger_;
   StorageCache* cache_ = nullptr;
   std::uint64_t configured_bytes_;
-  std::uint64_t minimum_capacity_bytes_ = 0;
+  const bool is_station_ = context_.is_station(context_.self);
+  std::uint64_t pinned_bytes_ = 0;
   std::uint64_t external_file_bytes_ = 0;
   ByteTotal reserved_;
   ByteTotal uploads_;

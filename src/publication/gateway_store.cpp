@@ -2,6 +2,7 @@
 
 #include "publication/spill_area.h"
 #include "store/byte_total.h"
+#include "store/disk_space.h"
 
 namespace obt {
 namespace {
@@ -81,7 +82,7 @@ class GatewayStore final : public CustodyStore {
   bool reserve_payload(const PayloadDescriptor& descriptor) {
     if (reservations_.get_bytes(descriptor.id) > 0) return true;
     const std::uint64_t capacity_bytes =
-        std::min(storage_bytes_, get_used_bytes() + get_available_disk_bytes());
+        std::min(storage_bytes_, subtract_disk_margin(get_used_bytes() + get_available_disk_bytes()));
     if (spill_.has_payload(descriptor.id) ||
         reservations_.get_total() + descriptor.size_bytes > capacity_bytes)
       return false;

@@ -143,3 +143,33 @@ def test_gateway_waits_for_a_store_that_starts_later(minio, tmp_path):
         cluster.wait_for_file(transfer)
     finally:
         cluster.kill_nodes(*cluster.processes)
+
+
+def test_blocked_stream_does_not_fill_the_disk_of_a_gateway(mount_disk, fleet, tmp_path):
+    mount_disk(fleet.get_data_directory("archive-1"), 64)
+    write_random_file(fleet.store / "objects/sat-01/blocked/00000001/foreign")
+    fleet.start_nodes(*fleet.nodes)
+    for size_bytes in [3_000_000] * 18 + [200_000] * 18 + [20_000] * 18:
+        transfer = push_path(fleet, write_random_file(tmp_path / "file", size_bytes), stream="blocked")
+    wait_until(lambda: fleet.get_status(transfer, "sat-01")["single_copy_bytes"] == 0)
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 2_000_000)))
+    assert "disk_unwritable" not in fleet.list_problem_kinds()
+
+
+def test_compressed_pull_waits_until_the_disk_holds_payload_and_file(mount_disk, fleet, tmp_path):
+    disk = fleet.get_data_directory("sat-01")
+    mount_disk(disk, 120)
+    filler = write_random_file(disk / "filler", 35 * MEBIBYTE)
+    fleet.start_nodes(*fleet.nodes)
+    fleet.run_command("archive-1", "put", write_checkpoint(tmp_path, 1, weight_count=20_000_000), "model")
+    pull = fleet.run_json("sat-01", "pull", "model", "--stream", "models")
+    wait_until(lambda: "compressed payload" in fleet.get_status(pull, "sat-01")["reason"])
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 10 * MEBIBYTE)))
+    filler.unlink()
+    fleet.wait_for_file(pull)
+
+
+def test_file_passes_through_a_smaller_station_disk(mount_disk, fleet, tmp_path):
+    mount_disk(fleet.get_data_directory("gs-01"), 40)
+    fleet.start_nodes(*fleet.nodes)
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 100 * MEBIBYTE)))

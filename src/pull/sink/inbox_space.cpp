@@ -14,6 +14,12 @@ std::uint64_t compute_pull_limit(std::uint64_t capacity_bytes) { return capacity
 
 std::int64_t get_day_number(MonotonicTime time) { return time.time_since_epoch() / 24h; }
 
+std::uint64_t get_decoding_bytes(const CustodyEntry& entry) {
+  const Content* content = entry.find_content();
+  if (content == nullptr || content->compression == Compression::kNone) return 0;
+  return std::min(content->size_bytes, content->payload_bytes);
+}
+
 // A link that a job has left at `path` takes no storage. An error concerns only this file.
 bool may_take_storage(FileSystem& file_system, const Path& path) {
   try {
@@ -59,21 +65,40 @@ std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) co
                   storage_.get_obtainable_bytes() + cancelled_bytes);
 }
 
+std::uint64_t InboxSpace::count_missing_disk_bytes(const CustodyEntry& entry,
+                                                   const std::set<TransferId>& cancelled_ids,
+                                                   std::uint64_t base_bytes) const {
+  const Content* content = entry.find_content();
+  if (content == nullptr) return 0;
+  const auto get_disk_bytes = [this](const TransferId& id) {
+    return reservations_.get_bytes(id) + decoding_reservations_.get_bytes(id);
+  };
+  std::uint64_t obtainable_bytes =
+      storage_.get_disk_capacity_bytes() + storage_.get_evictable_bytes() + base_bytes + get_disk_bytes(entry.id);
+  for (const TransferId& id : cancelled_ids) obtainable_bytes += get_disk_bytes(id);
+  return subtract_saturating(storage_.get_used_bytes() + decoding_reservations_.get_total() +
+                                 std::max(content->size_bytes, content->payload_bytes) + get_decoding_bytes(entry),
+                             obtainable_bytes);
+}
+
 bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes) {
   const std::uint64_t reserved_bytes = reservations_.get_bytes(entry.id);
   if (size_bytes <= reserved_bytes) return true;
   // A pull that has data had its reservation before a restart.
   const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || !storage_.evict_until_free(extra_bytes)))
+  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || count_missing_disk_bytes(entry) > 0 || !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
+  decoding_reservations_.set_bytes(entry.id, get_decoding_bytes(entry));
   update_usage(entry);
+  storage_.evict_for_unbudgeted_bytes(decoding_reservations_.get_total());
   return true;
 }
 
 void InboxSpace::cancel_reservation(const TransferId& id) {
   reservations_.set_bytes(id, 0);
+  decoding_reservations_.set_bytes(id, 0);
   storage_.set_reservation(id, 0);
 }
 

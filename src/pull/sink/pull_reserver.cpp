@@ -72,10 +72,14 @@ bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescri
 
 std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& entry) const {
   if (space_.is_reserved(entry.id) || !unreserved_ids_.contains(entry.manifest->stream)) return std::nullopt;
-  const std::string cause =
+  std::string cause =
       is_unreserved(entry) ? fmt::format("size_bytes={} exceeds the {} bytes that are free for pulls",
                                          entry.manifest->content->size_bytes, space_.get_unreserved_bytes())
                            : "an earlier pull of its stream does not fit";
+  if (is_unreserved(entry) && get_storage_bytes(entry) <= space_.get_unreserved_bytes()) {
+    cause = fmt::format("the disk lacks {} bytes to hold compressed payloads beside their files",
+                        space_.count_missing_disk_bytes(entry));
+  }
   return Reason{ReasonCode::kWaitingForNodeStorage, "waiting for storage on the node: " + cause};
 }
 
@@ -118,15 +122,17 @@ bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
   }
   std::uint64_t reclaimable_bytes = space_.get_reserved_bytes(entry.id);
   for (const TransferId& id : displaced_ids) reclaimable_bytes += space_.get_reserved_bytes(id);
+  std::uint64_t base_bytes = 0;
   const auto can_fit = [&] {
-    return get_storage_bytes(entry) <= space_.get_unreserved_bytes(reclaimable_bytes);
+    return get_storage_bytes(entry) <= space_.get_unreserved_bytes(reclaimable_bytes + base_bytes) &&
+           space_.count_missing_disk_bytes(entry, displaced_ids, base_bytes) == 0;
   };
   const auto stays_reserved = [&](const TransferId& id) {
     return id == entry.id || (space_.is_reserved(id) && !displaced_ids.contains(id));
   };
   std::vector<BaseKey> removed_keys;
   for (const BaseKey& key : inbox_.get_bases().list_removable_bases(stays_reserved)) {
-    if (!can_fit()) reclaimable_bytes += space_.get_base_bytes(removed_keys.emplace_back(key));
+    if (!can_fit()) base_bytes += space_.get_base_bytes(removed_keys.emplace_back(key));
   }
   if (!can_fit()) return false;
   for (const BaseKey& key : removed_keys) inbox_.get_bases().remove_base(key);

@@ -10,7 +10,6 @@ constexpr std::string_view kDrainingRecord = "draining";
 // Storage for this much downlink time is never pinned, so that a file of any size passes through at full
 // rate.
 constexpr Duration kTransitTime = 1s;
-constexpr std::uint64_t kMinimumTransitBytes = 2 * std::uint64_t{kMaximumSegmentBytes};
 // Without an acknowledgment for this long, forwarding has stopped.
 constexpr Duration kForwardingTimeout = 30s;
 constexpr Duration kPinInterval = 100ms;
@@ -91,16 +90,9 @@ std::uint64_t PushForwarder::get_pinnable_bytes() const {
   return subtract_saturating(capacity_bytes, transit_bytes + pinned_bytes_.get_total());
 }
 
-// Pins end only when their file is final, which needs transit storage. So if storage_bytes was lowered to
-// less than they occupy, that storage comes on top of them.
 void PushForwarder::set_pinned_bytes(const TransferId& id, std::uint64_t size_bytes) {
   pinned_bytes_.set_bytes(id, size_bytes);
-  const std::optional<std::uint64_t> limit_bytes = context_.cluster.get_node(context_.self).storage_bytes;
-  const std::uint64_t total_bytes = pinned_bytes_.get_total();
-  const bool is_exceeded =
-      limit_bytes && total_bytes > 0 && total_bytes + kMaximumSegmentBytes > *limit_bytes;
-  storage_.set_minimum_capacity(is_exceeded ? total_bytes + std::max(*limit_bytes / 8, kMinimumTransitBytes)
-                                            : 0);
+  storage_.set_pinned_bytes(pinned_bytes_.get_total());
 }
 
 std::uint64_t PushForwarder::count_handover_bytes() const {
