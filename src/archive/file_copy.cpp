@@ -16,6 +16,13 @@ bool has_successor(const auto& keys, const std::string& key) {
          Path(*next).parent_path().parent_path() == Path(key).parent_path().parent_path();
 }
 
+// A series is the files of one stream whose names differ only in digits.
+std::string get_series_key(const Path& key) {
+  std::string name = key.filename();
+  std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
+  return key.parent_path().parent_path() / name;
+}
+
 }  // namespace
 
 const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
@@ -49,13 +56,16 @@ void ArchiveFileCopy::copy_files(const KeyList& keys, const LogContents& logs) {
   }
 }
 
-// The destination keeps the newest file that it has of each stream.
+// The destination keeps the newest file that it has of each series.
 void ArchiveFileCopy::remove_superseded_files() {
   const std::set<std::string> removable_keys = list_removable_keys();
   KeyList stored_keys;
   std::ranges::set_union(removable_keys, intact_keys_, std::back_inserter(stored_keys));
+  std::map<std::string, std::string> newest_keys;
+  for (const std::string& key : stored_keys) newest_keys[get_series_key(key)] = key;
   for (const std::string& key : removable_keys) {
-    if (has_successor(stored_keys, key)) copier_.run_job(key, [&] { copier_.remove_file(key); });
+    if (!is_recovered_key(key) && newest_keys.at(get_series_key(key)) != key)
+      copier_.run_job(key, [&] { copier_.remove_file(key); });
   }
 }
 
@@ -139,7 +149,7 @@ std::uint64_t ArchiveFileCopy::find_unsafe_deletion(const LogContents& logs) con
   const KeyList intact_keys(intact_keys_.begin(), intact_keys_.end());
   for (const std::string& key : list_removable_keys()) {
     // A lost record may have named a successor.
-    if (!has_successor(intact_keys, key) && (has_successor(failed_keys, key) || !logs.errors.empty()))
+    if (has_successor(failed_keys, key) || (!has_successor(intact_keys, key) && !logs.errors.empty()))
       index = std::min(index, deletions_.at(key).index);
   }
   return index;

@@ -16,7 +16,8 @@ class ArchiveFileCopy {
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
   // error for each file that should exist, and of which the destination has no intact copy.
   const CopyErrors& copy_new_files(const LogContents& logs);
-  // The index of the first deletion that would remove a file of the destination without an intact successor.
+  // The index of the first deletion that would remove a file of the destination before all its successors are
+  // copied.
   std::uint64_t find_unsafe_deletion(const LogContents& logs) const;
   void remove_deleted_files(std::uint64_t end_deletion_index);
   // Whether the destination has that content as an intact file, or remove_deleted_files() has applied its

@@ -19,13 +19,16 @@ struct CopyOptions {
 };
 
 // The gateways could not write below the directories that root would create.
-void check_store_owner(Path store) {
-  struct stat status {};
-  while (stat(store.c_str(), &status) != 0 && store.has_relative_path()) store = store.parent_path();
-  if (geteuid() != 0 || status.st_uid == 0) return;
-  throw UsageError(
-      fmt::format("{} belongs to user {}, so restore as that user: sudo -u '#{}' obt archive copy ...",
-                  store.string(), status.st_uid, status.st_uid));
+void check_restoring_user(const ClusterConfig& cluster) {
+  for (const NodeId gateway : cluster.list_nodes(Role::kArchive)) {
+    const NodeConfig& node = cluster.get_node(gateway);
+    struct stat status {};
+    if (geteuid() != 0 || stat((node.data_directory / "journal").c_str(), &status) != 0 || status.st_uid == 0)
+      continue;
+    throw UsageError(
+        fmt::format("{} runs as user {}, so restore as that user: sudo -u '#{}' obt archive copy ...",
+                    node.name, status.st_uid, status.st_uid));
+  }
 }
 
 ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
@@ -51,7 +54,7 @@ ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
     throw UsageError(fmt::format("the destination {} is within the source", options.destination.store));
   if (!destination->is_remote() && !configured.store.empty() &&
       options.destination.store == std::filesystem::weakly_canonical(configured.store))
-    check_store_owner(options.destination.store);
+    check_restoring_user(global.load_cluster());
   const ArchiveCopyResult result = copy_archive(*source, *destination);
   for (const std::string& error : result.errors) fmt::print(stderr, "obt: not copied: {}\n", error);
   if (global.use_json) {

@@ -45,7 +45,8 @@ std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
 
 std::uint64_t StorageBudget::get_capacity_bytes() const {
   const std::uint64_t disk_bytes = get_disk_capacity_bytes();
-  const std::uint64_t limit_bytes = std::min(configured_bytes_, is_station_ ? subtract_disk_margin(disk_bytes) : disk_bytes);
+  const std::uint64_t limit_bytes =
+      std::min(configured_bytes_, is_station_ ? subtract_disk_margin(disk_bytes) : disk_bytes);
   if (pinned_bytes_ == 0 || pinned_bytes_ + kMaximumSegmentBytes <= limit_bytes) return limit_bytes;
   // Pins end only when their file is final, which needs transit storage. So if the limit has fallen to what
   // they occupy, that storage comes on top of them.

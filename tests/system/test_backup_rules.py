@@ -373,12 +373,22 @@ def test_copy_onto_another_name_of_the_source_fails(minio, cluster):
 
 def test_full_backup_disk_drops_pruned_files(mount_disk, cluster, backup, tmp_path):
     mount_disk(backup, 10)
-    for names in ("abc", "d"):
+    for names in (["step-1", "step-2", "step-3"], ["step-4"]):
         for name in names:
             push_path(cluster, write_random_file(tmp_path / name, 3 * 2**20), "--wait")
         cluster.run_command("archive-1", "prune", "--keep", len(names))
         copy_archive(cluster, backup)
-        assert list_names(backup) == list(names)
+        assert list_names(backup) == names
+
+
+def test_full_backup_disk_keeps_the_only_model(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 10)
+    for expected_status in (0, 1):
+        for name, size_bytes in [("model.pt", 6 * 2**20), ("metrics.json", 100)]:
+            push_path(cluster, write_random_file(tmp_path / name, size_bytes), "--wait")
+        cluster.run_command("archive-1", "prune", "--keep", 2)
+        copy_archive(cluster, backup, expected_status=expected_status)
+        assert "model.pt" in list_names(backup)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
@@ -387,6 +397,6 @@ def test_root_does_not_restore_into_the_store_of_another_user(cluster, backup):
     cluster.kill_nodes("archive-1")
     remove_path(cluster.store)
     cluster.store.mkdir()
-    os.chown(cluster.store, 1234, 1234)
+    os.chown(cluster.get_data_directory("archive-1") / "journal", 1234, 1234)
     copy_archive(cluster, cluster.store, "--from", backup, expected_status=2)
     assert not list(cluster.store.iterdir())

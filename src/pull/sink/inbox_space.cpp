@@ -73,11 +73,12 @@ std::uint64_t InboxSpace::count_missing_disk_bytes(const CustodyEntry& entry,
   const auto get_disk_bytes = [this](const TransferId& id) {
     return reservations_.get_bytes(id) + decoding_reservations_.get_bytes(id);
   };
-  std::uint64_t obtainable_bytes =
-      storage_.get_disk_capacity_bytes() + storage_.get_evictable_bytes() + base_bytes + get_disk_bytes(entry.id);
+  std::uint64_t obtainable_bytes = storage_.get_disk_capacity_bytes() + storage_.get_evictable_bytes() +
+                                   base_bytes + get_disk_bytes(entry.id);
   for (const TransferId& id : cancelled_ids) obtainable_bytes += get_disk_bytes(id);
   return subtract_saturating(storage_.get_used_bytes() + decoding_reservations_.get_total() +
-                                 std::max(content->size_bytes, content->payload_bytes) + get_decoding_bytes(entry),
+                                 std::max(content->size_bytes, content->payload_bytes) +
+                                 get_decoding_bytes(entry),
                              obtainable_bytes);
 }
 
@@ -87,7 +88,8 @@ bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_byte
   // A pull that has data had its reservation before a restart.
   const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || count_missing_disk_bytes(entry) > 0 || !storage_.evict_until_free(extra_bytes)))
+  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || count_missing_disk_bytes(entry) > 0 ||
+                      !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
   decoding_reservations_.set_bytes(entry.id, get_decoding_bytes(entry));

@@ -33,9 +33,11 @@ class InboxSpace {
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
   // What a pull could reserve after reservations or bases of cancelled_bytes were removed.
   std::uint64_t get_unreserved_bytes(std::uint64_t cancelled_bytes = 0) const;
-  // A compressed payload and its file share the disk until the publication, also beyond storage_bytes. Returns
-  // how much the disk lacks for both, if the reservations cancelled_ids and bases of base_bytes were removed.
-  std::uint64_t count_missing_disk_bytes(const CustodyEntry& entry, const std::set<TransferId>& cancelled_ids = {},
+  // A compressed payload and its file share the disk until the publication, also beyond storage_bytes.
+  // Returns how much the disk lacks for both, if the reservations cancelled_ids and bases of base_bytes were
+  // removed.
+  std::uint64_t count_missing_disk_bytes(const CustodyEntry& entry,
+                                         const std::set<TransferId>& cancelled_ids = {},
                                          std::uint64_t base_bytes = 0) const;
   std::uint64_t get_reserved_bytes(const TransferId& id) const { return reservations_.get_bytes(id); }
   const std::map<TransferId, std::uint64_t>& get_reservations() const { return reservations_.get_parts(); }

@@ -72,10 +72,10 @@ bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescri
 
 std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& entry) const {
   if (space_.is_reserved(entry.id) || !unreserved_ids_.contains(entry.manifest->stream)) return std::nullopt;
-  std::string cause =
-      is_unreserved(entry) ? fmt::format("size_bytes={} exceeds the {} bytes that are free for pulls",
-                                         entry.manifest->content->size_bytes, space_.get_unreserved_bytes())
-                           : "an earlier pull of its stream does not fit";
+  std::string cause = is_unreserved(entry)
+                          ? fmt::format("size_bytes={} exceeds the {} bytes that are free for pulls",
+                                        entry.manifest->content->size_bytes, space_.get_unreserved_bytes())
+                          : "an earlier pull of its stream does not fit";
   if (is_unreserved(entry) && get_storage_bytes(entry) <= space_.get_unreserved_bytes()) {
     cause = fmt::format("the disk lacks {} bytes to hold compressed payloads beside their files",
                         space_.count_missing_disk_bytes(entry));
