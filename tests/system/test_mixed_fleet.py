@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from lab_support import run_obt, wait_until
+from lab_support import OLD_RELEASES, run_obt, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from test_pull_contents import publish_content, put_shard, request_pull
 from test_store_restore import create_backup, restore_backup, wait_for_state
@@ -78,9 +78,9 @@ def test_old_node_confirms_a_priority_after_one_that_came_with_the_offer(cluster
     wait_until(lambda: cluster.get_status(pull)["priority"] == 9)
 
 
-@pytest.mark.skipif("OBT_23E9E9E_BINARY" not in os.environ, reason="OBT_23E9E9E_BINARY is not set")
+@pytest.mark.skipif(not (OLD_RELEASES / "23e9e9e").exists(), reason="`make old-release` has not run")
 def test_restore_has_its_file_name_on_a_node_of_23e9e9e(tmp_path, monkeypatch):
-    monkeypatch.setattr("mixed_cluster.OLD_OBT", os.environ["OBT_23E9E9E_BINARY"])
+    monkeypatch.setattr("mixed_cluster.OLD_OBT", OLD_RELEASES / "23e9e9e")
     monkeypatch.setattr(MixedCluster, "format_store", lambda cluster: None)
     cluster = MixedCluster(tmp_path)
     try:
