@@ -105,11 +105,12 @@ struct PeerStatus {
   std::optional<std::uint64_t> plan_signature_id;
   // From an orbital node: it has a loaded plan whose contacts it has not verified.
   bool has_unsigned_plan = false;
-  bool is_draining = false;  // From a station.
+  bool is_draining = false;         // From a station.
+  bool lacks_pull_storage = false;  // From a station. A drained one has no free_units, but serves pulls.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
-             is_draining)
+             is_draining, lacks_pull_storage)
 };
 
 struct StatusRequest {

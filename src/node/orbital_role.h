@@ -71,6 +71,9 @@ class OrbitalRole final : public TransferEndpoint {
   void describe_transfer(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_push(const CustodyEntry& entry, TransferStatus& status) const;
   void describe_pull(const CustodyEntry& entry, TransferStatus& status) const;
+  std::optional<Reason> find_path_obstacle() const;  // Between this node and the archive.
+  bool is_blocked_by_station_storage(const CustodyEntry& pull) const;
+  Reason explain_full_stations() const;
   Reason explain_queueing(const TransferStatus& status) const;
   std::uint64_t count_excess_push_bytes(NodeId station) const;  // Beyond a backlog that saturates the link.
 

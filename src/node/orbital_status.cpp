@@ -1,5 +1,6 @@
 // Explains an orbital node's pending transfers to its users.
 #include "node/orbital_role.h"
+#include "status/link_reason.h"
 
 namespace obt {
 
@@ -25,13 +26,30 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
         ReasonCode::kWaitingForBase,
         fmt::format("waiting for its base, sequence {}, which is being sent again", content->base->sequence)};
   }
-  if (status.reason.code == ReasonCode::kNone) status.reason = explain_queueing(status);
-  const bool is_in_contact = !agent_.peers.get_open_peers().empty();
-  // Outside a contact, this node cannot know when a push that has left it becomes visible.
-  if (is_in_contact ? ground_obstacles_.get_archive_obstacle().has_value()
-                    : status.reason.code == ReasonCode::kInGroundCustody) {
-    status.eta.reset();
+  const bool is_obstructed =
+      (entry.direction == Direction::kPush || !agent_.ledger.has_whole_payload(entry)) &&
+      find_path_obstacle();
+  if (status.reason.code == ReasonCode::kNone) {
+    status.reason = explain_queueing(status);
+    if (status.deadline_status == DeadlineStatus::kInfeasible && status.deadline > agent_.get_wall_time() &&
+        !is_obstructed && !has_unknown_duration(status.reason.code)) {
+      status.reason = {ReasonCode::kDeadlineInfeasible,
+                       "waiting for capacity: the planned contacts cannot carry it before its deadline"};
+    }
   }
+  if (agent_.peers.get_open_peers().empty()) {
+    // This node cannot know when a push that has left it becomes visible.
+    if (status.reason.code == ReasonCode::kInGroundCustody) status.eta.reset();
+  } else if (is_obstructed) {
+    status.eta.reset();
+    if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
+  }
+}
+
+std::optional<Reason> OrbitalRole::find_path_obstacle() const {
+  if (!agent_.peers.get_open_peers().empty() && !agent_.context.link_obstacles.is_inhibited())
+    return ground_obstacles_.get_archive_obstacle();
+  return explain_missing_contact(agent_.context, agent_.context.self, ReasonCode::kWaitingForContact);
 }
 
 void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& status) const {
@@ -87,6 +105,8 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
     status.reason = {ReasonCode::kStoreUnavailable, *error};
   } else if (status.content && status.custody_bytes == status.content->payload_bytes) {
     describe_complete_payload(status, inbox_.explain_complete_pull(entry));
+  } else if (is_blocked_by_station_storage(entry)) {
+    status.reason = explain_full_stations();
   } else if (pull_planner_.is_granted(entry.id) && !agent_.peers.get_open_peers().empty()) {
     status.state = TransferState::kActive;
     status.reason = {status.content ? ReasonCode::kReceiving : ReasonCode::kWaitingForReply,
@@ -96,11 +116,28 @@ void OrbitalRole::describe_pull(const CustodyEntry& entry, TransferStatus& statu
   }
 }
 
+bool OrbitalRole::is_blocked_by_station_storage(const CustodyEntry& pull) const {
+  const std::set<NodeId>& stations = agent_.peers.get_open_peers();
+  return !stations.empty() && std::ranges::all_of(stations, [&](NodeId station) {
+    const PeerStatus* status = agent_.peers.find_status(station);
+    return status != nullptr && status->lacks_pull_storage && ground_obstacles_.is_full(station) &&
+           (pull.get_progress(station).claim.ranges - agent_.ledger.get_held_ranges(pull)).empty();
+  });
+}
+
+Reason OrbitalRole::explain_full_stations() const {
+  const std::set<NodeId>& stations = agent_.peers.get_open_peers();
+  const bool are_draining = std::ranges::all_of(stations, [&](NodeId station) {
+    const PeerStatus* station_status = agent_.peers.find_status(station);
+    return station_status != nullptr && station_status->is_draining;
+  });
+  return {ReasonCode::kWaitingForStationStorage,
+          (are_draining ? "waiting for another station, or for the end of the drain of "
+                        : "waiting for storage at the station ") +
+              format_node_names(agent_.context, std::vector(stations.begin(), stations.end()))};
+}
+
 Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
-  if (status.deadline_status == DeadlineStatus::kInfeasible && status.deadline > agent_.get_wall_time()) {
-    return {ReasonCode::kDeadlineInfeasible,
-            "waiting for capacity: the planned contacts cannot carry it before its deadline"};
-  }
   const std::set<NodeId>& stations = agent_.peers.get_open_peers();
   if (stations.empty()) {
     const bool has_plan =
@@ -109,7 +146,7 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
                     : Reason{ReasonCode::kPlanExhausted, "waiting for a contact; the plan has none left"};
   }
   if (status.direction == Direction::kPull) {
-    return get_gateway(agent_.context.self) == kNoNode
+    return get_gateway(agent_.context.self) == kNoNode && ground_obstacles_.get_archive_obstacle()
                ? Reason{ReasonCode::kArchiveUnreachable,
                         "waiting for a contact with a station that reaches the archive"}
                : Reason{ReasonCode::kWaitingForCapacity, "waiting for uplink capacity"};
@@ -117,14 +154,7 @@ Reason OrbitalRole::explain_queueing(const TransferStatus& status) const {
   if (std::ranges::all_of(stations, [&](NodeId station) {
         return ground_obstacles_.is_full(station) || agent_.get_flow(station).is_peer_full();
       })) {
-    const bool are_draining = std::ranges::all_of(stations, [&](NodeId station) {
-      const PeerStatus* station_status = agent_.peers.find_status(station);
-      return station_status != nullptr && station_status->is_draining;
-    });
-    return {ReasonCode::kWaitingForStationStorage,
-            (are_draining ? "waiting for another station, or for the end of the drain of "
-                          : "waiting for storage at the station ") +
-                format_node_names(agent_.context, std::vector(stations.begin(), stations.end()))};
+    return explain_full_stations();
   }
   if (std::ranges::all_of(stations, [&](NodeId station) { return schedule_.is_withheld(station); })) {
     return {ReasonCode::kWaitingForFasterBackhaul,

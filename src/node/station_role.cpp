@@ -91,6 +91,7 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.is_draining = forwarder_.is_draining() || drain_.is_out_of_service();
   if (agent_.context.is_gateway(peer)) status.service = drain_.get_report();
   status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
+  status.lacks_pull_storage = get_acceptable_bytes(peer, Direction::kPull) < kMaximumSegmentBytes;
   BitRate rate = replicator_.get_saturated_rate();
   for (const NodeId gateway : agent_.peers.get_open_gateways()) {
     if (agent_.get_flow(gateway).is_sending())

@@ -10,7 +10,6 @@ namespace {
 
 constexpr double kSampleWeight = 0.2;  // Of one pass in a moving average.
 constexpr double kConservativeLossFraction = 0.08;
-constexpr double kConservativePayloadFraction = 0.93;
 constexpr double kStartupSeconds = 0.1;
 // A file whose first transmission ends this close to the end of a pass needs the next pass for its repair.
 constexpr double kRepairSeconds = 0.4;
@@ -24,6 +23,8 @@ constexpr Duration kContactTimeout =
 constexpr Duration kRateSearchTime = 2s;
 constexpr double kMaximumProbeRatio = 1.5;
 constexpr Duration kMinimumUnplannedDuration = 3s;
+constexpr Duration kMinimumRejectionDuration = 900ms;  // Writes under way fill a small station for moments.
+constexpr double kMaximumBacklogSeconds = 365 * 86400.0;
 constexpr BitRate kDefaultBackhaul = BitRate::from_mbps(100'000);
 
 double to_bytes_per_second(BitRate rate) { return static_cast<double>(rate.bits_per_second) / 8; }
@@ -49,6 +50,9 @@ void add_contact(ContactGraph& graph, const GraphContact& contact) {
 
 void CapacityModel::advance_time(WallTime now) {
   observation_start_ = std::min(observation_start_, now);
+  for (auto& [station, history] : stations_) {
+    if (history.load_time > now) history.backlog_end_time = now;  // The clock has stepped back.
+  }
   for (const Pass& pass : passes_) {
     if (pass.start >= now) break;
     if (pass.start >= observation_start_ && pass.end > now_ && pass.end <= now) learn_from_pass(pass);
@@ -84,6 +88,39 @@ void CapacityModel::observe_station(WallTime now, NodeId station, const StationL
   history.load = load;
   history.load_time = now;
   if (!load.backhaul && previous_backhaul > BitRate{}) history.load->backhaul = previous_backhaul;
+  history.backlog_end_time = now;
+  observe_custody(now, station, load.backlog_bytes);
+
+  const bool lacks_archive = load.backhaul == BitRate{} || load.cannot_publish;
+  // The end of an outage outdates what stations reported during it. Their next passes may be a day away.
+  if (std::exchange(history.lacks_archive, lacks_archive) && !lacks_archive) {
+    for (auto& [other_station, other] : stations_) other.lacks_archive &= other.is_open;
+  }
+  if (load.free_bytes >= kMaximumSegmentBytes || load.backlog_bytes > 0 || lacks_archive) {
+    history.no_storage_since_time.reset();
+  } else {
+    history.no_storage_since_time = std::min(now, history.no_storage_since_time.value_or(now));
+  }
+}
+
+void CapacityModel::observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes) {
+  WallTime& end_time = stations_[station].backlog_end_time;
+  const double seconds =
+      std::max(0.0, to_seconds(end_time - now)) + size_bytes / estimate_station(station).backhaul_rate;
+  end_time = now + from_seconds(std::min(seconds, kMaximumBacklogSeconds));
+}
+
+bool CapacityModel::StationHistory::rejects_data(Direction direction) const {
+  return no_storage_since_time && (direction == Direction::kPush || load->lacks_pull_storage) &&
+         load_time - *no_storage_since_time >= kMinimumRejectionDuration;
+}
+
+std::vector<NodeId> CapacityModel::list_obstructed_stations(Direction direction) const {
+  std::vector<NodeId> stations;
+  for (const auto& [station, history] : stations_) {
+    if (history.lacks_archive || history.rejects_data(direction)) stations.push_back(station);
+  }
+  return stations;
 }
 
 const CapacityModel::StationHistory& CapacityModel::get_history(NodeId station) const {
@@ -156,6 +193,18 @@ ContactGraph CapacityModel::build_graph(Direction direction, Estimate estimate) 
   return graph;
 }
 
+ContactGraph CapacityModel::build_admission_graph(Direction direction) const {
+  ContactGraph graph = build_graph(direction, Estimate::kConservative);
+  for (const NodeId station : list_obstructed_stations(direction))
+    std::erase_if(graph.contacts, [&](const GraphContact& contact) { return contact.to == station; });
+  for (GraphContact& contact : graph.contacts) {
+    if (contact.to == kArchiveVertex)
+      contact.backlog =
+          std::max(contact.backlog, to_offset(get_history(contact.from).backlog_end_time) * contact.rate);
+  }
+  return graph;
+}
+
 double CapacityModel::estimate_goodput_fraction(const StationHistory& history, Estimate estimate) const {
   const double loss_fraction = history.is_open ? history.contact->loss_fraction : loss_fraction_;
   if (estimate == Estimate::kExpected) return kPayloadFraction * (1 - loss_fraction);
@@ -179,6 +228,9 @@ void CapacityModel::add_planned_contacts(ContactGraph& graph, const Pass& pass, 
         std::max({0.0, silent_seconds, to_offset(pass.start) + std::max(lateness_seconds, kStartupSeconds)});
   }
   for (const Contact& row : pass.rows) {
+    // A station sends only the ranges that the node demands, and a push cannot repair losses without reports.
+    if (row.downlink == BitRate{} || (row.uplink == BitRate{} && estimate == Estimate::kConservative))
+      continue;
     double rate = get_rate(row, direction);
     double end = to_offset(pass.end);
     if (estimate == Estimate::kConservative && rate > 0) {
@@ -207,6 +259,7 @@ void CapacityModel::add_ground_network(ContactGraph& graph, Direction direction)
   std::set<NodeId> stations;
   for (const GraphContact& contact : graph.contacts) stations.insert(contact.to);
   for (const NodeId station : stations) {
+    if (get_history(station).rejects_data(direction)) continue;
     const StationEstimate estimate = estimate_station(station);
     graph.contacts.push_back({.from = station,
                               .to = kArchiveVertex,

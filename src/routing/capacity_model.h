@@ -12,6 +12,10 @@ enum class Estimate { kExpected, kConservative };
 
 inline constexpr double kPayloadFraction = 0.955;  // File bytes per IP byte received.
 inline constexpr double kTypicalLossFraction = 0.05;
+inline constexpr double kConservativePayloadFraction = 0.93;
+// From the arrival of a file's last first transmission to its publication: repair, syncs and ground delay.
+inline constexpr double kExpectedLatencySeconds = 0.25;
+inline constexpr double kConservativeLatencySeconds = 0.9;
 
 struct StationEstimate {
   double backlog = 0;        // Bytes.
@@ -30,10 +34,14 @@ class CapacityModel {
   void set_plan(const ContactPlan& plan) { passes_ = group_passes(plan.select_contacts(orbital_node_)); }
   void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts);
   void observe_station(WallTime now, NodeId station, const StationLoad& load);
+  void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes);
   // Learns from the planned passes that have ended. The queries below are relative to `now`.
   void advance_time(WallTime now);
 
   ContactGraph build_graph(Direction direction, Estimate estimate) const;
+  // The conservative graph without the obstructed stations, and with the backlog that is not yet reported.
+  ContactGraph build_admission_graph(Direction direction) const;
+  std::vector<NodeId> list_obstructed_stations(Direction direction) const;  // See Scheduler.
   StationEstimate estimate_station(NodeId station) const;
 
  private:
@@ -44,6 +52,11 @@ class CapacityModel {
     std::array<double, 2> rate_ratios{1, 1};  // Measured over planned in that contact, by Direction.
     std::optional<StationLoad> load;
     WallTime load_time;
+    WallTime backlog_end_time;  // Counts the bytes that the station has taken since `load`.
+    bool lacks_archive = false;
+    std::optional<WallTime> no_storage_since_time;  // Forwarding will free none either.
+
+    bool rejects_data(Direction direction) const;
   };
 
   const StationHistory& get_history(NodeId station) const;

@@ -10,9 +10,6 @@
 namespace obt {
 namespace {
 
-// From the arrival of a file's last first transmission to its publication: repair, syncs and ground delay.
-constexpr double kExpectedLatencySeconds = 0.25;
-constexpr double kConservativeLatencySeconds = 0.9;
 // A station finishes the fragment under way before a new demand takes effect, and sends another one before it
 // repairs a loss. This dominates the latency on a slow uplink.
 constexpr double kPullMarginBytes = 2 * kMinimumSegmentBytes;
@@ -24,7 +21,8 @@ constexpr double kMaximumEtaSeconds = 10 * 365 * 86400.0;
 
 // A small delta of a large file takes as long as that file.
 Duration estimate_verification_time(const TransferDemand& demand) {
-  return from_seconds(static_cast<double>(std::max(demand.size_bytes, demand.file_bytes)) /
+  return demand.processing_time +
+         from_seconds(static_cast<double>(std::max(demand.size_bytes, demand.file_bytes)) /
                       kVerificationBytesPerSecond);
 }
 
@@ -141,6 +139,12 @@ class ContactGraphScheduler final : public Scheduler {
   void observe_station(WallTime now, NodeId station, const StationLoad& load) override {
     model_.observe_station(now, station, load);
   }
+  void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes) override {
+    model_.observe_custody(now, station, size_bytes);
+  }
+  std::vector<NodeId> list_obstructed_stations(Direction direction) const override {
+    return model_.list_obstructed_stations(direction);
+  }
 
   Schedule compute_schedule(WallTime now, Direction direction,
                             std::span<const TransferDemand> demands) override {
@@ -245,8 +249,8 @@ class ContactGraphScheduler final : public Scheduler {
     if (!has_future_deadline(now, demand)) return std::nullopt;
     Curves& curves = *queues_[direction].curves;
     if (!curves.conservative) {
-      curves.conservative.emplace(model_.build_graph(direction, Estimate::kConservative), orbital_node_,
-                                  direction, curves.volume + get_margin_bytes(direction));
+      curves.conservative.emplace(model_.build_admission_graph(direction), orbital_node_, direction,
+                                  curves.volume + get_margin_bytes(direction));
     }
     const WallTime arrival_deadline = *demand.deadline - estimate_verification_time(demand);
     const Duration time_left = arrival_deadline - curves.origin;
@@ -261,9 +265,7 @@ class ContactGraphScheduler final : public Scheduler {
     if (booking.deadline_status != DeadlineStatus::kOnTrack) return kUnlimited;
     auto& cached = queues_[direction].plan_curve;
     if (!cached || std::chrono::abs(now - cached->first) > kCurveLifetime)
-      cached = {
-          now,
-          {model_.build_graph(direction, Estimate::kConservative), orbital_node_, direction, kUnlimited}};
+      cached = {now, {model_.build_admission_graph(direction), orbital_node_, direction, kUnlimited}};
     const auto& [origin, curve] = *cached;
     const double limit_offset =
         compute_conservative_offset(curve, direction, budget->arrival_deadline - origin);

@@ -19,6 +19,7 @@ struct TransferDemand {
   bool is_admitted = false;           // Its deadline was kOnTrack in the previous schedule.
   std::uint64_t in_flight_bytes = 0;  // The part of remaining_bytes that may have crossed, unacknowledged.
   std::uint64_t file_bytes = 0;       // What the destination decodes, verifies and writes.
+  Duration processing_time{};         // See estimate_processing_time().
 };
 
 struct Booking {
@@ -58,6 +59,8 @@ struct StationLoad {
   std::uint64_t free_bytes = 0;
   std::optional<BitRate> backhaul;          // Measured under backlog. 0 while no archive node is reachable.
   std::optional<BitRate> replication_rate;  // Then to other stations, measured under backlog.
+  bool cannot_publish = false;              // Of the gateway that it reaches.
+  bool lacks_pull_storage = false;
 };
 
 // Pure computation on the values passed in.
@@ -69,6 +72,10 @@ class Scheduler {
   // the loss, lateness and rates that it observes here, and counts open contacts that the plan lacks.
   virtual void observe_contacts(WallTime now, const std::vector<OpenContact>& contacts) = 0;
   virtual void observe_station(WallTime now, NodeId station, const StationLoad& load) = 0;
+  // Adds to the station's backlog until its next report.
+  virtual void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes) = 0;
+  // The stations on which no admission counts, because they last reported that they cannot deliver.
+  virtual std::vector<NodeId> list_obstructed_stations(Direction direction) const = 0;
   // The time that `station` needs to forward its backlog and size_bytes more.
   virtual Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const = 0;
   // `demands` are in submission order, which is stream order. A demand that is not yet admitted is

@@ -49,6 +49,13 @@ std::string_view to_string(ReasonCode code) {
   return "unknown";
 }
 
+bool has_unknown_duration(ReasonCode code) {
+  using enum ReasonCode;
+  return code == kArchiveUnreachable || code == kStoreUnavailable || code == kWaitingForSilentNode ||
+         code == kWaitingForStationStorage || code == kWaitingForNodeStorage || code == kWaitingForBase ||
+         code == kPeerIncompatible || code == kTransmitterInhibited;
+}
+
 ReasonCode parse_reason_code(std::string_view name) {
   for (int index = 0; index <= static_cast<int>(ReasonCode::kMaximum); ++index) {
     if (const auto code = static_cast<ReasonCode>(index); to_string(code) == name) return code;

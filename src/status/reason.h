@@ -50,6 +50,7 @@ enum class ReasonCode {
 
 std::string_view to_string(ReasonCode code);
 ReasonCode parse_reason_code(std::string_view name);
+bool has_unknown_duration(ReasonCode code);  // Whether it is a wait whose end the plan does not show.
 
 struct Reason {
   ReasonCode code = ReasonCode::kNone;

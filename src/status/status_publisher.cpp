@@ -21,14 +21,6 @@ bool is_same_refusal(const TransferStatus& left, const TransferStatus& right) {
          left.content->sha256 == right.content->sha256 && left.reason.code == right.reason.code;
 }
 
-// The plan does not say when these obstacles end.
-bool has_unknown_duration(ReasonCode code) {
-  using enum ReasonCode;
-  return code == kArchiveUnreachable || code == kStoreUnavailable || code == kWaitingForSilentNode ||
-         code == kWaitingForStationStorage || code == kWaitingForNodeStorage || code == kWaitingForBase ||
-         code == kPeerIncompatible || code == kTransmitterInhibited;
-}
-
 // Resets the fields that describe a pending transfer.
 void clear_progress(TransferStatus& status) {
   status.reason = {};
@@ -89,7 +81,10 @@ TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const 
   if (auto reason = explain_missing_contact(context_, entry.orbital_node, status.reason.code))
     status.reason = std::move(*reason);
   if (has_unknown_duration(status.reason.code)) status.eta.reset();
-  if (status.state == TransferState::kFailed || is_behind_failure(status)) {
+  // The schedule accounts for a station's storage, and may meet the deadline through another station.
+  const bool is_blocked =
+      has_unknown_duration(status.reason.code) && status.reason.code != ReasonCode::kWaitingForStationStorage;
+  if (is_blocked || status.state == TransferState::kFailed || is_behind_failure(status)) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
   }

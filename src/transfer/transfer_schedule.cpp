@@ -1,6 +1,7 @@
 #include "transfer/transfer_schedule.h"
 
 #include "config/text_values.h"
+#include "transfer/processing_time.h"
 #include "transfer/transfer_factory.h"
 
 namespace obt {
@@ -47,6 +48,11 @@ std::string explain_eta(std::optional<WallTime> eta, WallTime deadline) {
 
 }  // namespace
 
+std::string explain_blocked_deadline(const Manifest& manifest, const Reason& obstacle) {
+  return fmt::format("the deadline {} cannot be promised, as the transfer would be {}",
+                     format_time(*manifest.deadline), obstacle.text);
+}
+
 TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
                                    const StorageBudget& storage, PlanDistributor& plans,
                                    StatusPublisher& statuses)
@@ -69,9 +75,13 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
   peers_.status_observers.add_observer([this, &storage](NodeId station, const PeerStatus& status) {
     // The time to a second copy is worth idle link time only to a node that will soon have to evict.
     const bool needs_eviction = storage.get_used_bytes() > storage.get_free_bytes();
+    const std::vector<NodeId> obstructed_stations = scheduler_->list_obstructed_stations(Direction::kPush);
     scheduler_->observe_station(context_.get_wall_time(), station,
                                 {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes,
-                                 status.backhaul, needs_eviction ? status.replication_rate : std::nullopt});
+                                 status.backhaul, needs_eviction ? status.replication_rate : std::nullopt,
+                                 status.cannot_publish, status.lacks_pull_storage});
+    if (obstructed_stations != scheduler_->list_obstructed_stations(Direction::kPush))
+      schedule_update(scale_interval(0s));
     // Each moment of sending to a saturated backhaul adds many times as long to the delivery.
     if (status.backhaul > BitRate{} && !is_withheld(station)) update_timer_.arm_after(scale_interval(0s));
   });
@@ -109,6 +119,13 @@ void TransferSchedule::record_progress(const CustodyEntry& entry) {
   const TransferDemand demand = describe_demand(entry);
   scheduler_->record_progress(entry.direction, demand);
   Slot& slot = slots_.edit(entry);
+  // With overlapping contacts, any of the stations may have taken the bytes.
+  for (const NodeId station : peers_.get_open_peers()) {
+    if (entry.direction == Direction::kPush && demand.remaining_bytes < slot.remaining_bytes &&
+        !entry.get_progress(station).claim.ranges.empty())
+      scheduler_->observe_custody(context_.get_wall_time(), station,
+                                  slot.remaining_bytes - demand.remaining_bytes);
+  }
   set_position(entry, slot, slot.booking.rank, demand.remaining_bytes);
 }
 
@@ -128,14 +145,22 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
     return fmt::format("a failed transfer blocks stream {}, so the deadline {} cannot be promised",
                        manifest.stream, format_time(*manifest.deadline));
   }
+  if (const std::optional<Reason> obstacle = find_obstacle(manifest.direction))
+    return explain_blocked_deadline(manifest, *obstacle);
   const Booking booking =
       predict_booking(manifest.direction, {manifest.id, manifest.stream, payload_bytes, payload_bytes,
                                            manifest.priority, manifest.deadline, /*is_admitted=*/false,
-                                           /*in_flight_bytes=*/0, get_file_bytes(manifest)});
+                                           /*in_flight_bytes=*/0, get_file_bytes(manifest),
+                                           estimate_processing_time(context_.cluster.archive, manifest)});
   if (booking.deadline_status == DeadlineStatus::kOnTrack) return std::nullopt;
+  const std::vector<NodeId> stations = scheduler_->list_obstructed_stations(manifest.direction);
   return fmt::format("the planned contacts lack the capacity for {} before the deadline {}; {}",
                      payload_bytes == 1 ? "even one byte" : fmt::format("{} bytes", payload_bytes),
-                     format_time(*manifest.deadline), explain_eta(booking.eta, *manifest.deadline));
+                     format_time(*manifest.deadline),
+                     stations.empty()
+                         ? explain_eta(booking.eta, *manifest.deadline)
+                         : "stations that last reported no storage or no working archive do not count: " +
+                               format_node_names(context_, stations));
 }
 
 Booking TransferSchedule::predict_booking(Direction direction, const TransferDemand& demand) {
@@ -187,16 +212,16 @@ std::vector<TransferDemand> TransferSchedule::list_demands(
 TransferDemand TransferSchedule::describe_demand(const CustodyEntry& entry) const {
   const Manifest& manifest = *entry.manifest;
   const std::uint64_t size_bytes = entry.get_payload_range().size();
-  return {
-      .id = entry.id,
-      .stream = manifest.stream,
-      .size_bytes = size_bytes,
-      .remaining_bytes = size_bytes - count_crossed_bytes(entry),
-      .priority = manifest.priority,
-      .deadline = manifest.deadline,
-      .is_admitted = manifest.deadline && get_booking(entry.id).deadline_status == DeadlineStatus::kOnTrack,
-      .in_flight_bytes = count_in_flight_bytes(entry, peers_),
-      .file_bytes = get_file_bytes(manifest)};
+  return {.id = entry.id,
+          .stream = manifest.stream,
+          .size_bytes = size_bytes,
+          .remaining_bytes = size_bytes - count_crossed_bytes(entry),
+          .priority = manifest.priority,
+          .deadline = manifest.deadline,
+          .is_admitted = entry.is_admitted,
+          .in_flight_bytes = count_in_flight_bytes(entry, peers_),
+          .file_bytes = get_file_bytes(manifest),
+          .processing_time = estimate_processing_time(context_.cluster.archive, manifest)};
 }
 
 // The receive rate shows the capacity of the uplink only while a backlog of pulls has kept it full.
@@ -260,6 +285,11 @@ void TransferSchedule::record_booking(const CustodyEntry& entry, Booking booking
   if (!has_size) booking.eta.reset();
   if (!has_size && booking.deadline_status == DeadlineStatus::kOnTrack)
     booking.deadline_status = DeadlineStatus::kNone;
+  if (const bool is_admitted = booking.deadline_status == DeadlineStatus::kOnTrack;
+      is_admitted != entry.is_admitted) {
+    ledger_.find_entry(entry.id)->is_admitted = is_admitted;
+    ledger_.save_entry(entry);
+  }
   Slot& slot = slots_.edit(entry);
   slot.priority = entry.manifest->priority;
   set_position(entry, slot, booking.rank, remaining_bytes);

@@ -8,6 +8,9 @@
 
 namespace obt {
 
+// The text of a refusal for `obstacle`, a wait of unknown duration.
+std::string explain_blocked_deadline(const Manifest& manifest, const Reason& obstacle);
+
 class TransferSchedule {
  public:
   TransferSchedule(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger,
@@ -33,6 +36,9 @@ class TransferSchedule {
   ObserverList<const CustodyEntry&> rank_observers;
   ObserverList<> order_observers;  // Called after rank_observers, once for a series of changes.
   ObserverList<> withholding_observers;
+  // The role sets it. It returns a wait of unknown duration that every new transfer of a direction would
+  // have.
+  std::function<std::optional<Reason>(Direction)> find_obstacle;
 
  private:
   struct Slot {

@@ -205,7 +205,7 @@ void Inbox::handle_manifest_change(CustodyEntry& entry) {
 void Inbox::handle_booking(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr || entry->is_closed() || replies_.find_reply(id) != nullptr ||
-      entry->find_content() != nullptr)
+      entry->find_content() != nullptr || schedule_.get_booking(id).deadline_status == DeadlineStatus::kNone)
     return;
   if (const auto reason = find_deadline_refusal(*entry->manifest, /*payload_bytes=*/1))
     refuse_pull(*entry, *reason);
@@ -264,7 +264,9 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
     // The gateway reports the loss again if it concerns the selected payload.
     if (find_fallback_content(*new_content)) failures_.erase(entry.id);
     reason = find_size_refusal(*new_content, storage_bytes_);
-    if (!reason) reason = find_deadline_refusal(*entry.manifest, new_content->payload_bytes);
+    Manifest sized_request = *entry.manifest;
+    sized_request.content = new_content;
+    if (!reason) reason = find_deadline_refusal(sized_request, new_content->payload_bytes);
   }
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.ticket = ticket;
@@ -273,6 +275,10 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
   if (reason) return refuse_pull(entry, *reason);
   schedule_.add_entry(entry);
   update_pull(entry);
+  const Manifest& request = *entry.manifest;
+  if (!new_content || !request.deadline || request.if_infeasible != InfeasiblePolicy::kRefuse) return;
+  if (const std::optional<Reason> wait_reason = reserve_admitted_pull(entry))
+    refuse_pull(entry, {ReasonCode::kDeadlineInfeasible, explain_blocked_deadline(request, *wait_reason)});
 }
 
 void Inbox::refuse_pull(CustodyEntry& entry, const Reason& reason) {
@@ -295,9 +301,15 @@ void Inbox::close_pull(CustodyEntry& entry, TransferState state, std::uint64_t s
   failures_.erase(entry.id);
   space_.cancel_reservation(entry.id);
   ledger_.release_payload(entry);
+  const std::optional<TransferStatus> status = catalog_.find_status(entry.id);
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.state = state;
     request.sequence = sequence;
+    if (!status) return;
+    if (request.deadline) request.final_time = status->final_time;
+    if (state != TransferState::kRefused) return;
+    request.refusal_code = to_string(status->reason.code);
+    request.refusal_text = status->reason.text;
   });
   bases_.close_pull(*entry.manifest);
 }

@@ -45,6 +45,9 @@ class Inbox final : private PublisherClient {
   PullQueue& get_queue() { return queue_; }
   const PullQueue& get_queue() const { return queue_; }
 
+  // PullReserver sets it. It returns why a newly admitted pull gets no storage.
+  std::function<std::optional<Reason>(const CustodyEntry&)> reserve_admitted_pull;
+
  private:
   void handle_outcome(const PublicationOutcome& outcome) override;
   bool has_outcome(const TransferId& id) const override { return catalog_.has_final_status(id); }

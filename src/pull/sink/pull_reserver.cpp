@@ -30,7 +30,12 @@ PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& sta
       schedule_(schedule),
       inbox_(inbox),
       space_(space),
-      status_timer_(loop, [this] { update_blocked_statuses(); }) {}
+      status_timer_(loop, [this] { update_blocked_statuses(); }) {
+  inbox_.reserve_admitted_pull = [this](const CustodyEntry& entry) {
+    select_pulls(/*lookahead_bytes=*/0);
+    return explain_storage_wait(entry);
+  };
+}
 
 // A long queue reserves nothing beyond lookahead_bytes, which leaves the storage to pushes and urgent pulls.
 std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_bytes) {
@@ -115,7 +120,9 @@ bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
     // Within a stream the queue decides: a pull that awaits its ticket can outrank its predecessors.
     const bool is_later = other->manifest->stream != entry.manifest->stream &&
                           schedule_.get_rank(*other) > schedule_.get_rank(entry);
-    if (!has_begun && (is_later || inbox_.find_failure(*other))) displaced_ids.insert(id);
+    const bool is_protected =
+        other->is_admitted && schedule_.get_rank(*other).level <= schedule_.get_rank(entry).level;
+    if (!has_begun && ((is_later && !is_protected) || inbox_.find_failure(*other))) displaced_ids.insert(id);
     const CustodyEntry* predecessor = queue.find_predecessor(*other);
     if ((predecessor == nullptr || is_other_reserved(predecessor)) && !is_supply_for(entry, *other)) continue;
     for (; is_other_reserved(other); other = queue.find_successor(*other)) displaced_ids.insert(other->id);

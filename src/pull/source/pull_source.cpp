@@ -197,7 +197,9 @@ void PullSource::submit_request(const CustodyEntry& entry) {
     node.awaits_report = true;
   node.issuer.add_request(entry);
   if (entry.is_closed()) {
-    node.issuer.add_outcome(request, request.state, request.sequence, context_.get_wall_time());
+    const WallTime now = context_.get_wall_time();
+    node.issuer.add_outcome(request, request.state, request.sequence,
+                            std::min(now, request.final_time.value_or(now)));
   } else if (!may_order_requests(entry.orbital_node, request.stream) || book.is_blocked(entry.id)) {
     shards_.reply_without_ticket(entry);
   }
@@ -287,9 +289,13 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
     set_final_time(status, outcome.time);
     amend_final_status(std::move(status));
     statuses_.send_final_notice(request.orbital_node, request.id);
-  } else if (outcome.refusal_reason) {
+  } else if (outcome.refusal_reason ||
+             (request.state == TransferState::kRefused && !request.refusal_code.empty())) {
     status.state = request.state;
-    status.reason = *outcome.refusal_reason;
+    status.reason = outcome.refusal_reason.value_or(
+        Reason{parse_reason_code(request.refusal_code), request.refusal_text});
+    if (status.reason.code == ReasonCode::kDeadlineInfeasible)
+      status.deadline_status = DeadlineStatus::kInfeasible;
     statuses_.publish_final_status(std::move(status), outcome.time);
   } else {
     statuses_.finalize_status(std::move(status), request.state, request.sequence, outcome.time);

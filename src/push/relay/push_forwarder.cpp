@@ -69,6 +69,7 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
     unforwarded_bytes_.set_bytes(entry.id, 0);
     pin_candidates_.erase(entry.id);
     shares_.remove_file(entry.id);
+    urgencies_.remove_file(entry.id);
   });
   topology.reachability_observers.add_observer([this] { scan_.start(); });
   peers.ownership_observers.add_observer([this] { signals_.broadcast_status(); });
@@ -148,6 +149,7 @@ void PushForwarder::update_entry(const CustodyEntry& entry) {
     has_outage_backlog_ |= !has_gateway();
     unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
     update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
+    update_urgency(entry, unforwarded_bytes);
     replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());
     if (!get_pin_candidates(entry).empty()) {
       pin_candidates_.insert(entry.id);
@@ -185,17 +187,37 @@ void PushForwarder::update_share(const CustodyEntry& entry, bool is_waiting) {
     offer_to_gateway(*ledger_.find_entry(*advanced_id));
 }
 
+// The measured rate varies by more than the margin of an admission, so backhaul_mbps is preferred.
+Duration PushForwarder::estimate_delay(std::uint64_t size_bytes) const {
+  const BitRate backhaul = context_.cluster.get_node(context_.self).backhaul.value_or(BitRate{});
+  return compute_transmission_time(size_bytes, backhaul)
+      .value_or(meter_.estimate_delay(context_.get_time(), size_bytes));
+}
+
+void PushForwarder::update_urgency(const CustodyEntry& entry, std::uint64_t unforwarded_bytes) {
+  if (!entry.manifest || entry.is_closed()) return urgencies_.remove_file(entry.id);
+  const bool is_rate_known = context_.cluster.get_node(context_.self).backhaul.has_value();
+  const Duration minimum_delay = is_rate_known
+                                     ? std::min(estimate_delay(unforwarded_bytes),
+                                                meter_.estimate_delay(context_.get_time(), unforwarded_bytes))
+                                     : 0s;
+  const std::vector<TransferId> advanced_ids =
+      urgencies_.update_file(context_.get_wall_time(), *entry.manifest, unforwarded_bytes, minimum_delay);
+  const NodeId gateway = peers_.select_gateway(entry.orbital_node);
+  if (advanced_ids.empty() || gateway == kNoNode) return;
+  for (const TransferId& id : advanced_ids) offer_to_gateway(*ledger_.find_entry(id));
+  flows_.get_flow(gateway).update_ranks();
+}
+
 SendRank PushForwarder::get_rank(const CustodyEntry& entry) const {
-  SendRank rank{.finish_tag = shares_.get_finish_tag(entry.id)};
-  if (!entry.manifest) return rank;
-  rank.level = -std::int64_t{entry.manifest->priority};
-  if (!entry.manifest->deadline) return rank;
+  SendRank rank = urgencies_.get_rank(entry.id);
+  rank.finish_tag = shares_.get_finish_tag(entry.id);
   // A long queue cannot take the backhaul with deadlines that even the end of the backlog would meet.
-  const bool is_deadline_distant =
-      ledger_.count_entries(entry.orbital_node) > kLongQueueLength &&
-      *entry.manifest->deadline >
-          context_.get_wall_time() + kDistantDeadlineMargin + 2 * estimate_forwarding_delay().value_or(0s);
-  if (!is_deadline_distant) rank.deadline = WallTime::min();
+  const bool is_deadline_distant = rank.deadline != WallTime::max() &&
+                                   ledger_.count_entries(entry.orbital_node) > kLongQueueLength &&
+                                   rank.deadline > context_.get_wall_time() + kDistantDeadlineMargin +
+                                                       2 * estimate_forwarding_delay().value_or(0s);
+  if (is_deadline_distant) rank.deadline = WallTime::max();
   return rank;
 }
 

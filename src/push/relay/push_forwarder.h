@@ -10,6 +10,7 @@
 #include "push/relay/ground_topology.h"
 #include "push/relay/replicator.h"
 #include "routing/fair_queue.h"
+#include "routing/urgency_table.h"
 
 namespace obt {
 
@@ -23,7 +24,7 @@ class PushForwarder {
   const Manifest* select_manifest(const CustodyEntry& entry, NodeId peer) const;
   IntervalSet select_ranges(const CustodyEntry& entry, NodeId peer) const;
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
-  // By priority, then those with a deadline, then in fair shares between streams.
+  // By priority, then by deadline, then in fair shares between streams.
   SendRank get_rank(const CustodyEntry& entry) const;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const;
 
@@ -59,6 +60,8 @@ class PushForwarder {
   void reevaluate_entry(const CustodyEntry& entry);
   std::string select_share_name(const CustodyEntry& entry) const;
   void update_share(const CustodyEntry& entry, bool is_waiting);
+  void update_urgency(const CustodyEntry& entry, std::uint64_t unforwarded_bytes);
+  Duration estimate_delay(std::uint64_t size_bytes) const;
   void handle_dropped_ranges(const CustodyEntry& entry, const IntervalSet& ranges, TraceEventType cause);
   void handle_stored_fragment(NodeId peer, CustodyEntry& entry, Range range);
   IntervalSet get_unforwarded_ranges(const CustodyEntry& entry) const;
@@ -85,6 +88,7 @@ class PushForwarder {
   ByteTotal unforwarded_bytes_;
   ForwardingMeter meter_;
   FairQueue shares_;
+  UrgencyTable urgencies_{std::bind_front(&PushForwarder::estimate_delay, this)};
   std::set<TransferId> pin_candidates_;
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&PushForwarder::reevaluate_entry, this)};
   Timer pin_timer_{context_.loop, [this] { pin_replicated_ranges(); }};

@@ -1,0 +1,194 @@
+// A deadline is admitted only if nothing known prevents it, and an admitted deadline is met.
+#include "lab/simulated_fleet.h"
+
+namespace obt {
+namespace {
+
+using testing::HasSubstr;
+using enum DeadlineStatus;
+
+constexpr InfeasiblePolicy kRefuse = InfeasiblePolicy::kRefuse;
+
+struct SimulatedDeadlineTest : SimulatedFleet {
+  SimulatedDeadlineTest() {
+    options.inspect_nodes = [this](const SimulationContext& context, SimulatedNodes& running_nodes) {
+      nodes = &running_nodes;
+      while (!checks.empty() && checks.begin()->first <= context.get_time())
+        checks.extract(checks.begin()).mapped()();
+    };
+  }
+
+  void TearDown() override { EXPECT_TRUE(checks.empty()); }
+
+  void add_transfer(Direction direction, const std::string& stream, std::uint64_t size_bytes, Duration time,
+                    std::optional<Duration> deadline = {},
+                    InfeasiblePolicy policy = InfeasiblePolicy::kQueue) {
+    scenario.transfers.push_back({time, kSatellite, direction, stream, size_bytes, deadline, policy});
+  }
+
+  TransferStatus get_status(const std::string& stream, NodeId node = kSatellite) const {
+    for (const TransferStatus& status :
+         nodes->at(node).get_engine().get_catalog().list_statuses({}).statuses) {
+      if (status.stream == stream) return status;
+    }
+    throw std::out_of_range("no transfer has stream=" + stream);
+  }
+
+  // The station forwards 1 MB in about 8.5 s.
+  void add_pass_with_slow_backhaul() {
+    scenario.nodes[kStation - 1].backhaul = BitRate::from_mbps(1);
+    add_pass(kStation, 1s, 60s);
+  }
+
+  SimulatedNodes* nodes = nullptr;
+  std::map<Duration, std::function<void()>> checks;  // By the time at which they run.
+};
+OBT_TEST_BOTH_PROTOCOLS(SimulatedDeadlineTest);
+
+TEST_P(SimulatedDeadlineTest, AdmissionSurvivesARestart) {
+  add_pass(kStation, 10s, 20s);
+  add_transfer(Direction::kPush, "admitted", 7'000'000, 1s, 22s, kRefuse);
+  add_transfer(Direction::kPush, "queued", 6'000'000, 2s, 19s);
+  scenario.events = {{3s, EventAction::kKill, kSatellite, 1s}};
+  checks[8s] = [this] {
+    EXPECT_EQ(get_status("admitted").deadline_status, kOnTrack);
+    EXPECT_EQ(get_status("queued").deadline_status, kInfeasible);
+  };
+  EXPECT_LE(run_fleet().rows[0].visible_time.value(), 22s);
+}
+
+TEST_P(SimulatedDeadlineTest, PullThatDoesNotFitTheInboxIsNotAdmitted) {
+  scenario.nodes[kSatellite - 1].storage_bytes = 400'000;
+  add_pass(kStation, 1s, 20s);
+  add_transfer(Direction::kPull, "stored", 200'000, 0s);
+  add_transfer(Direction::kPull, "refused", 200'000, 6s, 60s, kRefuse);
+  add_transfer(Direction::kPull, "queued", 200'000, 8s, 60s);
+  checks[15s] = [this] { EXPECT_EQ(get_status("queued").deadline_status, kInfeasible); };
+  const RowOutcome row = run_fleet().rows[1];
+  EXPECT_EQ(row.state, RowState::kRefused);
+  EXPECT_THAT(row.reason, HasSubstr("storage on the node"));
+}
+
+TEST_P(SimulatedDeadlineTest, PullDoesNotTakeTheStorageOfAnAdmittedPull) {
+  scenario.nodes[kSatellite - 1].storage_bytes = 4'000'000;
+  add_pass(kStation, 1s, 50s);
+  add_transfer(Direction::kPull, "first", 1'500'000, 2s, 25s, kRefuse);
+  add_transfer(Direction::kPull, "admitted", 1'000'000, 3s, 45s, kRefuse);
+  add_transfer(Direction::kPull, "refused", 1'000'000, 4s, 35s, kRefuse);
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kVisible);
+  EXPECT_EQ(report.rows[2].state, RowState::kRefused);
+}
+
+TEST_P(SimulatedDeadlineTest, ArchiveOutageSuspendsAdmission) {
+  add_pass(kStation, 1s, 15s);
+  add_pass(kStation, 25s, 35s);
+  scenario.events = {{3s, EventAction::kKill, kArchive, 19s}};
+  add_transfer(Direction::kPush, "admitted", 3'000'000, 2s, 34s, kRefuse);
+  add_transfer(Direction::kPush, "in-contact", 100'000, 12s, 34s, kRefuse);
+  add_transfer(Direction::kPush, "between-passes", 100'000, 20s, 34s, kRefuse);
+  add_transfer(Direction::kPush, "after-outage", 100'000, 28s, 34s, kRefuse);
+  checks[13s] = [this] { EXPECT_EQ(get_status("admitted").deadline_status, kInfeasible); };
+  const Report report = run_fleet();
+  for (const int index : {0, 3}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
+  for (const int index : {1, 2}) {
+    EXPECT_EQ(report.rows[index].state, RowState::kRefused);
+    EXPECT_THAT(report.rows[index].reason, HasSubstr("gs-1"));
+  }
+}
+
+TEST_P(SimulatedDeadlineTest, DrainedStationAddsNoCapacity) {
+  add_pass(kStation, 1s, 20s);
+  add_pass(kOtherStation, 25s, 35s);
+  simulation_case.station_drain = {kStation, 2s, 39s};
+  add_transfer(Direction::kPush, "refused", 1'000'000, 8s, 20s, kRefuse);
+  add_transfer(Direction::kPush, "admitted", 1'000'000, 8s, 35s, kRefuse);
+  checks[15s] = [this] { EXPECT_EQ(get_status("admitted").deadline_status, kOnTrack); };
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[0].state, RowState::kRefused);
+  EXPECT_THAT(report.rows[0].reason, HasSubstr("gs-1"));
+  EXPECT_LE(report.rows[1].visible_time.value(), 35s);
+}
+
+TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {
+  add_pass(kStation, 5s, 15s);
+  add_pass(kOtherStation, 20s, 30s);
+  for (auto* rows : {&scenario.plan, &scenario.contacts}) rows->front().downlink = rows->back().uplink = {};
+  add_transfer(Direction::kPull, "pull", 500'000, 1s, 17s, kRefuse);
+  add_transfer(Direction::kPush, "push", 7'000'000, 1s, 32s, kRefuse);
+  for (const RowOutcome& row : run_fleet().rows) EXPECT_THAT(row.reason, HasSubstr("lack the capacity"));
+}
+
+TEST_P(SimulatedDeadlineTest, StationForwardsTheEarliestDeadlineFirst) {
+  add_pass_with_slow_backhaul();
+  add_transfer(Direction::kPush, "admitted", 1'000'000, 3s, 15s, kRefuse);
+  for (int index = 0; index < 8; ++index) add_transfer(Direction::kPush, "logs", 125'000, 3100ms, 1h);
+  EXPECT_LE(run_fleet().rows[0].visible_time.value(), 15s);
+}
+
+TEST_P(SimulatedDeadlineTest, PredecessorInheritsPriorityAtAStation) {
+  add_pass_with_slow_backhaul();
+  add_transfer(Direction::kPush, "weights", 1'000'000, 3s);
+  add_transfer(Direction::kPush, "weights", 1000, 3050ms, 15s, kRefuse);
+  scenario.transfers.back().priority = 5;
+  for (int index = 0; index < 8; ++index) add_transfer(Direction::kPush, "logs", 125'000, 3100ms);
+  EXPECT_LE(run_fleet().rows[1].visible_time.value(), 15s);
+}
+
+TEST_P(SimulatedDeadlineTest, LateAndInfeasiblePushesDoNotDisplaceAnAdmittedOneAtAStation) {
+  add_pass_with_slow_backhaul();
+  add_transfer(Direction::kPush, "admitted", 1'000'000, 3s, 15s, kRefuse);
+  for (int index = 0; index < 8; ++index) {
+    add_transfer(Direction::kPush, "late", 125'000, 3100ms, 1s);
+    add_transfer(Direction::kPush, "infeasible", 125'000, 3100ms, 14s);
+  }
+  EXPECT_LE(run_fleet().rows[0].visible_time.value(), 15s);
+}
+
+TEST_P(SimulatedDeadlineTest, GatewayJudgesAPullByTheTimeOfItsPublication) {
+  add_pass(kStation, 1s, 30s);
+  add_transfer(Direction::kPull, "pull", 500'000, 2s, 10s);
+  drop_packets({kSatellite, kStation}, 4s, 20s);
+  checks[29s] = [this] {
+    EXPECT_EQ(get_status("pull").deadline_status, kOnTrack);
+    EXPECT_EQ(get_status("pull", kArchive).deadline_status, kOnTrack);
+    EXPECT_EQ(get_status("pull", kArchive).final_time.value(), get_status("pull").final_time);
+  };
+  expect_all_visible();
+}
+
+TEST_P(SimulatedDeadlineTest, GatewayShowsTheNodesReasonForARefusedPull) {
+  add_pass(kStation, 1s, 10s);
+  add_transfer(Direction::kPull, "pull", 5'000'000, 2s, 9s, kRefuse);
+  checks[9s] = [this] {
+    EXPECT_EQ(get_status("pull").reason.code, ReasonCode::kDeadlineInfeasible);
+    EXPECT_EQ(get_status("pull", kArchive).reason, get_status("pull").reason);
+    EXPECT_EQ(get_status("pull", kArchive).deadline_status, kInfeasible);
+  };
+  run_fleet();
+}
+
+TEST_P(SimulatedDeadlineTest, AdmissionAllowsTheTimeToDecodeText) {
+  add_pass(kStation, 1s, 40s);
+  for (auto* rows : {&scenario.plan, &scenario.contacts}) rows->front().uplink = BitRate::from_mbps(100);
+  add_transfer(Direction::kPull, "text", 12'000'000, 20s, 23s, kRefuse);
+  scenario.transfers.back().content = ContentKind::kText;
+  add_transfer(Direction::kPull, "random", 6'000'000, 30s, 33s, kRefuse);
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[0].state, RowState::kRefused);
+  EXPECT_EQ(report.rows[1].state, RowState::kVisible);
+}
+
+TEST_P(SimulatedDeadlineTest, PullNamesAStationWithAFullDisk) {
+  add_pass(kStation, 5s, 20s);
+  simulation_case.device_faults = {{DeviceFaultType::kFullDisk, kStation, 2s, 20s}};
+  add_transfer(Direction::kPull, "pull", 500'000, 9s, 19s);
+  checks[14s] = [this] {
+    EXPECT_EQ(get_status("pull").reason.text, "waiting for storage at the station gs-1");
+    EXPECT_EQ(get_status("pull").deadline_status, kInfeasible);
+  };
+  run_fleet();
+}
+
+}  // namespace
+}  // namespace obt
