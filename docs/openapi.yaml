@@ -277,6 +277,7 @@ paths:
   /v1/events:
     get:
       summary: Each publication, refusal and abandonment once, in the order in which this node learned of them.
+      description: The event of a file that was deleted or lost since stays `visible`, with `is_deleted`.
       parameters:
         - {name: after, in: query, schema: {type: integer, default: 0}, description: The last cursor processed. 400 if other events precede it on this node.}
         - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 10000}}

@@ -6,6 +6,7 @@
 #include "api/pass_json.h"
 #include "api/prometheus_metrics.h"
 #include "api/web_pages.h"
+#include "archive/vanished_file_monitor.h"
 
 namespace obt {
 namespace {
@@ -22,9 +23,14 @@ std::vector<PassRecord> query_passes(const ApiCall& call, const PassQuery& query
 }
 
 // Monitoring must work while the catalog's disk fails, which is a listed problem.
-std::vector<TransferStatus> list_newest_pushes(const Catalog& catalog) {
+std::vector<TransferStatus> list_newest_pushes(const ApiCall& call, const Overview& overview) {
+  const bool may_have_vanished =
+      call.node.get_self().role == Role::kArchive && overview.snapshot.store_error.empty() &&
+      std::ranges::any_of(overview.problems.get_groups(),
+                          [](const ProblemGroup& group) { return group.kind == kNewestFileVanished.name; });
   try {
-    return catalog.list_newest_pushes();
+    return may_have_vanished ? call.get_published_files().list_newest_stored_pushes()
+                             : call.node.get_catalog().list_newest_pushes();
   } catch (const Error&) {
     return {};
   }
@@ -99,7 +105,7 @@ HttpResponse show_metrics(const ApiCall& call) {
   return {.content_type = "text/plain; version=0.0.4",
           .body = format_prometheus_metrics(
               overview, query_passes(call, {.since = overview.snapshot.time - kRecentPassDuration}),
-              list_newest_pushes(call.node.get_catalog()))};
+              list_newest_pushes(call, overview))};
 }
 
 HttpResponse show_dashboard(const ApiCall&) {
@@ -118,7 +124,7 @@ HttpResponse show_overview(const ApiCall& call) {
   const PassQuery query{.participants = parse_participants(call),
                         .since = snapshot.time - kRecentPassDuration,
                         .limit = kTimelinePassCount};
-  std::vector<TransferStatus> newest_pushes = list_newest_pushes(call.node.get_catalog());
+  std::vector<TransferStatus> newest_pushes = list_newest_pushes(call, overview);
   call.erase_uncovered_transfers(newest_pushes);
   return make_json_response({{"node", self.name},
                              {"role", to_string(self.role)},

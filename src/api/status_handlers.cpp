@@ -2,6 +2,7 @@
 
 #include "api/handlers.h"
 #include "api/node_json.h"
+#include "manifest/base_file.h"
 #include "plan/pass.h"
 #include "status/status_text.h"
 
@@ -54,6 +55,20 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
   }
 }
 
+void mark_vanished_push(const ApiCall& call, TransferStatus& status) {
+  if (status.direction != Direction::kPush || get_reported_state(status) != TransferState::kVisible ||
+      status.is_deleted || is_supply_stream(status.stream))
+    return;
+  try {
+    call.get_published_files().mark_absent_files({&status, 1});
+    if (status.is_deleted)
+      status.reason = {ReasonCode::kObjectMissing, "it was published, but is no longer in the store"};
+  } catch (const Error& error) {
+    status.reason = {ReasonCode::kStoreUnavailable,
+                     fmt::format("the file's existence was not checked: {}", error.what())};
+  }
+}
+
 }  // namespace
 
 HttpResponse list_transfers(const ApiCall& call) {
@@ -98,6 +113,8 @@ HttpResponse show_transfer(const ApiCall& call) {
                 call.node.get_self().name, call.id_text);
   }
   const FleetView fleet = collect_fleet_view(call);
+  if (call.node.get_self().role == Role::kArchive && fleet.snapshot.store_error.empty())
+    mark_vanished_push(call, statuses.front());
   JsonWriter transfer =
       describe_current_transfer(std::move(statuses.front()), fleet, call.token, CustodianDetail::kRanges);
   transfer.add_field("time", fleet.snapshot.time);
@@ -116,7 +133,12 @@ HttpResponse list_events(const ApiCall& call) {
     return !events.empty() || limit == 0;
   });
   std::vector<JsonWriter> entries;
-  for (const CatalogEvent& event : events) {
+  for (CatalogEvent& event : events) {
+    // The event is the publication, which a later loss of the file does not undo.
+    if (event.status.is_missing) {
+      event.status = copy_with_missing_flag(std::move(event.status), false);
+      event.status.is_deleted = true;
+    }
     if (!call.token.covers_stream(event.status.stream)) continue;
     entries.emplace_back(describe_transfer(event.status, call.get_name_lookup(), call.token))
         .add_field("cursor", event.cursor);

@@ -27,6 +27,11 @@ class ArchiveMonitor {
   std::uint64_t get_epoch() const { return registry_.get_epoch()->number; }
   Receipt get_receipt(const std::string& log_key) const;  // In this epoch.
   LogRegistry& get_registry() const { return registry_; }
+  // Whether the logs of this epoch have the outcomes that only that gateway had.
+  bool has_recovered(NodeId gateway) const {
+    return (recovered_epochs_.contains(gateway) ? recovered_epochs_.at(gateway) : 0) >= get_epoch();
+  }
+  void record_recovery(NodeId gateway, std::uint64_t epoch) { recovered_epochs_[gateway] = epoch; }
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
 
@@ -74,6 +79,7 @@ class ArchiveMonitor {
   LogRegistry& registry_;
   const std::string name_ = context_.get_name(context_.self);
   Memory memory_;
+  std::map<NodeId, std::uint64_t> recovered_epochs_;
   std::optional<ArchiveObstacle> obstacle_;
   std::vector<EventLoop::Completion> acceptances_;
   std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.

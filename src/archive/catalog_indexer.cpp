@@ -76,8 +76,11 @@ void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_nam
         const std::optional<PublicationOutcome> outcome = to_outcome(decision, node_name, store);
         if (!outcome) continue;
         const bool is_amendment = outcome->is_missing || outcome->state == TransferState::kRecovered;
+        // A loss that is in memory too must end through amend_status(), which changes both.
+        const bool ends_loss =
+            !catalog.find_status(outcome->manifest.id).value_or(TransferStatus()).is_missing;
         change.rows.push_back(
-            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = true});
+            {.status = describe_outcome(*outcome), .is_amendment = is_amendment, .ends_loss = ends_loss});
         visitor(change.rows.back().status);
       }
     }
@@ -211,6 +214,7 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
     if (!file.is_deleted) {
       if (catalog_.find_status(file.id).value_or(file).path == file.path)
         catalog_.amend_status(copy_with_missing_flag(file, false));
+      return_observers.notify_observers();
       continue;
     }
     unchecked_paths_.erase(file.path);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/published_files.h"
+#include "core/observer_list.h"
 #include "core/retried_job.h"
 #include "publication/publisher.h"
 
@@ -22,6 +23,8 @@ class CatalogIndexer {
   bool is_complete() const { return indexed_rebuild_count_ == catalog_.get_rebuild_count(); }
   // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
   void index_logs(std::function<void()> callback);
+
+  ObserverList<> return_observers;  // A missing file is visible again.
 
  private:
   JobAttempt prepare_indexing();

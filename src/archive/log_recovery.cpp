@@ -52,8 +52,8 @@ LogRecovery::LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Ca
       monitor_(monitor),
       catalog_(catalog),
       store_(std::move(store)),
-      publisher_(publisher),
-      recovered_epoch_(read_node_record<std::uint64_t>(context.store, kEpochRecord)) {
+      publisher_(publisher) {
+  monitor_.record_recovery(context_.self, read_node_record<std::uint64_t>(context.store, kEpochRecord));
   monitor_.epoch_observers.add_observer([this] { start_recovery(); });
   start_recovery();
 }
@@ -131,7 +131,7 @@ void LogRecovery::resolve_differences(Differences differences, std::uint64_t epo
 
 void LogRecovery::finish_recovery(std::uint64_t epoch) {
   if (epoch != monitor_.get_epoch()) return;
-  recovered_epoch_ = epoch;
+  monitor_.record_recovery(context_.self, epoch);
   put_node_record(context_.store, kEpochRecord, epoch);
   publisher_.set_recovering(false);
   completion_observers.notify_observers();

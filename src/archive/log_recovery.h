@@ -17,7 +17,7 @@ class LogRecovery {
   LogRecovery(const NodeContext& context, ArchiveMonitor& monitor, Catalog& catalog,
               std::shared_ptr<ObjectStore> store, Publisher& publisher);
 
-  bool is_finished() const { return recovered_epoch_ >= monitor_.get_epoch(); }
+  bool is_finished() const { return monitor_.has_recovered(context_.self); }
 
   ObserverList<> completion_observers;
 
@@ -39,7 +39,6 @@ class LogRecovery {
   const std::shared_ptr<ObjectStore> store_;
   const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
-  std::uint64_t recovered_epoch_;
   RetriedJob comparison_job_{context_.loop,
                              context_.problems,
                              {.subject = "recovery", .action = "compare the catalog with the store"},

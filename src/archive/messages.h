@@ -15,8 +15,10 @@ struct ReceiptUpdate {
   std::uint64_t generation = 0;
   std::vector<Receipt> new_receipts;
   std::vector<Receipt> verified_receipts;  // Of the node's report. The store matched them all at one time.
+  bool is_recovering = false;  // The gateway has yet to log, in this epoch, the outcomes that only it has.
 
-  OBT_FIELDS(kRetiredField<Bytes>, is_report_requested, generation, new_receipts, verified_receipts)
+  OBT_FIELDS(kRetiredField<Bytes>, is_report_requested, generation, new_receipts, verified_receipts,
+             is_recovering)
 };
 
 // To a gateway: the receipts that the sender holds.

@@ -1,6 +1,7 @@
 #include "archive/outcome_reconciler.h"
 
 #include "publication/node_publisher.h"
+#include "status/status_text.h"
 #include "store/node_records.h"
 
 namespace obt {
@@ -53,6 +54,13 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
 std::optional<Reason> OutcomeReconciler::find_wait_reason(NodeId orbital_node) const {
   if (!context_.is_orbital(orbital_node) || !publisher_.get_node(orbital_node).is_closed())
     return std::nullopt;
+  if (const std::vector<NodeId> gateways = publisher_.get_node(orbital_node).list_awaited_gateways();
+      !gateways.empty()) {
+    return Reason{
+        ReasonCode::kWaitingForReport,
+        fmt::format("waiting for {} to report which files were published before the archive was restored",
+                    format_node_names(context_, gateways))};
+  }
   return Reason{
       ReasonCode::kWaitingForReport,
       fmt::format("waiting for {} to report which files it published before the archive was restored",
@@ -69,12 +77,14 @@ void OutcomeReconciler::report_closed_logs() {
       continue;
     }
     problem_timer_.arm_after(kProblemInterval);
+    const std::vector<NodeId> gateways = publisher_.get_node(node).list_awaited_gateways();
     context_.problems.report_problem(
         kStreamsAwaitReport,
         {name, node, fmt::format("the streams of {} are {}", name, reason->text),
-         fmt::format(
-             "wait for its next contact, or if it is gone for good run: obt decommission {} --node {}", name,
-             context_.get_name(context_.self))});
+         fmt::format("{}, or if it is gone for good run: obt decommission {} --node {}",
+                     gateways.empty() ? "wait for its next contact" : "start that archive node",
+                     gateways.empty() ? name : context_.get_name(gateways.front()),
+                     context_.get_name(context_.self))});
   }
 }
 
@@ -145,8 +155,15 @@ void OutcomeReconciler::start_comparison(NodeId node, const OutcomeList& list) {
 
 void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
   std::map<TransferId, std::string> former_names;  // Of a node that was renamed.
+  // A gateway may have abandoned a published push before it noticed the loss of that record.
+  std::set<TransferId> abandoned_ids;
   for (const TransferId& id : comparison.list.ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
+    if (status && status->state == TransferState::kAbandoned && status->direction == Direction::kPush &&
+        status->node_name == comparison.node_name && monitor_.get_epoch() > 0) {
+      abandoned_ids.insert(id);
+      comparison.unknown_ids.insert(id);
+    }
     if (status && status->state == TransferState::kVisible && status->node_name != comparison.node_name)
       former_names[id] = status->node_name;
     if (!status || !is_final(status->state) || former_names.contains(id)) comparison.unknown_ids.insert(id);
@@ -156,10 +173,14 @@ void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
     // A node must not end another node's transfer, or one of its pulls.
     const std::optional<TransferStatus> pending = catalog_.find_status(status.id);
     return !comparison.unknown_ids.contains(status.id) ||
+           (abandoned_ids.contains(status.id) && status.state != TransferState::kVisible) ||
            (pending &&
             (pending->orbital_node != status.orbital_node || pending->direction != status.direction));
   });
   if (!lost_statuses.empty()) comparison.restatements = create_restatements(files_, std::move(lost_statuses));
+  std::erase_if(comparison.restatements, [&](const PublicationOutcome& outcome) {
+    return outcome.is_missing && abandoned_ids.contains(outcome.manifest.id);
+  });
   for (PublicationOutcome& outcome : comparison.restatements) {
     if (former_names.contains(outcome.manifest.id)) {
       outcome.node_name = former_names.at(outcome.manifest.id);

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMaximumBatchSize = 1000;
 constexpr std::size_t kMaximumPageSize = 16'384;
+constexpr std::size_t kMaximumSkippedFileCount = 32;  // It bounds the store requests of a metrics request.
 // Positions in the catalog: the number of deletion records that are applied, and that are known to be
 // finished.
 constexpr const char* kAppliedSource = "applied_deletions";
@@ -32,6 +33,20 @@ CatalogPage read_next_page(const Catalog& catalog, CatalogQuery& query) {
   if (page.is_truncated) query.before = page.statuses.front().id;
   std::erase_if(page.statuses, [](const TransferStatus& status) { return is_supply_stream(status.stream); });
   return page;
+}
+
+std::optional<TransferStatus> find_newest_missing_file(const Catalog& catalog, const CatalogStream& stream) {
+  std::optional<TransferStatus> newest;
+  if (catalog.get_missing_count() == 0) return newest;
+  catalog.visit_statuses(
+      [&](const TransferStatus& file) {
+        if (file.is_missing && file.sequence > (newest ? newest->sequence : 0)) newest = file;
+      },
+      {.node_name = stream.node_name,
+       .direction = stream.direction,
+       .stream = stream.name,
+       .states = {TransferState::kFailed}});
+  return newest;
 }
 
 ObjectDescriptor describe_object(const TransferStatus& file) {
@@ -165,8 +180,13 @@ void PublishedFiles::visit_stream(const CatalogStream& stream, Catalog::Freshnes
 std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery& query) const {
   std::vector<TransferStatus> latest_files;
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    if (const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
-        file && file->is_deleted) {
+    const auto file = stream.direction == Direction::kPush ? find_newest_push(stream) : std::nullopt;
+    if (file && file->is_missing) {
+      throw Error(ErrorCode::kNotFound,
+                  "the store has lost the newest file, {}: copy it back, or run `obt abandon {}`", file->path,
+                  to_string(file->id));
+    }
+    if (file && file->is_deleted) {
       throw Error(ErrorCode::kNotFound,
                   "the newest file, {}, has vanished from the store: copy it back, or run `obt prune "
                   "--vanished` if it was deleted deliberately",
@@ -184,10 +204,35 @@ std::vector<TransferStatus> PublishedFiles::list_latest_files(const CatalogQuery
 std::optional<TransferStatus> PublishedFiles::find_newest_push(const CatalogStream& stream) const {
   for (std::optional<TransferId> absent_id;; apply_new_deletions()) {
     std::vector<TransferStatus> files = catalog_.list_files(stream, UINT64_MAX, 1);
+    if (auto missing_file = find_newest_missing_file(catalog_, stream);
+        missing_file && (files.empty() || missing_file->sequence > files[0].sequence)) {
+      missing_file->is_deleted = true;
+      return missing_file;
+    }
     if (files.empty()) return std::nullopt;
     mark_absent_files(files);
     if (!files[0].is_deleted || std::exchange(absent_id, files[0].id) == files[0].id) return files[0];
   }
+}
+
+std::vector<TransferStatus> PublishedFiles::list_newest_stored_pushes() const {
+  std::vector<TransferStatus> pushes = catalog_.list_newest_pushes();
+  mark_absent_files(pushes);
+  for (TransferStatus& push : pushes) {
+    if (!push.is_deleted) continue;
+    CatalogQuery query{.node_name = push.node_name,
+                       .direction = Direction::kPush,
+                       .states = {TransferState::kVisible},
+                       .is_deleted = false,
+                       .before = push.id,
+                       .limit = kMaximumSkippedFileCount};
+    CatalogPage page = read_next_page(catalog_, query);
+    mark_absent_files(page.statuses);
+    std::erase_if(page.statuses, std::mem_fn(&TransferStatus::is_deleted));
+    if (!page.statuses.empty()) push = page.statuses.back();
+  }
+  std::erase_if(pushes, std::mem_fn(&TransferStatus::is_deleted));
+  return pushes;
 }
 
 std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path) const {

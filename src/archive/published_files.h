@@ -37,8 +37,9 @@ class PublishedFiles {
   std::vector<CatalogStream> list_push_streams() const {
     return catalog_.list_streams({.direction = Direction::kPush});
   }
-  // The newest push whose deletion is not recorded. Its is_deleted is set if it has vanished.
+  // The newest push whose deletion is not recorded. Its is_deleted is set if it has vanished or is missing.
   std::optional<TransferStatus> find_newest_push(const CatalogStream& stream) const;
+  std::vector<TransferStatus> list_newest_stored_pushes() const;  // Of each node, the last one that exists.
   // The push that has or had `path`, or else a pending one that may get it. Reads the newest records first.
   std::optional<TransferStatus> find_push(const RestorePath& path) const;
   // Visits the files that are absent although no deletion is recorded.

@@ -54,13 +54,16 @@ void ReceiptIssuer::send_updates() {
   }
   if (monitor_.get_obstacle()) return;
   const std::uint64_t generation = monitor_.get_epoch() + 1;
+  const bool is_recovering = !monitor_.has_recovered(context_.self);
+  if (std::exchange(was_recovering_, is_recovering) != is_recovering) informed_peers_.clear();
   const std::vector<Receipt> unverified = registry_.list_unverified_receipts();
   std::erase_if(unanswered_reports_, [&](const auto& report) {
     // A receipt of an earlier epoch is not compared, and counts again if a restore undoes this epoch.
     if (report.second.front().position.epoch != monitor_.get_epoch()) return true;
     if (std::ranges::find_first_of(report.second, unverified) != report.second.end()) return false;
-    router_.send_message(report.first,
-                         ReceiptUpdate{.generation = generation, .verified_receipts = report.second});
+    router_.send_message(report.first, ReceiptUpdate{.generation = generation,
+                                                     .verified_receipts = report.second,
+                                                     .is_recovering = is_recovering});
     return true;
   });
   std::vector<Receipt> receipts = registry_.take_raised_receipts();
@@ -68,7 +71,7 @@ void ReceiptIssuer::send_updates() {
   for (const NodeId peer : peers_.get_open_peers()) {
     const bool is_report_requested = !reported_peers_.contains(peer);
     if (informed_peers_.insert(peer).second || is_report_requested || !receipts.empty())
-      router_.send_message(peer, ReceiptUpdate{is_report_requested, generation, receipts});
+      router_.send_message(peer, ReceiptUpdate{is_report_requested, generation, receipts, {}, is_recovering});
   }
 }
 

@@ -23,6 +23,7 @@ class ReceiptIssuer {
   std::map<NodeId, std::vector<Receipt>> unanswered_reports_;  // Those that have superseded receipts.
   std::set<NodeId> reported_peers_;                            // Since their contacts opened.
   std::set<NodeId> informed_peers_;                            // They know the epoch.
+  bool was_recovering_ = false;
 };
 
 }  // namespace obt

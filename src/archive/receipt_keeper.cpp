@@ -43,6 +43,8 @@ void ReceiptKeeper::handle_update(const MessageOrigin& origin, const ReceiptUpda
   if (update.is_report_requested) send_report(origin.node);
   if (update.generation != 0 && std::exchange(generation_, update.generation) != update.generation)
     generation_observers.notify_observers();
+  if (update.generation != 0 && !update.is_recovering)
+    recovery_observers.notify_observers(origin.node, update.generation - 1);
   if (book_.drop_superseded_receipts(update.verified_receipts)) store_timer_.arm_after(kStoreDelay);
   for (const Receipt& receipt : update.new_receipts) {
     if (accept_receipt(origin, receipt)) receipt_observers.notify_observers(receipt);

@@ -3,7 +3,6 @@
 namespace obt {
 namespace {
 
-constexpr ProblemKind kNewestFileVanished{"newest_file_vanished", Severity::kCritical};
 constexpr Duration kCheckInterval = 5s;
 // Each stream costs one request to the store, so these limit the request rate of an idle gateway.
 constexpr std::size_t kStreamsPerCheck = 16;
@@ -37,7 +36,8 @@ std::vector<TransferStatus> VanishedFileMonitor::check_next_streams() {
   std::vector<TransferStatus> files;
   for (const auto& [node_name, stream] : streams) {
     const std::optional<TransferStatus> file = files_.find_newest_push({node_name, Direction::kPush, stream});
-    if (file && file->is_deleted && files.size() < kMaximumReportedCount) files.push_back(*file);
+    if (file && file->is_deleted && !file->is_missing && files.size() < kMaximumReportedCount)
+      files.push_back(*file);
   }
   return files;
 }
@@ -54,7 +54,8 @@ void VanishedFileMonitor::report_files(std::vector<TransferStatus> files) {
          .node = file.orbital_node,
          .message =
              fmt::format("{}, the newest file of its stream, has vanished without `obt rm`", file.path),
-         .remedy = fmt::format("Copy it back. If it was deleted deliberately, run: obt rm {} --node {}",
+         .remedy = fmt::format("Copy it back. If the store was restored, run `obt archive accept`. If the "
+                               "file was deleted deliberately, run: obt rm {} --node {}",
                                to_string(file.id), gateway_name_),
          .transfer_id = to_string(file.id)});
   }

@@ -6,6 +6,8 @@
 
 namespace obt {
 
+inline constexpr ProblemKind kNewestFileVanished{"newest_file_vanished", Severity::kCritical};
+
 class VanishedFileMonitor {
  public:
   VanishedFileMonitor(EventLoop& loop, ProblemRegistry& problems, PublishedFiles files,

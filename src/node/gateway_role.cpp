@@ -54,6 +54,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   connect_commands();
   services.receipts.receipt_observers.add_observer(
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
+  services.receipts.recovery_observers.add_observer(
+      std::bind_front(&PublicationDriver::handle_recovery, &publication_));
   connect_pushes();
   connect_pulls();
   serve_shard_checks(agent_.context, agent_.router, archive);
@@ -135,15 +137,13 @@ void GatewayRole::connect_pulls() {
     // A pull whose status is only mirrored here. A restored store may no longer have its outcome.
     if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
         status && status->direction == Direction::kPull && !is_final(status->state) &&
-        agent_.context.is_gateway(origin.node) &&
-        (notice.state == TransferState::kVisible || notice.state == TransferState::kAbandoned))
+        agent_.context.is_gateway(origin.node) && is_final(notice.state))
       return statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
     log_refresher_.handle_final_notice(origin, notice);
     publication_.handle_final_notice(origin, notice);
   });
   archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
   archive_monitor_.epoch_observers.add_observer([this] { shard_indexer_.repeat_indexing(); });
-  archive_monitor_.epoch_observers.add_observer([this] { mirror_.audit_mirrored_pulls(); });
   archive_monitor_.obstacle_observers.add_observer([this] {
     statuses_.schedule_updates();
     if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.

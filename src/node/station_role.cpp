@@ -172,6 +172,12 @@ void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   } else if (agent_.peers.is_open(next_hop)) {
     status.state = TransferState::kActive;
     status.reason = {ReasonCode::kForwarding, "forwarding to " + agent_.context.get_name(next_hop)};
+    if (entry.direction == Direction::kPush && entry.manifest &&
+        entry.get_progress(next_hop).claim.ranges.contains_range(entry.get_payload_range())) {
+      status.reason = {
+          ReasonCode::kInGroundCustody,
+          fmt::format("{} has the whole file; waiting for its outcome", agent_.context.get_name(next_hop))};
+    }
   } else {
     status.reason = {next_hop == kNoNode ? ReasonCode::kArchiveUnreachable : ReasonCode::kWaitingForContact,
                      next_hop == kNoNode ? "waiting for a contact with an archive node"

@@ -178,6 +178,10 @@ void GuardedStore::remove_object(const std::string& key) {
   run_operation([&] { store_->remove_object(key); }, StoreAccess::kWrite);
 }
 
+void GuardedStore::unshare_object(const std::string& key) {
+  run_operation([&] { store_->unshare_object(key); }, StoreAccess::kWrite);
+}
+
 std::set<std::string> GuardedStore::find_absent_objects(const std::set<std::string>& keys) {
   return run_read([&] {
     std::set<std::string> absent_keys = store_->find_absent_objects(keys);

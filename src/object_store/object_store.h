@@ -100,7 +100,8 @@ class ObjectStore {
   virtual void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) = 0;
   // Does not block. For many calls of read_range(). It reads a directory as its tar archive.
   virtual RangeReader open_range_reader(const ObjectDescriptor& descriptor);
-  virtual void remove_object(const std::string& key) = 0;  // Atomic and durable. The key may be missing.
+  virtual void remove_object(const std::string& key) = 0;     // Atomic and durable. The key may be missing.
+  virtual void unshare_object(const std::string& /*key*/) {}  // Replaces its hard links with copies.
   // Those of `keys` that have no object.
   virtual std::set<std::string> find_absent_objects(const std::set<std::string>& keys) = 0;
 

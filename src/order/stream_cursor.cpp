@@ -39,8 +39,12 @@ Obstacle StreamCursor::find_obstacle(const ChainOrder& chains, const StreamEntry
   if (position == entry.get_previous_index()) return {};
 
   const ChainPosition predecessor = entry.get_predecessor();
-  if (predecessor.chain != kInitialChain && !has_passed(chains, predecessor))
-    return {ObstacleKind::kMissingManifest, entry.predecessor_id, predecessor};
+  if (predecessor.chain != kInitialChain && !has_passed(chains, predecessor)) {
+    // The manifest that stands in for a lost push does not name its predecessor, but a survey may have.
+    const auto end = std::ranges::find(chain_ends, predecessor, &ChainEnd::position);
+    return {ObstacleKind::kMissingManifest,
+            entry.predecessor_id || end == chain_ends.end() ? entry.predecessor_id : end->id, predecessor};
+  }
   for (const ChainEnd& end : chain_ends) {
     if (chains.find_ordinal(end.position.chain) < entry_ordinal && !has_passed(chains, end.position))
       return {ObstacleKind::kMissingManifest, end.id, end.position};

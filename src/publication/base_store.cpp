@@ -137,8 +137,7 @@ std::string format_inbox_link_key(const BaseKey& key) {
 ObjectDescriptor BaseStore::prepare_retention(const ObjectDescriptor& visible, std::uint64_t sequence,
                                               std::uint64_t size_bytes) const {
   store_.check_key_is_usable(visible);
-  ObjectDescriptor base = describe_retained_base(sequence, visible.sha256);
-  base.is_directory = visible.is_directory;
+  const ObjectDescriptor base = describe_retained_base(sequence, visible.sha256);
   return verify_or_remove_base(store_, base, size_bytes) ? visible : base;
 }
 
@@ -227,6 +226,11 @@ std::vector<BaseKey> BaseStore::list_bases() const {
 
 void BaseStore::remove_base(const BaseKey& key) const {
   store_.remove_object(describe_retained_base(key.sequence, key.sha256).key);
+}
+
+void BaseStore::unshare_bases() const {
+  for (const BaseKey& key : list_bases())
+    store_.unshare_object(describe_retained_base(key.sequence, key.sha256).key);
 }
 
 bool BaseStore::restore_visible_file(const BaseFile& base) const {

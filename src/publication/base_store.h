@@ -46,6 +46,7 @@ class BaseStore {
 
   std::vector<BaseKey> list_bases() const;
   void remove_base(const BaseKey& key) const;
+  void unshare_bases() const;  // Release 0.3.0 retained hard links to the visible files.
   // Writes the visible file again. Returns false if the retained base is absent, unreadable or corrupt.
   bool restore_visible_file(const BaseFile& base) const;
 

@@ -162,6 +162,10 @@ bool NodePublisher::is_closed() const {
   return reopened_epoch_ < epoch->number && (epoch->logs.contains(log_.get_key()) || has_former_name());
 }
 
+std::vector<NodeId> NodePublisher::list_awaited_gateways() const {
+  return is_closed() ? context_.client.list_unrecovered_gateways() : std::vector<NodeId>();
+}
+
 void NodePublisher::enqueue_stream(const std::string& name) {
   if (active_streams_.contains(name)) {
     changed_active_streams_.insert(name);
@@ -250,7 +254,8 @@ std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
   // A closed log may have lost the order of chains that only the node's disk can name.
   const bool awaits_history =
       !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
-  if (context_.is_recovering || !restatements_.empty() || awaits_history) return std::nullopt;
+  if (context_.is_recovering || !restatements_.empty() || awaits_history || !list_awaited_gateways().empty())
+    return std::nullopt;
   if (!context_.client.is_decommissioned(node_.id)) return chain_publisher_.propose_update(std::nullopt);
   NodeDecommission decommission;
   if (chain_publisher_.has_undecided_chains()) {
@@ -324,7 +329,7 @@ IntentRecord NodePublisher::create_intent(const CandidatesByStream& candidates,
         update->chain_ends[name] = std::move(ends);
     }
     intent.chain_update = std::move(update);
-  } else if (context_.is_recovering) {
+  } else if (context_.is_recovering || !list_awaited_gateways().empty()) {
     return intent;
   } else if (is_closed()) {
     if (position_.epoch > reopened_epoch_ &&

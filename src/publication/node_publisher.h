@@ -28,6 +28,7 @@ class NodePublisher {
 
   // An epoch closes the log: it may lack outcomes, so it decides no push until its node has reported them.
   bool is_closed() const;
+  std::vector<NodeId> list_awaited_gateways() const;  // A closed log also waits for their outcomes.
   bool has_former_name() const { return assignment_.generation > 1; }
   const std::string& get_log_key() const { return log_.get_key(); }
   std::uint64_t get_log_end() const { return position_.next_index; }

@@ -122,6 +122,7 @@ BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover 
   if (!segment.is_at_end || takeover == Takeover::kNone) return segment;
   const auto intent =
       load_record<IntentRecord>(store_, commits_.format_key(segment.end.next_index, kIntentSuffix));
+  if (!intent && segment.end.next_index == 0) check_empty_log(segment.end.epoch);
   const bool is_next_batch = segment.end == position;
   segment.has_open_batch =
       intent && intent->author != self_ && (takeover == Takeover::kOwnBatch || !is_next_batch);
@@ -129,6 +130,18 @@ BatchSegment PublicationLog::read_batches(const LogPosition& position, Takeover 
   if (segment.is_at_end || !is_next_batch) return segment;
   store_.sync_records(get_key());
   return finish_batch(position, *intent, StagingOrigin::kUnknown);
+}
+
+// A file shows that the log had a record, also if every receipt of that record is lost.
+void PublicationLog::check_empty_log(std::uint64_t epoch) const {
+  LogRegistry* registry = store_.find_log_registry();
+  if (registry == nullptr || registry->get_epoch()->logs.contains(get_key()) ||
+      list_highest_sequences().empty() ||
+      !store_.list_children(get_key()).empty())  // Another gateway has just begun the log.
+    return;
+  registry->request_verification({get_key(), {.next_index = 1, .epoch = epoch}});
+  throw Error(ErrorCode::kUnavailable, "{} has files, but {} has no record",
+              store_.format_location("objects/" + node_name_), store_.format_location(get_key()));
 }
 
 BatchSegment PublicationLog::append_batch(const LogPosition& position, const IntentRecord& intent) const {

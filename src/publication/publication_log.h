@@ -179,6 +179,7 @@ class PublicationLog {
  private:
   std::optional<SnapshotRecord> read_snapshot(std::uint64_t index, std::uint64_t epoch) const;
   std::size_t expose_stream(std::span<const Proposal* const> proposals, StagingOrigin origin) const;
+  void check_empty_log(std::uint64_t epoch) const;
   void forget_exposures() const;
   CommitRecord expose_objects(const IntentRecord& intent, StagingOrigin origin) const;
   BatchSegment finish_batch(const LogPosition& position, const IntentRecord& intent,

@@ -72,6 +72,8 @@ class PublisherClient {
   // Whether this process is the one that should finish the interrupted batches of the node's log.
   virtual bool is_owner(NodeId /*orbital_node*/) const { return true; }
   virtual bool is_decommissioned(NodeId /*orbital_node*/) const { return false; }
+  // The other gateways that may have outcomes and chains which the logs of this epoch lack.
+  virtual std::vector<NodeId> list_unrecovered_gateways() const { return {}; }
   // Passes the last manifest of each stream and chain that a ground node holds to add_manifest(), then calls
   // back. It replaces the node's previous request.
   virtual void start_survey(const SurveyRequest& request) { request.callback(true); }

@@ -80,6 +80,7 @@ SpillArea::SpillArea(EventLoop& loop, ProblemRegistry& problems, CustodyStore& l
   local_store_.visit_records(RecordTable::kSpill, [&](ByteView, ByteView value) {
     add_payload(decode_stored_value<PayloadDescriptor>(value));
   });
+  for (auto& [id, payload] : payloads_) payload.is_recorded = true;
   // The name of a new chunk must differ from those of earlier processes, also if the store is not mounted
   // now.
   next_serial_number_ = std::max<std::int64_t>(loop.get_wall_time().time_since_epoch().count(), 1);
@@ -111,7 +112,7 @@ std::set<TransferId> SpillArea::add_listed_chunks(const std::vector<std::string>
       continue;
     next_serial_number_ = std::max(next_serial_number_, chunk->serial_number + 1);
     const auto entry = payloads_.find(chunk->descriptor.id);
-    if (entry == payloads_.end()) {
+    if (entry == payloads_.end() || !entry->second.is_recorded) {
       orphaned_ids_.insert(chunk->descriptor.id);
     } else if (entry->second.storage->get_descriptor() == chunk->descriptor &&
                !entry->second.durable_ranges.contains_range(chunk->get_range())) {
@@ -231,7 +232,7 @@ void SpillArea::finish_write(ChunkWrite& write) {
   if (write.outcome == WriteOutcome::kDurable) {
     if (Payload* payload = find_payload(*write.storage)) {
       payload->add_chunk(write.chunk);
-      // The payload's record is durable now, so a restart would find these chunks too.
+      payload->is_recorded = true;
       if (orphaned_ids_.erase(write.chunk.descriptor.id) > 0) {
         may_have_unlisted_chunks_ = true;
         listing_job_.schedule_attempt();

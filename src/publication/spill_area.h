@@ -48,7 +48,8 @@ class SpillArea {
   struct Payload {
     std::shared_ptr<SpilledPayload> storage;
     IntervalSet durable_ranges;
-    IntervalSet lost_ranges;  // Their chunks were missing or damaged at a read.
+    bool is_recorded = false;  // Its record is committed, so a restart finds its chunks.
+    IntervalSet lost_ranges;   // Their chunks were missing or damaged at a read.
 
     void add_chunk(const SpillChunk& chunk) {
       storage->add_chunk(chunk);

@@ -17,6 +17,15 @@ constexpr std::uint64_t kMaximumSmallObjectBytes = kMebibyte;
 constexpr Duration kDiscardRetryDelay = 2s;
 constexpr Duration kBaseDamageLifetime = 60s;  // Checking a damaged copy again reads the whole file.
 
+// S3's conditional write protects one key, but not the other names below a sequence number.
+void check_sequence_is_free(ObjectStore& store, const Path& key) {
+  for (const std::string& name : store.list_children(key.parent_path())) {
+    if (name != key.filename())
+      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content",
+                  store.format_location(key.parent_path()));
+  }
+}
+
 }  // namespace
 
 StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target, const Manifest& manifest,
@@ -323,6 +332,8 @@ bool StagingTask::open_base() {
 // transfer is copied, because a user who edits one visible file must not change a second.
 void StagingTask::begin_object(const PayloadReader* reader) {
   if (is_resent_base_) verify_or_remove_base(object_store_, descriptor_, content_.size_bytes);
+  if (object_store_.is_remote() && descriptor_.key.starts_with("objects/"))
+    check_sequence_is_free(object_store_, descriptor_.key);
   written_descriptor_ = retained_sequence_ == 0
                             ? descriptor_
                             : bases_.prepare_retention(descriptor_, retained_sequence_, content_.size_bytes);

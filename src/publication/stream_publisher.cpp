@@ -283,12 +283,28 @@ std::optional<Candidate> StreamPublisher::skip_missing_pushes() {
 std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& load) {
   std::vector<Candidate> candidates;
   std::size_t visited_count = 0;
+  // A copy of the store lacks the intent of an open batch, but may have its files. Those stay published.
+  if (!context_.is_inbox && !abandonment_requests_.empty()) {
+    order_.visit_in_order([&](const OrderedTransfer& ordered) {
+      Transfer& transfer = transfers_.at(ordered.id);
+      if (abandonment_requests_.contains(ordered.id) && transfer.manifest.content &&
+          !transfer.may_be_in_log) {
+        const std::optional<bool> is_same_file =
+            compare_with_reserved_file(transfer, ordered.sequence - cursor_.reserved_count);
+        load.is_matching_files |= !is_same_file.has_value();
+        if (is_same_file == true) abandonment_requests_.erase(ordered.id);
+      }
+      return ++visited_count < get_batch_size();
+    });
+    if (load.is_matching_files) return {};
+    visited_count = 0;
+  }
   order_.visit_in_order([&](const OrderedTransfer& ordered) {
     Transfer& transfer = transfers_.at(ordered.id);
     const bool is_abandoned = is_to_be_abandoned(ordered.id);
     // The first file without a record may be this push's, if its node has not heard of the publication.
-    if (visited_count == 0 && cursor_.reserved_count > 0 && !transfer.may_be_in_log &&
-        transfer.manifest.content) {
+    if (visited_count == 0 && (cursor_.reserved_count > 0 || transfer.is_reserved_file == true) &&
+        !transfer.may_be_in_log && transfer.manifest.content) {
       const std::uint64_t sequence = ordered.sequence - cursor_.reserved_count;
       const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, sequence);
       const DecisionKind kind =
@@ -297,6 +313,12 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
         candidates.push_back({{ordered.id, sequence, ordered.is_order_unproven}, kind});
       load.is_matching_files = is_same_file != false;
       if (load.is_matching_files) return false;
+    }
+    // An abandoned push has consumed its number without a file, so its successor may have the next one.
+    if (visited_count == 0 && cursor_.reserved_count > 1 && !transfer.may_be_in_log && is_abandoned) {
+      candidates.push_back({{ordered.id, ordered.sequence - cursor_.reserved_count}, DecisionKind::kAbandon});
+      load.is_matching_files = true;
+      return false;
     }
     if (transfer.may_be_in_log || !(is_abandoned || advance_staging(transfer, ordered.sequence, load)))
       return false;
@@ -355,7 +377,8 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
       candidate.kind == DecisionKind::kPublish || candidate.kind == DecisionKind::kRecover;
   OBT_CHECK(!has_object || (transfer.object && transfer.staged_sequence == candidate.sequence));
   OBT_CHECK(candidate.sequence == 0 || candidate.sequence == transfer.missing_sequence ||
-            (candidate.sequence > cursor_.last_sequence && !transfer.is_superseded));
+            (candidate.sequence > cursor_.last_sequence - (has_object ? 0 : cursor_.reserved_count) &&
+             !transfer.is_superseded));
   return {{transfer.manifest, candidate.kind, candidate.sequence, context_.environment.loop.get_wall_time(),
            has_object && candidate.is_order_unproven},
           has_object ? transfer.object : std::nullopt};
@@ -363,7 +386,8 @@ Proposal StreamPublisher::make_proposal(const Candidate& candidate) const {
 
 std::optional<PublicationOutcome> StreamPublisher::apply_decision(const Decision& decision) {
   const Manifest& manifest = decision.manifest;
-  const bool was_reported = logged_abandonments_.contains(manifest.id);
+  const bool was_reported =
+      decision.kind == DecisionKind::kAbandon && logged_abandonments_.contains(manifest.id);
   if (decision.is_early_abandonment()) {
     node_.writer.put_abandonment(manifest);
     restore_abandonment(manifest);

@@ -16,6 +16,13 @@ constexpr std::uint64_t kDecodedBytesDivisor = 8;
 constexpr BitRate kMaximumWastedRate = BitRate::from_mbps(100);
 constexpr Duration kMaximumStagingRetryDelay = 10min;
 
+// What occupies a path may be the only copy of a published file whose record is lost.
+Error append_remedy(const Error& error, bool is_inbox) {
+  if (error.get_code() != ErrorCode::kAlreadyExists) return error;
+  return {error.get_code(), "{}: move it elsewhere{}", error.what(),
+          is_inbox ? "" : ", or if it is a published file, keep it and run `obt archive accept`"};
+}
+
 }  // namespace
 
 void StreamPublisher::notify_progress(const TransferId& id) {
@@ -145,7 +152,8 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
   if (error && error->get_code() != ErrorCode::kInvalidArgument && !is_inbox_copy) {
     spdlog::warn("staging of transfer {} will be retried: {}", to_string(id), error->what());
-    if (!blocking_id_ || !order_.is_before(*blocking_id_, id)) set_staging_error(transfer, *error);
+    if (!blocking_id_ || !order_.is_before(*blocking_id_, id))
+      set_staging_error(transfer, append_remedy(*error, context_.is_inbox));
     if (written_bytes > 0 && std::exchange(transfer.has_wasted_writes, true)) {
       *transfer.retry_time +=
           std::min(*compute_transmission_time(written_bytes, kMaximumWastedRate), kMaximumStagingRetryDelay);

@@ -261,10 +261,21 @@ class CatalogDatabase::Connection {
     }
   }
 
-  bool is_stored_as_missing(std::uint64_t cursor) {
+  bool has_stored_state(std::uint64_t cursor, TransferState state) {
     return select_integer(
                "SELECT 1 FROM transfers JOIN categories USING (category) WHERE cursor = ? AND state = ?",
-               cursor, TransferState::kFailed) != 0;
+               cursor, state) != 0;
+  }
+
+  // A log has a publication after an abandonment only if a restore had lost the record of that file.
+  bool is_loss_ended(const CatalogRow& row, std::uint64_t cursor) {
+    return row.ends_loss && (has_stored_state(cursor, TransferState::kFailed) ||
+                             (row.status.state == TransferState::kVisible && !has_deletion(row.status.id) &&
+                              has_stored_state(cursor, TransferState::kAbandoned)));
+  }
+
+  bool has_deletion(const TransferId& id) {
+    return select_integer("SELECT 1 FROM deletions WHERE id = ?", id) != 0;
   }
 
   void write_row(CatalogRow row) {
@@ -274,12 +285,12 @@ class CatalogDatabase::Connection {
       last_cursor_ = cursor = row.version_1_cursor > last_cursor_
                                   ? row.version_1_cursor
                                   : compute_next_cursor(last_cursor_, status.id);
-    } else if (row.is_amendment || (row.ends_loss && is_stored_as_missing(cursor))) {
+    } else if (row.is_amendment || is_loss_ended(row, cursor)) {
       --row_count_changes_[select_integer("SELECT category FROM transfers WHERE cursor = ?", cursor)];
     } else {
       return;
     }
-    status.is_deleted = select_integer("SELECT 1 FROM deletions WHERE id = ?", status.id) != 0;
+    status.is_deleted = has_deletion(status.id);
     const std::uint64_t category = ensure_category(status);
     ++row_count_changes_[category];
     execute_statement("REPLACE INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?, ?)", cursor, status.id, category,

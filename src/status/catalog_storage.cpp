@@ -231,7 +231,7 @@ std::optional<TransferStatus> Catalog::read_status(const TransferId& id) const {
   if (status && !is_final(status->state)) return status;
   run_on_database([&](CatalogDatabase& database) {
     const std::optional<TransferStatus> stored_status = database.read_status(id);
-    if (stored_status && (!status || stored_status->is_deleted))
+    if (stored_status && (!status || status->is_deleted || stored_status->is_deleted))
       complete_status(status.emplace(*stored_status));
   });
   return status;

@@ -9,6 +9,7 @@ constexpr Duration kIdleSendInterval = 10s;
 constexpr Duration kProblemSendInterval = 1s;
 // By then a status has reached another gateway's disk, or the contact with that gateway has closed.
 constexpr Duration kDeliveryTimeout = 5s;
+constexpr Duration kAuditInterval = 10s;
 constexpr std::size_t kStatusesPerMessage = 32;
 constexpr std::size_t kEventsPerPage = 1024;
 constexpr std::size_t kMaximumRefusalBytes = 4 * kKibibyte;
@@ -111,6 +112,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
       pending_observers.notify_observers(status);
       if (is_from_owner) catalog_.set_status(std::move(status));
+      audit_timer_.arm_after(kAuditInterval);
     } else if (entry == nullptr && status.final_time && !is_logged(status)) {
       if (context_.is_gateway(origin.node)) statuses_.publish_final_status(status, *status.final_time);
       if (origin.node == status.orbital_node && status.state == TransferState::kRefused)
@@ -149,28 +151,27 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
   send_timer_.arm_after(kSendInterval);
 }
 
-void FleetMirror::audit_mirrored_pulls() {
-  catalog_.visit_pending_statuses([this](const TransferStatus& status) {
-    if (status.direction == Direction::kPull && ledger_.find_entry(status.id) == nullptr)
-      audited_ids_.insert(status.id);
-  });
-  query_audited_pulls();
-}
-
-// An owner replies only once its own logs are in the new epoch, so the query is repeated.
-void FleetMirror::query_audited_pulls() {
+// The owner may have lost a transfer with its disk, or a restored store its outcome, and no event shows that.
+void FleetMirror::audit_mirrored_statuses() {
+  if (unaudited_ids_.empty()) {
+    catalog_.visit_pending_statuses([this](const TransferStatus& status) {
+      if (ledger_.find_entry(status.id) == nullptr) unaudited_ids_.push_back(status.id);
+    });
+  }
+  if (!unaudited_ids_.empty()) audit_timer_.arm_after(kAuditInterval);
   std::map<NodeId, std::vector<TransferId>> queries;
-  for (const TransferId& id : audited_ids_.select_next(kAuditedIdsPerReport)) {
-    if (is_mirrored_only(id)) {
-      queries[peers_.select_gateway(catalog_.find_status(id)->orbital_node)].push_back(id);
+  for (std::size_t count = 0; count < kMaximumIdsPerMessage && !unaudited_ids_.empty(); ++count) {
+    const TransferId id = unaudited_ids_.back();
+    unaudited_ids_.pop_back();
+    if (!is_mirrored_only(id)) continue;
+    const NodeId orbital_node = catalog_.find_status(id)->orbital_node;
+    if (const NodeId owner = peers_.select_gateway(orbital_node); owner == context_.self) {
+      inherited_ids_[orbital_node].insert(id);
     } else {
-      audited_ids_.erase(id);
+      queries[owner].push_back(id);
     }
   }
-  for (const auto& [owner, ids] : queries) {
-    if (peers_.is_open(owner)) auditor_.send_query(owner, ids);
-  }
-  if (!audited_ids_.empty()) audit_timer_.arm_after(kIdleSendInterval);
+  for (const auto& [owner, ids] : queries) auditor_.send_query(owner, ids);
 }
 
 void FleetMirror::query_inherited_transfers(NodeId orbital_node) {

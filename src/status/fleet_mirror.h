@@ -1,7 +1,6 @@
 // Shares pending statuses and refusals, which no log has, so that each gateway can show the whole fleet.
 #pragma once
 
-#include "core/round_robin_set.h"
 #include "status/source_tracker.h"
 #include "status/status_publisher.h"
 #include "status/storage_monitor.h"
@@ -13,9 +12,6 @@ class FleetMirror {
   FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
               const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
               StatusPublisher& statuses, SourceTracker& sources);
-
-  // A restored store may have lost outcomes that this gateway had not read. Their owners still know them.
-  void audit_mirrored_pulls();
 
   ObserverList<TransferStatus&> pending_observers;  // They may change a pending status from its owner.
 
@@ -34,7 +30,7 @@ class FleetMirror {
   void handle_status_list(const MessageOrigin& origin, const StatusList& list);
   void record_refusal(TransferStatus status);
   void handle_gateway_contact(NodeId gateway, ContactState state);
-  void query_audited_pulls();
+  void audit_mirrored_statuses();
   void query_inherited_transfers(NodeId orbital_node);
   void erase_unknown_transfers(NodeId node, const CustodySignal& signal);
   bool is_mirrored_only(const TransferId& id) const;
@@ -55,8 +51,8 @@ class FleetMirror {
   std::uint64_t delivered_cursor_ = catalog_.get_last_serial();
   std::uint64_t sampled_cursor_ = delivered_cursor_;
   MonotonicTime sample_time_ = context_.get_time();
-  RoundRobinSet<TransferId> audited_ids_;
-  Timer audit_timer_{context_.loop, [this] { query_audited_pulls(); }};
+  std::vector<TransferId> unaudited_ids_;  // Of the current round.
+  Timer audit_timer_{context_.loop, [this] { audit_mirrored_statuses(); }};
   Timer send_timer_{context_.loop, [this] { send_statuses(); }};
 };
 

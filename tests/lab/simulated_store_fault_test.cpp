@@ -171,5 +171,22 @@ TEST_P(SimulatedStoreFaultTest, SpillsOfTwoGatewaysAreOneCopy) {
   EXPECT_GE(station_bytes, 300'000);
 }
 
+// gs-1 has a part of the push, and then cannot commit. The rest crosses gs-2, which loses its disk.
+TEST_P(SimulatedStoreFaultTest, StationThatAnswersNoAuditDoesNotStopARebuild) {
+  add_pass(kStation, 1s, 2s);
+  add_pass(kOtherStation, 5s, 8s);
+  add_pass(kOtherStation, 80s, 110s);
+  add_push(8 * kBytesPerSecond);
+  scenario.events = {{15s, kWipe, kOtherStation, 1s}};
+  simulation_case.device_faults = {{DeviceFaultType::kFullDisk, kStation, 1500ms, 70s}};
+  std::uint64_t station_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() >= 50s && context.get_time() < 60s)
+      station_bytes = nodes.at(kOtherStation).get_engine().get_snapshot().nodes.front().used_bytes;
+  };
+  expect_all_visible();
+  EXPECT_GE(station_bytes, kBytesPerSecond);
+}
+
 }  // namespace
 }  // namespace obt

@@ -127,5 +127,14 @@ TEST_F(StreamOrderTest, OtherVersion1BranchIsUnprovenOrSuperseded) {
   EXPECT_THAT(order.take_superseded_transfers(), ElementsAre(TransferId{4, 0}));
 }
 
+TEST_F(StreamOrderTest, ChainEndNamesThePredecessorOfALostPush) {
+  link_chains(2);
+  cursor.add_chain_end({{11, 0}, get_position(11)});
+  Manifest lost_push = make_push(21, 11);
+  lost_push.predecessor.reset();
+  order.add_transfer(lost_push);
+  EXPECT_EQ(find_obstacle(21).id, (TransferId{11, 0}));
+}
+
 }  // namespace
 }  // namespace obt

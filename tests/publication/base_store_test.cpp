@@ -100,6 +100,12 @@ TEST_F(BaseStoreTest, OnlyAnIntactBaseRestoresTheVisibleFile) {
   EXPECT_FALSE(disk.get_status(visible_path));
 }
 
+// Release 0.3.0 takes a directory for corrupt if another program had packed it.
+TEST_F(BaseStoreTest, DirectoryIsRetainedAsItsTarArchive) {
+  const ObjectDescriptor visible{"objects/sat/model/00000002/weights", base.sha256, /*is_directory=*/true};
+  EXPECT_FALSE(bases.prepare_retention(visible, 2, content.size()).is_directory);
+}
+
 TEST_F(BaseStoreTest, ListingIgnoresOtherNames) {
   for (const std::string name : {"retain-before-00000003", "00000002-xyz", "notes"})
     store->create_record("bases/sat/model/" + name, {});

@@ -1,4 +1,6 @@
 // What the commit of a batch says when something happens to the store between its intent and its commit.
+#include <gtest/gtest-spi.h>
+
 #include "publication/backend_test.h"
 #include "publication/intercepted_file_system.h"
 #include "publication/simulated_machine.h"
@@ -38,6 +40,29 @@ TEST_F(ExposureTest, FileThatAConsumerTakesBeforeAFailedCommitDoesNotAppearAgain
   EXPECT_FALSE(disk.get_status(kFirstDirectory));
 }
 
+// Expected to fail: after a restart, a taken file looks like a staged object that was lost.
+TEST_F(ExposureTest, KnownIssueFileThatAConsumerTakesBeforeARestartAppearsAgain) {
+  interrupt_first_batch();
+  disk.remove_path(kFirstDirectory);
+  file_system.before_rename = [](const Path&) {};
+  process.emplace(scheduler, cluster, kFirstGateway, file_system, random);
+  process->deliver_transfer(transfer);
+  ASSERT_TRUE(process->wait_for_outcome(transfer));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(disk.get_status(kFirstDirectory)), "kFirstDirectory");
+}
+
+TEST_F(ExposureTest, FileOfAnOpenBatchIsNotAbandonedInACopyOfTheStore) {
+  interrupt_first_batch();
+  process.reset();
+  file_system.before_rename = [](const Path&) {};
+  disk.remove_path("/archive/records/sat/" + list_names("/archive/records/sat").back());
+  process.emplace(scheduler, cluster, kFirstGateway, file_system, random);
+  process->publisher->add_manifest(transfer.manifest);
+  process->publisher->request_abandonment(transfer.get_id());
+  ASSERT_TRUE(process->wait_for_outcome(transfer));
+  EXPECT_EQ(process->outcomes.at(transfer.get_id()).state, TransferState::kVisible);
+}
+
 TEST_F(ExposureTest, StreamDirectoryThatRefusesRenamesBlocksOnlyItsStream) {
   int exposure_count = 0;
   file_system.before_rename = [&](const Path& destination) {
@@ -54,7 +79,10 @@ TEST_F(ExposureTest, StreamDirectoryThatRefusesRenamesBlocksOnlyItsStream) {
   other_transfer.manifest.stream = "other";
   process->deliver_transfer(other_transfer);
   EXPECT_TRUE(process->wait_for_outcome(other_transfer));
-  file_system.before_rename = [](const Path&) {};
+  file_system.before_rename = [&](const Path& destination) {
+    if (destination.parent_path() != "/archive/objects/sat/s" || destination == kFirstDirectory) return;
+    EXPECT_THAT(list_names("/archive/staging"), IsEmpty());  // So no probe can appear.
+  };
   EXPECT_TRUE(process->wait_for_outcome(transfer));
   EXPECT_THAT(list_names("/archive/objects/sat/s"), ElementsAre("00000001"));
 }

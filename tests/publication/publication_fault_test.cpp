@@ -236,6 +236,10 @@ TEST(PublicationFaultTest, PausedGatewayExposesNothingOfABatchThatWasCommittedWi
 
 TEST(PublicationFaultTest, WaitsWhileAForeignFileOccupiesTheSequenceDirectory) {
   Workload workload(1, kFirstGateway);
+  // Beside an empty log, the file would show a loss of records.
+  workload.process->publisher->get_node(kOrbitalNode)
+      .exchange_lineage(workload.transfers[0].manifest.lineage);
+  workload.scheduler.run_for(1s);
   const Path directory = workload.stream_directory / "00000001";
   create_directories_durably(workload.disk, directory);
   replace_file_durably(workload.disk, directory / "f1", as_bytes("foreign"));

@@ -1,5 +1,6 @@
 """Checkpoints through a running cluster: compression, deltas, and the loss of their bases."""
 
+import glob
 import json
 import random
 import struct
@@ -272,7 +273,12 @@ def test_checkpoint_that_is_abandoned_during_its_restoration_leaves_no_object(fl
         fleet.cluster_file.write_text(text.replace(f":{fleet.minio.port}", f":{proxy.server_port}"))
         fleet.start_nodes("archive-1")
         fleet.run_command("archive-1", "archive", "accept")
-        wait_until(lambda: "DELETE" in methods and not list(fleet.store.glob("objects/**/*.safetensors")))
+        wait_until(
+            lambda: (
+                "DELETE" in methods
+                and not glob.glob(f"{fleet.store}/objects/**/*.safetensors", recursive=True)
+            )
+        )
         assert fleet.get_status(transfer)["state"] == "abandoned"
         fleet.kill_nodes("archive-1")
 

@@ -1,5 +1,7 @@
 """What a gateway calls visible, latest or committed while its store, its links or its disk are faulty."""
 
+import ctypes
+import json
 import re
 import resource
 import subprocess
@@ -8,8 +10,15 @@ import urllib.request
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
-from archive_cluster import remove_path
-from command_support import list_transfers, push_path, write_random_file
+from archive_cluster import copy_path, remove_path
+from command_support import (
+    get_token_header,
+    list_transfers,
+    open_connection,
+    push_path,
+    send_request,
+    write_random_file,
+)
 from lab_support import find_free_port, start_obt, wait_until
 from test_store_restore import create_backup, restore_backup, wait_for_state
 
@@ -23,6 +32,13 @@ def restart_with_failable_writes(cluster, node):
     cluster.kill_nodes(node)
     cluster.processes[node] = cluster.start_command(node, "serve", stdout=None, restore_signals=False)
     wait_until(lambda: cluster.is_serving(node))
+
+
+def drop_permission_override():
+    """Makes permissions apply to a child of root. For another user, prctl() fails and they apply anyway."""
+    capbset_drop, dac_override, dac_read_search = 24, 1, 2
+    for capability in (dac_override, dac_read_search):
+        ctypes.CDLL(None).prctl(capbset_drop, capability)
 
 
 def set_file_size_limit(cluster, node, size_bytes):
@@ -137,3 +153,93 @@ def test_drain_returns_only_after_its_commit(cluster):
     set_file_size_limit(cluster, "gs-01", resource.RLIM_INFINITY)
     command.communicate(timeout=60)
     assert command.returncode == 0
+
+
+@on_directory_store
+def test_missing_file_is_neither_skipped_by_latest_nor_changes_its_event(cluster):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    transfer = cluster.publish_file("b")
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfer, "failed")
+    assert (
+        "has lost the newest file"
+        in cluster.run_command("archive-1", "ls", "sat-01/s/latest", expected_status=1).stderr
+    )
+    cluster.run_command("archive-1", "abandon", transfer["id"])
+    assert cluster.list_files("sat-01/s/latest") == {1: "a"}
+    event = json.loads(cluster.run_command("archive-1", "events", "--json").stdout.splitlines()[-1])
+    assert (event["name"], event["state"], event["is_deleted"]) == ("b", "visible", True)
+
+
+@on_directory_store
+def test_vanished_file_is_not_the_newest_safe_checkpoint(cluster):
+    transfers = [cluster.publish_file(name) for name in "ab"]
+    remove_path(cluster.store / "objects/sat-01/s/00000002")
+    status = cluster.get_status(transfers[1])
+    assert (status["is_deleted"], status["reason_code"]) == (True, "object_missing")
+    wait_until(lambda: "newest_file_vanished" in cluster.list_problem_kinds())
+    headers = get_token_header(cluster, "archive-1")
+    overview = send_request(open_connection(cluster, "archive-1"), "GET", "/v1/overview", None, headers)[1]
+    assert [
+        node["newest_push"]["name"] for node in json.loads(overview)["nodes"] if "newest_push" in node
+    ] == ["a"]
+
+
+def test_file_without_a_record_keeps_its_sequence_number(cluster):
+    cluster.publish_file("a")
+    stream_directory = cluster.store / "objects/sat-01/s"
+    copy_path(stream_directory / "00000001/a", stream_directory / "00000002/a")
+    transfer = cluster.submit_file("b")
+    wait_until(
+        lambda: "keep it and run `obt archive accept`" in cluster.get_status(transfer).get("reason", "")
+    )
+    cluster.run_command("archive-1", "archive", "accept")
+    assert cluster.wait_for_file(transfer)["sequence"] == 3
+
+
+@on_directory_store
+def test_restored_store_waits_for_a_silent_gateway(cluster):
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    cluster.start_nodes("sat-01", "gs-01", "archive-1")
+    cluster.run_command("archive-1", "archive", "accept")
+    transfer = cluster.submit_file("a")
+    wait_until(
+        lambda: "obt decommission archive-2" in str(cluster.run_json("archive-1", "status")["problems"])
+    )
+    wait_until(lambda: "archive-2 to report" in cluster.get_status(transfer).get("reason", ""))
+    cluster.run_command("archive-1", "decommission", "archive-2")
+    cluster.wait_for_file(transfer)
+
+
+@on_directory_store
+def test_hard_linked_base_of_an_earlier_release_becomes_a_copy(cluster):
+    transfer = cluster.publish_file("a")
+    cluster.kill_nodes("archive-1", "sat-01")
+    base = cluster.store / f"bases/sat-01/s/00000001-{transfer['sha256']}/file"
+    base.parent.mkdir(parents=True)
+    base.hardlink_to(cluster.store / "objects/sat-01/s/00000001/a")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: base.stat().st_nlink == 1)
+    assert base.read_text() == "a"
+
+
+@on_directory_store
+@pytest.mark.parametrize("mode", [0o000, 0o300, 0o500])
+def test_inaccessible_inbox_directory_blocks_only_its_stream(cluster, tmp_path, mode):
+    cluster.kill_nodes("sat-01")
+    cluster.processes["sat-01"] = cluster.start_command(
+        "sat-01", "serve", stdout=None, preexec_fn=drop_permission_override
+    )
+    wait_until(lambda: cluster.is_serving("sat-01"))
+    directory = cluster.get_data_directory("sat-01") / "inbox/s"
+    directory.mkdir(mode, parents=True)
+    try:
+        cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+        pull = cluster.run_json("sat-01", "pull", "shard", "--stream", "s")
+        wait_until(lambda: "must be writable" in cluster.get_status(pull, "sat-01")["reason"])
+        cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "other"))
+    finally:
+        directory.chmod(0o700)
+    cluster.wait_for_file(pull)

@@ -164,3 +164,19 @@ def test_deletion_has_one_record_after_a_lost_response(minio, proxy, start_clust
     cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
     assert responses and len(list(minio.directory.glob("data/*/fleet/deletions/*"))) == 1
     assert not [key for key in list_hidden_versions(minio) if "/deletions/" in key]
+
+
+def test_denied_completion_blocks_only_its_stream(proxy, cluster, tmp_path):
+    paths = answer_requests(
+        proxy,
+        lambda request: is_file_completion(request) and "/denied/" in request.path,
+        403,
+        "<Error><Code>AccessDenied</Code></Error>",
+        count=10_000,
+    )
+    transfer = push_path(cluster, write_random_file(tmp_path / "denied", 1000), stream="denied")
+    wait_until(lambda: len(paths) > 3)
+    publish_file(cluster, tmp_path)
+    assert len(set(paths)) == 1  # It is not uploaded again meanwhile.
+    proxy.intercept_request = lambda request, body: None
+    cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", 60)

@@ -70,15 +70,17 @@ void CopyTracker::apply_faults_until(Duration time) {
       const bool is_hit = fault.type == FaultType::kDiskLoss || fault.type == FaultType::kDecommission ||
                           fault.destroys_machine() ||
                           (fault.type == FaultType::kCorruption && fault.transfer_id == id);
-      if (!is_hit || !transfer.copies.contains(fault.node)) continue;
-      apply_fault(fault, transfer.copies[fault.node]);
-      update_fatal_fault(id, transfer, fault.start);
+      if (!transfer.copies.contains(fault.node)) continue;
+      if (is_hit) apply_fault(fault, transfer.copies[fault.node]);
+      // A crash destroys a manifest that is not committed.
+      if (is_hit || fault.type == FaultType::kCrash) update_fatal_fault(id, transfer, fault.start);
     }
   }
 }
 
 void CopyTracker::apply_fault(const ObservedFault& fault, PayloadCopy& copy) const {
   copy.fault = &fault;
+  copy.removed_from_store.add_range(fault.removed_range);
   if (fault.type != FaultType::kDiskLoss && !fault.destroys_machine()) return;
   // A rollback can also bring back ranges that were evicted since its snapshot.
   const IntervalSet lost = fault.snapshot_time > copy.first_offer_time ? copy.ever_stored : copy.held;
@@ -106,6 +108,7 @@ void CopyTracker::apply_event(const ObservedTraceEvent& observed) {
       // PayloadDeduplicator copies ranges between a station's pulls without a kSent event.
       if (event.direction == Direction::kPull) record_offer(copy, event.ranges, time);
       last_change_time_ = time;
+      copy.removed_from_store -= event.ranges;
       return add_ranges(copy, event.ranges, time);
     case TraceEventType::kSignalled:
       if ((event.ranges - copy.held).empty()) return;
@@ -142,11 +145,15 @@ void CopyTracker::update_fatal_fault(const TransferId& id, TransferCopies& trans
       run_.observation.transfers[transfer.row_index].reply.value_or(TransferStatus()).id == id)
     return;
   IntervalSet missing = Range{0, run_.get_payload_bytes(id)};
+  const bool is_push = run_.scenario.transfers[transfer.row_index].direction == Direction::kPush;
   bool has_manifest = false;
   for (const auto& [node, copy] : transfer.copies) {
     if (run_.faults.find_fault(node, {FaultType::kDecommission}, {{}, time})) continue;
     if (!run_.faults.find_corruption(node, id, time)) missing -= copy.held;
-    has_manifest |= copy.manifest_time && !run_.find_ledger_loss(node, *copy.manifest_time, time);
+    // The source wrote the manifest at any time between the request and its reply.
+    has_manifest |=
+        copy.manifest_time && !run_.find_ledger_loss(node, *copy.manifest_time, time) &&
+        !(run_.is_orbital(node) && is_push && run_.find_submission_loss(transfer.row_index, time));
   }
   if (!missing.empty() || !has_manifest) transfer.fatal_fault = last_fault;
 }

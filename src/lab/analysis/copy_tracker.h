@@ -25,6 +25,7 @@ struct PayloadCopy {
   IntervalSet lost_with_disk;
   IntervalSet discarded;
   std::map<NodeId, LossReport> loss_reports;  // By the node that was told, since `fault`.
+  IntervalSet removed_from_store;             // Spilled ranges that a restore has deleted.
 };
 
 struct TransferCopies {

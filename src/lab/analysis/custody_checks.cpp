@@ -150,7 +150,9 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
         // A station evicts only ranges that the orbital node keeps.
         counter.with_two_copies |= copy.ever_evicted;
       }
-      const IntervalSet exposed = counter.with_one_copy - counter.with_two_copies;
+      IntervalSet exposed = counter.with_one_copy - counter.with_two_copies;
+      // If the only copy was deleted, nothing remains to be copied.
+      for (const auto& [node, copy] : transfer.copies) exposed -= copy.held & copy.removed_from_store;
       if (exposed.empty() || !run.faults.has_converged({change_time, time}, kNoNode)) continue;
       findings.violations.push_back(
           {Promise::kCustody, time, transfer.row_index,

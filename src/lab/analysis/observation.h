@@ -70,6 +70,7 @@ struct ObservedFault {
   Duration snapshot_time{};           // kDiskLoss keeps what was written before it.
   TransferId transfer_id;
   std::size_t row_index = 0;
+  Range removed_range;  // Of a kCorruption that has deleted a spilled chunk.
 
   bool is_outage() const {  // Whether it makes the node silent.
     using enum FaultType;

@@ -99,13 +99,15 @@ const ObservedFault* RunIndex::find_commit_loss(const ObservedFile& file, Durati
            period.start < time &&
            !faults.find_fault(file.node, {FaultType::kDiskLoss, FaultType::kDecommission}, {file.time, time});
   };
-  if (std::ranges::any_of(observation.problems, reports_last_loss) &&
-      std::ranges::any_of(statuses, is_remembered_outcome))
-    return nullptr;
+  const bool is_noticed = std::ranges::any_of(observation.problems, reports_last_loss);
+  if (is_noticed && std::ranges::any_of(statuses, is_remembered_outcome)) return nullptr;
   if (const ObservedFault* loss = find_file_loss(file, time)) return loss;
   const auto has_lost_outcome = [&](NodeId gateway) {
-    return faults.find_disk_loss(gateway, {file.time, file.time}, time) ||
-           faults.find_fault(gateway, {FaultType::kCrash}, {time, time});
+    const ObservedFault* outage = faults.find_outage(gateway, {file.time, file.time});
+    // Once the loss is noticed, the fleet waits for a silent gateway.
+    return faults.find_disk_loss(gateway, {file.time, outage ? outage->end : file.time}, time) ||
+           faults.find_fault(gateway, {FaultType::kDecommission}, {{}, time}) ||
+           (!is_noticed && faults.find_fault(gateway, {FaultType::kCrash}, {time, time}));
   };
   if (!std::ranges::all_of(list_nodes(scenario, Role::kArchive), has_lost_outcome)) return nullptr;
   return faults.find_record_loss(kObjectStore, {file.time, file.time}, time);

@@ -69,7 +69,10 @@ class StatusChecker {
       if (other->id != status.id || !is_final(status.state) || !is_final(other->state)) continue;
       const bool is_equal = other->state == status.state &&
                             (status.state != TransferState::kVisible || other->sequence == status.sequence);
-      if (is_equal || is_exempt(Limit::kForgottenFact, find_outcome_loss())) continue;
+      // A missing file that was abandoned keeps the internal state kVisible.
+      const bool are_abandoned = get_reported_state(status) == TransferState::kAbandoned &&
+                                 get_reported_state(*other) == TransferState::kAbandoned;
+      if (is_equal || are_abandoned || is_exempt(Limit::kForgottenFact, find_outcome_loss())) continue;
       return fmt::format("with sequence={}, but {} reports it {} with sequence={}", status.sequence,
                          run_.scenario.get_node(node).name, to_string(other->state), other->sequence);
     }

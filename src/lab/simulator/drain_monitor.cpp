@@ -1,5 +1,6 @@
 #include "lab/simulator/drain_monitor.h"
 
+#include "archive/published_files.h"
 #include "lab/scenario_cluster.h"
 #include "lab/simulator/durability_audit.h"
 #include "lab/simulator/restore_client.h"
@@ -21,6 +22,14 @@ void visit_pending_statuses(const SimulatedNodes& nodes,
   }
 }
 
+bool lacks_base(const SimulatedNode& gateway, const TransferId& id) {
+  const NodeSnapshot snapshot = gateway.get_engine().get_snapshot();
+  return std::ranges::any_of(snapshot.nodes.front().problems, [&](const ProblemGroup& group) {
+    return group.kind == "base_missing" &&
+           std::ranges::count(group.examples, to_string(id), &Problem::subject) > 0;
+  });
+}
+
 bool awaits_unknown_pushes(const TransferStatus& status) {
   return status.reason.code == ReasonCode::kWaitingForManifest && status.position;
 }
@@ -31,6 +40,7 @@ void DrainMonitor::run_due_actions() {
   free_full_inboxes();
   decommission_destroyed_nodes();
   abandon_failed_transfers();
+  abandon_missing_deltas();
 }
 
 // Pulls and the inbox are always entitled to half of a node's storage (docs/pulls.md).
@@ -110,6 +120,29 @@ void DrainMonitor::abandon_failed_transfers() {
     if (!sent_commands.emplace(status.id, has_gap).second) continue;
     has_gap ? audit_gap(status) : audit_failure(status);
     has_gap ? client_.abandon_predecessors(node, status) : client_.abandon_transfer(node, status);
+  }
+}
+
+// The ground keeps the delta of a missing file until its base returns, or until that file is abandoned.
+void DrainMonitor::abandon_missing_deltas() {
+  if (context_.get_time() < context_.progress_time + kOperatorDelay) return;
+  for (const NodeId id : context_.cluster.list_nodes(Role::kArchive)) {
+    SimulatedNode& gateway = nodes_.at(id);
+    if (!gateway.is_responsive()) continue;
+    Catalog& catalog = gateway.get_engine().get_catalog();
+    for (const TransferStatus& file : catalog.list_missing_files(SIZE_MAX, /*node_name=*/"")) {
+      if (!lacks_base(gateway, file.id) ||
+          !context_.index_faults().has_converged({{}, context_.get_time()}, file.orbital_node) ||
+          !abandoned_deltas_.insert(file.id).second)
+        continue;
+      const PublishedFiles files(catalog, gateway.find_archive()->get_object_store());
+      gateway.get_loop().submit_work(
+          WorkLane::kRequest,
+          [files, file] {
+            files.delete_files({&file, 1});
+          },
+          [](const std::optional<Error>&) {});
+    }
   }
 }
 

@@ -20,6 +20,7 @@ class DrainMonitor {
   void free_full_inboxes();
   void decommission_destroyed_nodes();
   void abandon_failed_transfers();  // Adds a violation if one need not have failed.
+  void abandon_missing_deltas();
   void audit_failure(const TransferStatus& status);
   void audit_gap(const TransferStatus& successor);
 
@@ -28,6 +29,7 @@ class DrainMonitor {
   SimulatedClient& client_;
   PublicationMonitor& publications_;
   std::map<std::pair<NodeId, TransferId>, Duration> failure_times_;
+  std::set<TransferId> abandoned_deltas_;
   std::set<NodeId> nodes_with_gaps_;
   std::set<NodeId> decommissioned_nodes_;
 };

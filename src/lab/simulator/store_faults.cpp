@@ -84,8 +84,10 @@ void StoreFaults::restore_backup(const StoreFault& fault) {
   for (const Path& path : chunk_paths) {
     if (disk_.get_status(path)) continue;
     const NodeId gateway = context_.cluster.get_node(path.parent_path().filename().native()).id;
-    context_.record_fault(FaultType::kCorruption, gateway, 0s).transfer_id =
-        parse_chunk_name(path.filename()).value().descriptor.id;
+    const SpillChunk chunk = parse_chunk_name(path.filename()).value();
+    ObservedFault& loss = context_.record_fault(FaultType::kCorruption, gateway, 0s);
+    loss.transfer_id = chunk.descriptor.id;
+    loss.removed_range = chunk.get_range();
   }
   for (const auto& repair : completed_repairs_) repair();
   publications_.cancel_release_audits();

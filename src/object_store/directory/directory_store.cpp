@@ -9,14 +9,15 @@
 #include "core/block_io.h"
 #include "core/file_operations.h"
 #include "manifest/hash_chain.h"
+#include "object_store/directory/hard_links.h"
 #include "object_store/directory/staged_file.h"
 #include "object_store/directory/tar_layout.h"
+#include "platform/directory_access.h"
 
 namespace obt {
 namespace {
 
 constexpr int kRenameAttemptCount = 2;
-constexpr const char* kProbeName = ".obt-probe";
 
 // Whether the error means that files vanished or changed while they were read.
 bool is_concurrent_change(const Error& error) {
@@ -190,6 +191,14 @@ class DirectoryStore final : public ObjectStore {
     layouts_.remove_layouts(key);
   }
 
+  void unshare_object(const std::string& key) override {
+    try {
+      unshare_files(file_system_, get_path(key), get_staging_path(create_staging_name()));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;  // The object may be removed at any time.
+    }
+  }
+
   std::set<std::string> find_absent_objects(const std::set<std::string>& keys) override {
     std::set<std::string> absent_keys;
     for (const std::string& key : keys) {
@@ -267,6 +276,7 @@ class DirectoryStore final : public ObjectStore {
     for (int attempt = 0; attempt < kRenameAttemptCount; ++attempt) {
       try {
         if (!try_ensure_directory(directory.parent_path())) return false;
+        check_directory_access(file_system_, directory.parent_path());  // Its sync must read it.
         // rename() replaces a directory only while it is empty.
         const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
         file_system_.rename_path(get_staging_path(staging_name), directory, mode);
@@ -284,21 +294,21 @@ class DirectoryStore final : public ObjectStore {
     return false;
   }
 
-  // Throws while a directory that has refused a rename still does, so that no object is staged in vain.
+  // Throws while an exposure in `directory` would fail, so that no object is staged in vain.
   void check_directory_is_writable(const Path& directory) {
-    if (const std::scoped_lock lock(mutex_); !unwritable_directories_.contains(directory)) return;
-    const Path probe_path = get_staging_path(create_staging_name());
     try {
-      ensure_directory(probe_path.parent_path());
-      if (!try_ensure_directory(directory)) return;
-      file_system_.create_directory(probe_path);
-      file_system_.rename_path(probe_path, directory / kProbeName, RenameMode::kReplace);
-      file_system_.remove_path(directory / kProbeName);
-      file_system_.sync_directory(directory);
+      if (!file_system_.get_status(directory).value_or(FileStatus()).is_directory) return;
+      check_directory_access(file_system_, directory);
+      if (const std::scoped_lock lock(mutex_); !unwritable_directories_.contains(directory)) return;
+      // The source does not exist, but rename() compares the mounts first.
+      const std::string name = create_staging_name();
+      file_system_.rename_path(get_staging_path(name), directory / name, RenameMode::kNoReplace);
     } catch (const Error& error) {
-      file_system_.remove_path(probe_path);
-      throw Error(error.get_code(), "directory {} must be writable, and on the file system of {}: {}",
-                  directory.string(), probe_path.parent_path().string(), error.what());
+      if (error.get_code() != ErrorCode::kNotFound) {
+        throw Error(error.get_code(),
+                    "directory {} must be writable, readable, and on the file system of {}: {}",
+                    directory.string(), get_path(kStagingKey).string(), error.what());
+      }
     }
     const std::scoped_lock lock(mutex_);
     unwritable_directories_.erase(directory);
@@ -441,7 +451,10 @@ class DirectoryStore final : public ObjectStore {
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {
     const Path path = get_path(descriptor.key);
     const Path directory = get_object_directory(descriptor.key);
-    check_directory_is_writable(directory.parent_path());
+    Path ancestor = directory.parent_path();
+    while (ancestor != options_.root && ancestor.has_relative_path() && !file_system_.get_status(ancestor))
+      ancestor = ancestor.parent_path();
+    check_directory_is_writable(ancestor);
     if (const Path parent = directory.parent_path();
         was_obstructed(parent) && !try_ensure_directory(parent)) {
       throw Error(ErrorCode::kAlreadyExists,
@@ -449,8 +462,7 @@ class DirectoryStore final : public ObjectStore {
     }
     if (!file_system_.get_status(directory) || is_empty_directory(directory) || has_content(path, descriptor))
       return;
-    throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
-                directory.string());
+    throw Error(ErrorCode::kAlreadyExists, "{} exists with other content", directory.string());
   }
 
   DirectoryStoreOptions options_;

@@ -83,7 +83,7 @@ std::chrono::seconds compute_completion_timeout(const Receipt& receipt) {
 
 // Whether the upload has to be started again.
 bool is_completion_rejected(const S3Response& response) {
-  return response.status == kPreconditionFailed ||
+  return response.status == kPreconditionFailed || response.is_denied() ||
          std::ranges::count(kCompletionRejectionCodes, response.error_code) > 0;
 }
 
@@ -182,9 +182,9 @@ class S3Store final : public ObjectStore {
   }
 
   void check_key_is_usable(const ObjectDescriptor& descriptor) override {
+    check_completion_is_allowed(descriptor.key);
     if (was_occupied(descriptor.key) && compare_object(descriptor) == Comparison::kDifferent) {
-      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content: move or delete it",
-                  format_location(descriptor.key));
+      throw Error(ErrorCode::kAlreadyExists, "{} exists with other content", format_location(descriptor.key));
     }
   }
 
@@ -232,6 +232,10 @@ class S3Store final : public ObjectStore {
       return true;
     }
     abort_upload(client_, receipt.upload);
+    if (response.is_denied()) {
+      const std::scoped_lock lock(mutex_);
+      denied_receipts_[object.descriptor.key] = receipt;
+    }
     return compare_object(object.descriptor) == Comparison::kEqual;
   }
 
@@ -335,6 +339,17 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  // Repeats a denied completion, whose upload is aborted, so that no object is staged in vain.
+  void check_completion_is_allowed(const std::string& key) {
+    std::unique_lock lock(mutex_);
+    if (!denied_receipts_.contains(key)) return;
+    const Receipt receipt = denied_receipts_.at(key);
+    lock.unlock();
+    if (const S3Response response = complete_upload(receipt); response.is_denied()) response.check_success();
+    lock.lock();
+    denied_receipts_.erase(key);
+  }
+
   // For a bucket whose policy forbids copies, or a server without UploadPartCopy.
   StagedObject download_and_upload(const std::string& key, std::uint64_t size_bytes, ObjectWriter& writer) {
     const std::uint64_t part_bytes = compute_part_bytes(size_bytes);
@@ -400,6 +415,7 @@ class S3Store final : public ObjectStore {
   std::mutex mutex_;
   std::set<std::string> completed_staging_names_;  // Until they are discarded. They have no upload to abort.
   std::set<std::string> occupied_keys_;  // They had other content when an upload was to be completed.
+  std::map<std::string, Receipt> denied_receipts_;  // By key.
   WorkerPool job_pool_{"obt-s3", kMaximumJobThreads};
 };
 

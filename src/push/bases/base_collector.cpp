@@ -37,7 +37,9 @@ BaseCollector::BaseCollector(const NodeContext& context, PeerTable& peers, Messa
       removal_job_(context.loop, context.problems, create_retry_options("remove"),
                    [this] { return prepare_removal(); }),
       shard_deletion_job_(context.loop, context.problems, create_retry_options("revalidate"),
-                          [this] { return prepare_shard_deletion_check(); }) {
+                          [this] { return prepare_shard_deletion_check(); }),
+      unsharing_job_(context.loop, context.problems, create_retry_options("copy"),
+                     [this] { return prepare_unsharing(); }) {
   router_.add_handler<BaseRelease>(std::bind_front(&BaseCollector::handle_release, this));
   peers.ownership_observers.add_observer([this] { listing_job_.schedule_attempt(kPollInterval); });
   listing_job_.schedule_attempt(kPollInterval);
@@ -88,8 +90,20 @@ JobAttempt BaseCollector::prepare_listing() {
             for (const auto& [name, stream] : *streams) {
               listed_owner_names_.insert(name);
               schedule_scan(name, stream);
+              if (!store_.is_remote() && stream != kPulledBaseStream) unsharing_queue_.emplace(name, stream);
             }
+            if (!unsharing_queue_.empty()) unsharing_job_.schedule_attempt();
             relisting_timer_.arm_after(kListingInterval);
+          }};
+}
+
+JobAttempt BaseCollector::prepare_unsharing() {
+  if (unsharing_queue_.empty()) return {};
+  const StreamKey stream = *unsharing_queue_.begin();
+  return {[this, stream] { BaseStore(store_, "objects/" + stream.first, stream.second).unshare_bases(); },
+          [this, stream] {
+            unsharing_queue_.erase(stream);
+            unsharing_job_.schedule_attempt();
           }};
 }
 

@@ -40,6 +40,7 @@ class BaseCollector {
   NodeId find_orbital_node(const std::string& name) const;
   bool is_assigned(const std::string& owner_name) const;
   JobAttempt prepare_listing();
+  JobAttempt prepare_unsharing();
   JobAttempt prepare_scan();
   void apply_retention(const StreamKey& stream_key, const StreamRetention& retention);
   void poll_owners();
@@ -65,10 +66,12 @@ class BaseCollector {
   std::set<std::pair<std::string, BaseKey>> released_bases_;  // With the owner's name.
   std::pair<std::uint64_t, std::uint64_t> catalog_counts_;    // Of deletions and of missing files.
   std::vector<std::string> retirement_names_;
+  std::set<StreamKey> unsharing_queue_;
   RetriedJob listing_job_;
   RetriedJob scan_job_;
   RetriedJob removal_job_;
   RetriedJob shard_deletion_job_;
+  RetriedJob unsharing_job_;
   Timer poll_timer_{context_.loop, [this] { poll_owners(); }};
   Timer relisting_timer_{context_.loop, [this] {
                            listed_owner_names_.clear();

@@ -3,6 +3,11 @@
 #include "publication/gateway_store.h"
 
 namespace obt {
+namespace {
+
+constexpr Duration kAuditTimeout = 5s;  // A node that cannot commit stays in contact, and answers no audit.
+
+}  // namespace
 
 CopyRebuilder::CopyRebuilder(NodeContext& context, const PeerTable& peers, Ledger& ledger,
                              ClaimAuditor& auditor, GroundTopology& topology, Replicator& replicator)
@@ -35,6 +40,8 @@ IntervalSet CopyRebuilder::get_required_ranges(const CustodyEntry& entry) const 
 }
 
 bool CopyRebuilder::awaits_audit(const CustodyEntry& entry) const {
+  if (audit_deadlines_.contains(entry.id) && context_.get_time() >= audit_deadlines_.get(entry.id))
+    return false;
   return std::ranges::any_of(
       entry.peers, [&](const auto& item) { return item.second.is_audit_due && peers_.is_open(item.first); });
 }
@@ -43,8 +50,13 @@ void CopyRebuilder::update_entry(CustodyEntry& entry) {
   if (entry.direction != Direction::kPush) return;
   const IntervalSet required = get_required_ranges(entry);
   if (required.empty()) {
-    is_rebuilding_.erase(entry.id);
-  } else if (!std::exchange(is_rebuilding_.edit(entry), true)) {
+    audit_deadlines_.erase(entry.id);
+  } else if (!audit_deadlines_.contains(entry.id)) {
+    audit_deadlines_.edit(entry) = context_.get_time() + kAuditTimeout;
+    context_.loop.schedule_callback(audit_deadlines_.get(entry.id), [this, id = entry.id] {
+      if (audit_deadlines_.contains(id))
+        ledger_.raise_event(*ledger_.find_entry(id), EntryEvent::kSendAborted);
+    });
     // After a crash or a takeover, this gateway may not know every copy that exists.
     for (const auto& [peer, progress] : entry.peers) {
       if (peers_.is_open(peer)) auditor_.request_audit(entry, peer);

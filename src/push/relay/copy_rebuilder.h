@@ -31,7 +31,7 @@ class CopyRebuilder {
   ClaimAuditor& auditor_;
   const GroundTopology& topology_;
   Replicator& replicator_;
-  EntryTable<bool> is_rebuilding_{ledger_};
+  EntryTable<MonotonicTime> audit_deadlines_{ledger_};  // Of the entries that lack a second copy.
   LedgerScan scan_{context_.loop, ledger_, std::bind_front(&CopyRebuilder::update_entry, this)};
 };
 

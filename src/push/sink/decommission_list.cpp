@@ -11,6 +11,8 @@ constexpr const char* kListKey = "decommissioned";  // Its children are named af
 constexpr std::uint64_t kMaximumReportedVersion =
     UINT32_MAX;                               // A faulty station cannot exhaust the versions.
 constexpr Duration kMaximumClockOffset = 5s;  // Between a station and this gateway.
+// A gateway that was paused reads old messages first, which do not show that their sender is alive.
+constexpr Duration kReceiveQueueDelay = 1s;
 
 }  // namespace
 
@@ -50,7 +52,8 @@ void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
 
 void DecommissionList::handle_node_heard(NodeId node) {
   const ServiceRecord service = get_service(node);
-  if (service.state != ServiceState::kDecommissioned) return;
+  if (service.state != ServiceState::kDecommissioned || context_.get_time() < earliest_return_times_[node])
+    return;
   spdlog::warn("event=decommissioned_node_returned node={}", context_.get_name(node));
   submit_service(node, {ServiceState::kInService, service.version + 1, service.cancellation_count});
 }
@@ -59,8 +62,9 @@ void DecommissionList::handle_pass(const PassRecord& pass) {
   if (pass.is_missed || get_service(pass.node).state != ServiceState::kDecommissioned) return;
   const LoggedCommand* command = log_.find_service_command(context_.get_name(pass.node), pass.node);
   const WallTime time = command != nullptr && command->time != WallTime() ? command->time : start_time_;
-  if (pass.end > time && pass.end <= context_.get_wall_time() + kMaximumClockOffset)
-    handle_node_heard(pass.node);
+  if (pass.end <= time || pass.end > context_.get_wall_time() + kMaximumClockOffset) return;
+  earliest_return_times_.erase(pass.node);
+  handle_node_heard(pass.node);
 }
 
 bool DecommissionList::is_decommissioned(NodeId node) const {
@@ -100,7 +104,10 @@ void DecommissionList::handle_service_change(const std::string& name) {
   const auto node = std::ranges::find(context_.cluster.nodes, name, &NodeConfig::name);
   if (node != context_.cluster.nodes.end() && get_service(node->id).state == ServiceState::kDecommissioned) {
     spdlog::warn("event=node_decommissioned node={}", name);
-    if (peers_.is_open(node->id)) router_.send_message(node->id, StatusRequest{});
+    earliest_return_times_[node->id] = context_.get_time() + kReceiveQueueDelay;
+    context_.loop.schedule_callback(earliest_return_times_[node->id], [this, id = node->id] {
+      if (peers_.is_open(id)) router_.send_message(id, StatusRequest{});
+    });
   }
   change_observers.notify_observers();
 }

@@ -34,6 +34,7 @@ class DecommissionList {
   const WallTime start_time_ = context_.get_wall_time();
   std::map<NodeId, ServiceRecord> submitted_services_;  // They count before the log has them.
   std::set<std::string> listed_names_;                  // Release 23e9e9e stored its decommissions as a list.
+  std::map<NodeId, MonotonicTime> earliest_return_times_;
   RetriedJob listing_job_;
 };
 

@@ -7,7 +7,7 @@ namespace obt {
 bool can_release_copies(const Catalog& catalog, const TransferId& id) {
   const std::optional<TransferStatus> status =
       catalog.has_final_status(id) ? catalog.find_status(id) : std::nullopt;
-  return status && !status->is_missing;
+  return status && is_final(get_reported_state(*status));
 }
 
 PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Archive& archive,
@@ -34,10 +34,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
   recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
   // A missing file can return without a decision, while this gateway collects a copy.
-  monitor_.probe_observers.add_observer([this, missing_count = catalog_.get_missing_count()]() mutable {
-    if (std::exchange(missing_count, catalog_.get_missing_count()) > catalog_.get_missing_count())
-      release_scan_.start();
-  });
+  indexer_.return_observers.add_observer([this] { release_scan_.start(); });
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
                     std::bind_front(&PublicationDriver::update_publisher, this));
@@ -46,10 +43,27 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
     for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
     ownership_scan_.start();
   });
-  decommissions.change_observers.add_observer([this] {
-    for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
-      publisher_->get_node(node).refresh_outcomes();
+  decommissions.change_observers.add_observer([this] { refresh_logs(); });
+}
+
+void PublicationDriver::refresh_logs() {
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
+    publisher_->get_node(node).refresh_outcomes();
+  status_scan_.start();
+}
+
+void PublicationDriver::handle_recovery(NodeId gateway, std::uint64_t epoch) {
+  if (!monitor_.has_recovered(gateway)) refresh_logs();
+  monitor_.record_recovery(gateway, epoch);
+}
+
+std::vector<NodeId> PublicationDriver::list_unrecovered_gateways() const {
+  std::vector<NodeId> gateways = context_.cluster.list_nodes(Role::kArchive);
+  std::erase_if(gateways, [this](NodeId gateway) {
+    return gateway == context_.self || monitor_.has_recovered(gateway) ||
+           decommissions_.is_decommissioned(gateway);
   });
+  return gateways;
 }
 
 // The publisher may skip old batches, which the indexer then reads.
@@ -262,6 +276,25 @@ void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const Interv
   if (entry == nullptr) return;
   ledger_.release_ranges(*entry, ranges, TraceEventType::kDiscarded);
   corruption_observers.notify_observers(*entry);
+}
+
+// The delta of a missing file is kept, because its base may return, until that file is abandoned. Only the
+// catalog's database learns of that.
+void PublicationDriver::handle_missing_base(const TransferId& id) {
+  CustodyEntry* entry = ledger_.find_entry(id);
+  if (entry == nullptr) return;
+  if (catalog_.has_final_status(id) && failures_.has_source_lost(*entry)) {
+    const auto status = std::make_shared<TransferStatus>();
+    context_.loop.submit_work(
+        WorkLane::kRequest,
+        [this, id, status] { *status = catalog_.read_status(id).value_or(TransferStatus()); },
+        [this, status](const std::optional<Error>&) {
+          if (!status->is_deleted) return;
+          catalog_.amend_status(*status);
+          release_transfer(status->id);
+        });
+  }
+  missing_base_observers.notify_observers(*entry);
 }
 
 void PublicationDriver::handle_failure(const TransferId& id, const std::string& reason) {

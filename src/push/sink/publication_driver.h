@@ -28,6 +28,7 @@ class PublicationDriver final : private PublisherClient {
     return monitor_.get_failed_receipts().empty() && recovery_.is_finished();
   }
   void refresh_catalog(NodeId orbital_node, std::function<void()> callback);  // See Engine.
+  void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
 
@@ -46,9 +47,7 @@ class PublicationDriver final : private PublisherClient {
   void handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) override;
   void handle_failure(const TransferId& id, const std::string& reason) override;
   void handle_local_copy_mismatch(const TransferId&) override {}
-  void handle_missing_base(const TransferId& id) override {
-    if (CustodyEntry* entry = ledger_.find_entry(id)) missing_base_observers.notify_observers(*entry);
-  }
+  void handle_missing_base(const TransferId& id) override;
   void handle_store_error(NodeId orbital_node, const std::optional<TransferId>& id,
                           const std::optional<Error>& error) override;
   std::size_t get_history_capacity() const override { return kRecentStatusCount; }
@@ -62,11 +61,13 @@ class PublicationDriver final : private PublisherClient {
   bool is_decommissioned(NodeId orbital_node) const override {
     return decommissions_.is_decommissioned(orbital_node);
   }
+  std::vector<NodeId> list_unrecovered_gateways() const override;
   void start_survey(const SurveyRequest& request) override { survey_.start_survey(request); }
   void cancel_survey(NodeId orbital_node) override { survey_.cancel_survey(orbital_node); }
   void handle_chain_decisions(NodeId orbital_node) override;
   void handle_obstacle(NodeId orbital_node, const TransferId& id, const Obstacle& obstacle) override;
 
+  void refresh_logs();
   bool has_failed_recovery(const CustodyEntry& entry) const;
   void update_publisher(CustodyEntry& entry);
   void update_missing_push(CustodyEntry& entry);

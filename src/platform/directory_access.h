@@ -1,0 +1,12 @@
+// Tests the permissions of a directory without changing it.
+#pragma once
+
+#include "core/file_system.h"
+
+namespace obt {
+
+// Throws Error unless this process may list `path` and create entries in it. Only a PosixFileSystem has
+// permissions.
+void check_directory_access(FileSystem& file_system, const Path& path);
+
+}  // namespace obt
