@@ -17,7 +17,8 @@ the handler nor the gateway's queue submits or refuses another. Waiting for each
 
 ## Cost
 
-A gateway waits for its store wherever the node or the stream changes within a batch.
+A gateway waits for its store wherever the node or the stream changes within a batch. The `limits` tester, a model, measured 3 to 7.5 s for a batch of 300 pulls
+that alternates between two streams, against 0.17 s in 0.3.0. Sorting a batch by node and stream avoids those waits.
 
 ## Test
 

@@ -9,6 +9,7 @@ namespace {
 // An upload buffers its body up to this size. A stalled `put` was measured at 25 MB.
 constexpr std::uint64_t kMaximumBufferedBytes = 23 * kMebibyte;
 constexpr std::uint64_t kOverheadBytes = kMebibyte;
+constexpr std::size_t kIncrementBytes = kMebibyte;  // Of the reservation for a body of unknown size.
 constexpr std::uint64_t kBudgetBytes = 576 * kMebibyte;
 constexpr std::uint64_t kGuaranteedClassBytes = 48 * kMebibyte;  // So that no size class excludes another.
 constexpr Duration kCheckInterval = 250ms;
@@ -20,15 +21,9 @@ std::list<UploadMemory*> uploads;
 }  // namespace
 
 UploadMemory::UploadMemory(const HttpRequest& request, std::size_t size_class, Duration stall_timeout)
-    : request_(request),
-      size_class_(size_class),
-      size_bytes_(std::min(request.body_bytes.value_or(UINT64_MAX), kMaximumBufferedBytes) + kOverheadBytes) {
+    : request_(request), size_class_(size_class), stall_timeout_(stall_timeout) {
   std::unique_lock lock(budget_mutex);
-  while (!fits_budget()) {
-    if (!request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    cancel_longest_stall(stall_timeout);
-    release_condition.wait_for(lock, kCheckInterval);
-  }
+  reserve_memory(lock, request.body_bytes.value_or(kIncrementBytes));
   uploads.push_back(this);
 }
 
@@ -39,6 +34,20 @@ UploadMemory::~UploadMemory() {
 }
 
 std::size_t UploadMemory::read_body(const ByteSource& body, MutableByteView bytes) {
+  if (request_.body_bytes || received_bytes_ >= kMaximumBufferedBytes) return read_cancellably(body, bytes);
+  for (std::size_t offset = 0;;) {
+    const MutableByteView part = bytes.subspan(offset, std::min(kIncrementBytes, bytes.size() - offset));
+    std::unique_lock lock(budget_mutex);
+    reserve_memory(lock, received_bytes_ + part.size());
+    lock.unlock();
+    const std::size_t count = read_cancellably(body, part);
+    received_bytes_ += count;
+    offset += count;
+    if (count < part.size() || offset == bytes.size()) return offset;
+  }
+}
+
+std::size_t UploadMemory::read_cancellably(const ByteSource& body, MutableByteView bytes) {
   set_read_start_time(std::chrono::steady_clock::now());
   try {
     const std::size_t count = body(bytes);
@@ -50,14 +59,30 @@ std::size_t UploadMemory::read_body(const ByteSource& body, MutableByteView byte
   }
 }
 
-bool UploadMemory::fits_budget() const {
-  std::uint64_t total_bytes = size_bytes_;
-  std::uint64_t class_bytes = size_bytes_;
-  for (const UploadMemory* upload : uploads) {
-    total_bytes += upload->size_bytes_;
-    if (upload->size_class_ == size_class_) class_bytes += upload->size_bytes_;
+void UploadMemory::reserve_memory(std::unique_lock<std::mutex>& lock, std::uint64_t body_bytes) {
+  const std::uint64_t size_bytes = std::min(body_bytes, kMaximumBufferedBytes) + kOverheadBytes;
+  if (size_bytes <= size_bytes_) return;
+  while (!fits_budget(size_bytes)) {
+    if (!request_.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    cancel_longest_stall(stall_timeout_);
+    release_condition.wait_for(lock, kCheckInterval);
   }
-  return total_bytes <= kBudgetBytes || class_bytes <= kGuaranteedClassBytes;
+  size_bytes_ = size_bytes;
+}
+
+bool UploadMemory::fits_budget(std::uint64_t size_bytes) const {
+  std::uint64_t total_bytes = size_bytes;
+  std::uint64_t class_bytes = size_bytes;
+  // The largest reservation of a class can always grow, or partial reservations would deadlock.
+  bool is_largest = true;
+  for (const UploadMemory* upload : uploads) {
+    if (upload == this) continue;
+    total_bytes += upload->size_bytes_;
+    if (upload->size_class_ != size_class_) continue;
+    class_bytes += upload->size_bytes_;
+    is_largest = is_largest && upload->size_bytes_ <= size_bytes_;
+  }
+  return total_bytes <= kBudgetBytes || class_bytes <= kGuaranteedClassBytes || is_largest;
 }
 
 void UploadMemory::cancel_longest_stall(Duration stall_timeout) {

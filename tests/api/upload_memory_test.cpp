@@ -12,8 +12,9 @@ namespace {
 TEST(UploadMemoryTest, BoundsUploadsAndCancelsAStalledOneForAnother) {
   std::promise<void> input_closure;
   bool is_connected = false;
-  const HttpRequest request{.is_connected = [&] { return is_connected; },
-                            .close_input = [&] { input_closure.set_value(); }};
+  HttpRequest request{.is_connected = [&] { return is_connected; },
+                      .close_input = [&] { input_closure.set_value(); }};
+  request.body_bytes = 100 * kMebibyte;
   auto stalled_upload = std::make_unique<UploadMemory>(request, /*size_class=*/0);
   std::list<UploadMemory> uploads;
   for (int count = 1; count < 24; ++count) uploads.emplace_back(request, /*size_class=*/0);
@@ -30,6 +31,19 @@ TEST(UploadMemoryTest, BoundsUploadsAndCancelsAStalledOneForAnother) {
   });
   is_connected = true;
   EXPECT_NO_THROW(UploadMemory(request, /*size_class=*/0, /*stall_timeout=*/10ms));
+}
+
+TEST(UploadMemoryTest, ChargesUnknownSizesAsTheyArriveWithoutDeadlock) {
+  const HttpRequest request{.is_connected = [] { return false; }};  // So any wait throws.
+  const ByteSource body = [](MutableByteView bytes) { return bytes.size(); };
+  Bytes buffer(30 * kMebibyte);
+  std::list<UploadMemory> uploads;
+  for (int count = 0; count < 288; ++count) uploads.emplace_back(request, /*size_class=*/0);
+  EXPECT_THROW(UploadMemory(request, /*size_class=*/0), Error);
+  EXPECT_EQ(uploads.front().read_body(body, buffer), buffer.size());
+  EXPECT_THROW(uploads.back().read_body(body, buffer), Error);
+  uploads.pop_front();
+  EXPECT_EQ(uploads.back().read_body(body, buffer), buffer.size());
 }
 
 }  // namespace
