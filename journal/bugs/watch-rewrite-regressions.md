@@ -10,7 +10,7 @@ Found by the `jobs` tester, a model, in this round's own fix.
 | A private `run-1/cache` blocked every checkpoint | The digit of its parent made it look like a checkpoint. | Only its own name counts. |
 | The service never pushed a renamed file of an unknown format | It could not take a lease. | The unit has `CAP_LEASE`. |
 | The copy of a superseded or pruned push, an export with more files, and a restored earlier content were not pushed | Equal state files counted as archived. | A plain copy goes to `STREAM.late`. The other two are new checkpoints. |
-| `chmod -R` made a crashed overwrite look finished | The marker's ctime counted as its time. | Only a copied marker's does. |
+| `chmod -R` made a crashed overwrite look finished | The marker's ctime counted as its time. | Only a copied or renamed marker's does. |
 | A truncated `tokenizer.json` was archived | Only state files were checked for writers. | Other files are too, for 30 s. |
 | Markers with set times no longer ordered a series | Such a marker was taken for a copied template. | Its time and then the step order the series. |
 | After the upgrade, a plain copy became `latest` | Converted records had no checksum. | The conversion reads each checkpoint. |

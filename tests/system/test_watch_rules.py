@@ -244,6 +244,78 @@ def test_chmod_does_not_finish_a_crashed_overwrite(training):
     assert training.watch_once(*MARKER) == []
 
 
+@pytest.mark.parametrize("is_marker_copied", [False, True])
+def test_chmod_does_not_finish_an_overwrite_that_crashed_in_its_last_file(training, is_marker_copied):
+    training.write_files("current", {"model.msgpack": b"first save", "DONE": b""})
+    if is_marker_copied:
+        os.utime(training.path / "current/DONE", (1000, 1000))
+    assert training.watch_once(*MARKER) == ["current"]
+    training.write_files("current", {"model.msgpack": b"second"})
+    subprocess.run(["chmod", "-R", "a+rX", training.path], check=True)
+    assert training.watch_once(*MARKER) == []
+
+
+@pytest.mark.parametrize("is_appended_after_marker", [False, True])
+def test_file_that_stays_open_across_saves_delays_no_push(training, is_appended_after_marker):
+    training.write_files("current", {"history.csv": b"loss\n"})
+    with (training.path / "current/history.csv").open("a") as history:
+        for label in ("first", "second"):
+            save_marked(training, "current", label)
+            if is_appended_after_marker:
+                print(label, file=history, flush=True)
+            assert training.watch_once(*MARKER) == ["current"]
+
+
+def test_final_model_is_pushed_beside_an_open_output_file(training):
+    training.write_files("", {"stdout.txt": b"training\n", "progress": b"1"})
+    with (training.path / "stdout.txt").open("a"), (training.path / "progress").open("a"):
+        training.write_files("", {"model.safetensors": SAFETENSORS_BYTES, "training_args.bin": TORCH_BYTES})
+        assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+
+
+def test_rename_of_the_marker_commits_earlier_files(training):
+    for name in ("model.pt", "DONE.tmp", "optimizer.pt"):
+        training.write_files("current", {name: TORCH_BYTES})
+    (training.path / "current/DONE.tmp").rename(training.path / "current/DONE")
+    assert training.watch_once(*MARKER) == ["current"]
+
+
+def test_rename_of_the_directory_commits_a_copy_in_name_order(training):
+    save_hugging_face(training, "../scratch", 1, "first")
+    for path in sorted((training.path / "../scratch").iterdir()):
+        training.write_files("tmp-checkpoint", {path.name: path.read_bytes()})
+    (training.path / "tmp-checkpoint").rename(training.path / "checkpoint-1")
+    assert training.watch_once(*HUGGING_FACE) == ["checkpoint-1"]
+
+
+def test_rename_of_the_directory_does_not_finish_a_crashed_overwrite(training):
+    save_marked(training, "current", "first")
+    training.write_files("current", {"model.pt": create_torch_bytes(label="second")})
+    (training.path / "current").rename(training.path / "crashed")
+    assert training.watch_once(*MARKER) == []
+
+
+@pytest.mark.xfail(strict=True, reason="its timestamps equal those of a crashed overwrite that was renamed")
+def test_rename_of_the_directory_commits_a_parallel_copy(training):
+    for contents in ({"model.pt": b""}, {"DONE": b""}, {"model.pt": TORCH_BYTES}):
+        training.write_files("tmp-step", contents)
+    (training.path / "tmp-step").rename(training.path / "step-1")
+    assert training.watch_once(*MARKER) == ["step-1"]
+
+
+def test_stream_name_of_maximum_length_has_a_late_stream(training):
+    stream = "s" * 250 + ".late"
+    for name, step in (("1.pt", 1), ("2.pt", 2), ("best.pt", 1), ("3.pt", 3)):
+        content = (
+            (training.path / "1.pt").read_bytes() if name == "best.pt" else create_torch_bytes(step=step)
+        )
+        training.write_files("", {name: content})
+    arguments = ("--stream", stream, "--pattern", "*.pt", "--state", training.path / ".state")
+    result = training.cluster.run_command("sat-01", "watch", training.path, *arguments, "--once", "--json")
+    streams = [json.loads(line)["stream"] for line in result.stdout.splitlines()]
+    assert [name == stream for name in streams] == [True, True, False, True]
+
+
 def test_final_model_waits_for_its_tokenizer_and_omits_a_database(training):
     contents = {"tokenizer.model": b"1", "mlflow.db": b"1"}
     training.write_files("", contents | {"model.safetensors": SAFETENSORS_BYTES})

@@ -122,12 +122,16 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
         (!is_recorded_layout(record.layout) && !has_sibling_with_layout(checkpoint, record.layout)))
       return finding;
   }
+  // The rename of a directory, which commit_time includes, does not commit an overwrite of a recorded save.
+  const FileTime marker_time = inspection.marker_write_time
+                                   ? std::max(*inspection.marker_write_time, inspection.save_time)
+                                   : inspection.commit_time;
   for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
     if (earlier == nullptr || earlier->identity != checkpoint.identity || inspection.tree.is_single_file() ||
         inspection.save_time > earlier->save_time)
       continue;
     const auto file = inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
-      return metadata.write_time > std::max(earlier->write_time, inspection.commit_time) &&
+      return metadata.write_time > std::max(earlier->write_time, marker_time) &&
              (earlier->is_certainly_whole || !may_follow_marker(path));
     });
     if (file && !has_only_gained_files(checkpoint, *earlier))

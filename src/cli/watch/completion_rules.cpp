@@ -15,6 +15,8 @@ using std::filesystem::exists;
 using std::filesystem::is_directory;
 
 constexpr Duration kModelSettleTime = 2s;  // A job often saves its tokenizer right after its final model.
+constexpr Duration kTimestampTolerance = 10ms;  // Between the timestamps that one rename() sets.
+constexpr Duration kMaximumCopyGap = 5s;        // From a copy's last write to its creation of the next file.
 constexpr auto kWriteTime = &FileMetadata::write_time;
 
 Inspection describe_undeclared(CheckpointTree tree, const std::string& reason) {
@@ -26,6 +28,44 @@ Inspection describe_undeclared(CheckpointTree tree, const std::string& reason) {
 std::string read_marker_text(const Path& path, std::uint64_t maximum_bytes) {
   if (!std::ifstream(path)) throw Error(ErrorCode::kIo, "cannot read {}: {}", path.string(), strerror(errno));
   return read_file_range(path, {0, std::min<std::uint64_t>(maximum_bytes, std::filesystem::file_size(path))});
+}
+
+// When the marker was written, copied or renamed. A copy or a rename shows only in its change_time, which
+// `chmod -R` sets too, but together with that of the directory and of the state files.
+FileTime find_marking_time(const Inspection& inspection, const FileMetadata& marker) {
+  const FileMetadata directory =
+      read_metadata(inspection.tree.get_path(inspection.marker_name).parent_path());
+  const bool is_copied =
+      marker.birth_time ? marker.write_time < marker.birth_time : inspection.is_marker_oldest;
+  const bool is_last_entry =
+      std::chrono::abs(directory.write_time - marker.change_time) <= kTimestampTolerance;
+  if (directory.change_time == directory.write_time && (is_copied || is_last_entry))
+    return marker.change_time;
+  const auto changed_file = inspection.tree.find_state_file([&](const Path&, const FileMetadata& file) {
+    return file.write_time > marker.write_time && file.change_time > file.write_time;
+  });
+  if (!changed_file &&
+      (is_copied || inspection.is_marker_oldest || directory.write_time >= marker.change_time))
+    return marker.change_time;
+  return std::min(marker.change_time,
+                  std::max(marker.write_time, marker.birth_time.value_or(FileTime::min())));
+}
+
+// A copy writes the marker in any order, and the rename of its directory commits the later files. A crashed
+// overwrite can be renamed too, so only files count that were created one after another since commit_time.
+FileTime extend_commit_to_rename(const CheckpointTree& tree, FileTime commit_time) {
+  const FileMetadata directory = read_metadata(tree.root);
+  if (directory.change_time == directory.write_time) return commit_time;
+  std::multimap<FileTime, FileTime> write_times_by_birth;
+  for (const auto& [path, file] : tree.files) {
+    if (file.birth_time && *file.birth_time >= commit_time && file.change_time == file.write_time &&
+        file.write_time <= directory.change_time)
+      write_times_by_birth.emplace(*file.birth_time, file.write_time);
+  }
+  for (const auto& [birth_time, write_time] : write_times_by_birth) {
+    if (birth_time - commit_time <= kMaximumCopyGap) commit_time = std::max(commit_time, write_time);
+  }
+  return commit_time;
 }
 
 Inspection inspect_marker(const Path& marker, const Path& path,
@@ -44,16 +84,14 @@ Inspection inspect_marker(const Path& marker, const Path& path,
         return file != marker && other.write_time <= metadata.write_time;
       });
   inspection.is_marker_oldest = is_oldest_file;
-  if (is_oldest_file || metadata.write_time < metadata.birth_time) {
-    const auto is_of_save = [&](const Path&, const FileMetadata& other) {
-      return other.write_time <= metadata.change_time &&
-             (is_oldest_file || other.write_time >= other.birth_time);
-    };
-    inspection.save_time =
-        std::max(inspection.save_time, inspection.tree.get_last_time(kWriteTime, is_of_save));
-  }
-  // The marker's change time vouches for nothing, because chmod sets it too.
-  inspection.commit_time = std::max(metadata.write_time, inspection.save_time);
+  const FileTime marking_time = find_marking_time(inspection, metadata);
+  const auto is_of_save = [&](const Path&, const FileMetadata& other) {
+    return other.write_time <= marking_time && (is_oldest_file || other.write_time >= other.birth_time);
+  };
+  inspection.save_time =
+      std::max(inspection.save_time, inspection.tree.get_last_time(kWriteTime, is_of_save));
+  inspection.commit_time =
+      extend_commit_to_rename(inspection.tree, std::max(metadata.write_time, inspection.save_time));
   return inspection;
 }
 

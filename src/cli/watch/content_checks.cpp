@@ -53,6 +53,20 @@ ReadinessReport check_single_file(const Path& path, const FileMetadata& metadata
   return {kReady, "its format does not show whether its writer finished"};
 }
 
+// A job keeps the files to which it appends open across saves, so waiting for them would miss every save.
+bool is_sidecar_in_progress(const Inspection& inspection, const Path& file, bool is_open) {
+  constexpr std::array kAppendedPatterns = {"*.csv", "*.tsv",  "*.jsonl",  "*.txt",
+                                            "*.db",  "*.db-*", "*.sqlite*"};
+  constexpr std::array kTokenizerPatterns = {"vocab*.txt", "merges.txt"};
+  const FileMetadata& metadata = inspection.tree.files.at(file);
+  const bool is_appended = metadata.birth_time <= inspection.save_time &&
+                           matches_any_pattern(file, kAppendedPatterns) &&
+                           !matches_any_pattern(file, kTokenizerPatterns);
+  return !is_appended && !is_log_file(file) && metadata.write_time >= inspection.save_time &&
+         is_recent(inspection.save_time, kSidecarWriteTime) &&
+         (is_open || is_recent(metadata.write_time, inspection.settle_time));
+}
+
 }  // namespace
 
 ReadinessReport check_file_contents(const Inspection& inspection) {
@@ -70,8 +84,7 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
     if (is_open && metadata.is_state) return {kUnfinished, file.string() + " is open for writing"};
     if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(tree, file))
       return {kUnfinished, "it lacks shards of " + file.string()};
-    if (!metadata.is_state && !is_log_file(file) && is_recent(inspection.save_time, kSidecarWriteTime) &&
-        (is_open || is_recent(metadata.write_time, inspection.settle_time)))
+    if (!metadata.is_state && is_sidecar_in_progress(inspection, file, is_open))
       report = {kSettling, file.string() + " is being written"};
   }
   return report;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <climits>
 #include <cstring>
 
 #include "cli/text_format.h"
@@ -20,6 +22,15 @@ constexpr Duration kMaximumHoldTime = 15s;
 
 void print_message(std::string_view name, std::string_view text) {
   fmt::print(stderr, "obt: {} {}\n", escape_text(name), escape_text(text));
+}
+
+// The digest keeps a truncated name distinct from `stream` and from the late streams of others.
+std::string format_late_stream(const std::string& stream) {
+  if (stream.size() + kLateStreamSuffix.size() <= NAME_MAX) return stream + std::string(kLateStreamSuffix);
+  const std::string suffix = fmt::format("-{}{}", compute_digest(stream), kLateStreamSuffix);
+  std::size_t prefix_bytes = NAME_MAX - suffix.size();
+  while (std::countl_one<std::uint8_t>(stream[prefix_bytes]) == 1) --prefix_bytes;  // A UTF-8 continuation.
+  return stream.substr(0, prefix_bytes) + suffix;
 }
 
 std::string compute_upload_sha256(const Upload& upload) {
@@ -289,7 +300,7 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   const std::optional<std::string> newer_name = find_newer_push(checkpoint, last_push);
   record.kind = newer_name || original != nullptr ? Kind::kLate : Kind::kPushed;
   if (original != nullptr) record.layout = kUnknownDigest;
-  if (record.kind == Kind::kLate) submission.stream += kLateStreamSuffix;
+  if (record.kind == Kind::kLate) submission.stream = format_late_stream(options_.stream);
   Json transfer;
   try {
     transfer = push_upload(session_.client, upload, submission);
@@ -347,7 +358,7 @@ const SaveRecord* Watcher::find_original(const Checkpoint& checkpoint) {
 bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original) {
   if (original.version != checkpoint.version && !original.has_location_of(checkpoint)) return false;
   const std::string stream =
-      options_.stream + std::string(original.kind == Kind::kLate ? kLateStreamSuffix : "");
+      original.kind == Kind::kLate ? format_late_stream(options_.stream) : options_.stream;
   const Json pushes =
       session_.client
           .get_json("/v1/status",
