@@ -16,6 +16,12 @@ another program would take any space that stays free. The catalog has its own re
 Reusing log files in place was considered. It also withstands a program that retries its writes in a tight loop, but the positions of blobs are fixed before a
 commit starts, so a commit cannot move to another file. Deleting a payload before its commit was rejected, because a crash would then report a loss.
 
+The `disks` tester, a model, then stopped a node again with 6,300 pulls, whose records outgrew the reserve. An orbital node now rejects pulls for which
+its disk has no space. That error is not listed as a transfer, because that would be a record too.
+
+**Open.** The reserves cannot be made on a disk that is already full at the upgrade. Such a gateway cannot `prune`, which 0.3.0 could while its own reserve was
+unused, and such an orbital node can still stop. One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to fail.
+
 **Cost.** 12 MiB of each disk, or more with a long queue. On a full disk a commit can wait for a running compaction, and compactions write up to 8 times as much as commits.
 
 **Tests.** `tests/store/full_disk_test.cpp`, and the first two of `tests/system/test_full_disks.py`.

@@ -12,4 +12,4 @@ Freeing a pull's payload while it is decoded would let that pull fit. It was not
 
 **Cost.** A station or gateway stores 64 MiB and 1% less. Fewer compressed pulls run at once on a nearly full disk.
 
-**Tests.** The last three of `tests/system/test_full_disks.py`.
+**Tests.** The last three of `tests/system/test_full_disks.py`. The station's depends on timing: it failed before this fix, but passed one run on 0.3.0.

@@ -185,6 +185,8 @@ std::vector<Reply> submit_items(const ApiCall& call, std::vector<BatchItem>& ite
 HttpResponse submit_batch(const ApiCall& call) {
   const BodyText body = read_body_text(call.request, kMaximumBatchBodyBytes);
   std::vector<BatchItem> items = parse_items(call, body.text);
+  require_record_space(call,
+                       std::ranges::count_if(items, [](const BatchItem& item) { return !item.content; }));
   const auto prepare_item = [&](std::size_t index) {
     if (!items[index].content) prepare_pull(call, items[index].submission);
   };

@@ -92,6 +92,7 @@ HttpResponse push_file(const ApiCall& call) {
 HttpResponse pull_shard(const ApiCall& call) {
   Submission submission = read_submission(call, call.query, Direction::kPull);
   const NodeId destination = get_pull_destination(call);
+  require_record_space(call, /*pull_count=*/1);
   prepare_pull(call, submission);
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   const auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {

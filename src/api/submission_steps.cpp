@@ -139,6 +139,17 @@ std::optional<TransferStatus> find_by_key(const Catalog& catalog, const std::str
   return catalog.find_by_idempotency_key(key);
 }
 
+void require_record_space(const ApiCall& call, std::size_t pull_count) {
+  constexpr std::uint64_t kRecordBytesPerPull = 2 * kKibibyte;
+  const NodeConfig& self = call.node.get_self();
+  if (self.role != Role::kOrbital || pull_count == 0) return;
+  const std::uint64_t available_bytes = PosixFileSystem().get_available_bytes(self.data_directory);
+  if (available_bytes >= kMebibyte + pull_count * kRecordBytesPerPull) return;
+  throw Error(ErrorCode::kStorageExhausted,
+              "the disk of {} is too full to record {} pulls: available_bytes={}",
+              self.data_directory.string(), pull_count, available_bytes);
+}
+
 PushStart begin_push(const ApiCall& call, const Submission& submission) {
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   return call.node.call_engine<PushStart>(

@@ -21,4 +21,7 @@ void check_push_reply(const TransferStatus& status, const Submission& submission
                       const std::optional<Sha256Digest>& sha256);
 void check_pull_reply(const TransferStatus& status, const Submission& submission, NodeId destination);
 
+// Throws kStorageExhausted if the records of these pulls would take the reserve of an orbital node's journal.
+void require_record_space(const ApiCall& call, std::size_t pull_count);
+
 }  // namespace obt

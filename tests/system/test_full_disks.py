@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from archive_cluster import ArchiveCluster
-from command_support import list_transfers, push_path, write_random_file
+from command_support import get_token_header, list_transfers, open_connection, push_path, write_random_file
 from lab_support import wait_until
 from test_compression import write_checkpoint
 
@@ -56,6 +56,9 @@ def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fle
         fleet.run_command("sat-01", "priority", transfer["id"], priority + 1, timeout=30)
     refused = push_path(fleet, write_random_file(tmp_path / "small"), expected_status=3)
     assert refused["reason_code"] == "storage_exhausted"
+    assert (
+        "too full" in fleet.run_command("sat-01", "pull", "shard", "--stream", "s", expected_status=1).stderr
+    )
     fleet.kill_nodes("sat-01")
     fill_disk(disk)
     fleet.start_nodes(*fleet.nodes)
@@ -64,7 +67,16 @@ def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fle
     fleet.publish_file("next")
 
 
-def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path):
+@pytest.mark.parametrize(
+    "has_catalog_reserve",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="a disk of 0.3.0 has no such reserve")
+        ),
+    ],
+)
+def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path, has_catalog_reserve):
     disk = tmp_path / "disk"
     mount_disk(disk, 80)
     for name, path in [("store", tmp_path / "archive"), ("node", tmp_path / "data" / "archive-1")]:
@@ -79,6 +91,8 @@ def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path):
         cluster.processes["archive-1"].terminate()  # SQLite then deletes its write-ahead log.
         cluster.processes.pop("archive-1").wait()
         (disk / "node" / "journal" / "reserve").unlink()
+        if not has_catalog_reserve:
+            (disk / "node" / "catalog.reserve").unlink()
         fill_disk(disk)
         cluster.start_nodes("archive-1")
         cluster.run_command("archive-1", "prune", "--keep", 1)
@@ -116,6 +130,18 @@ def test_push_that_fits_is_accepted_although_its_start_is_incompressible(fleet, 
     assert push_path(fleet, tmp_path / "file")["state"] == "queued"
     refused = push_path(fleet, write_random_file(tmp_path / "random", 8 * MEBIBYTE), expected_status=3)
     assert refused["reason_code"] == "storage_exhausted"
+
+
+@pytest.mark.xfail(strict=True, reason="an upload holds storage until it turns out not to fit")
+def test_oversized_upload_does_not_displace_a_push_that_fits(fleet, tmp_path):
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 1\n", 'id = 1\nstorage_bytes = "100MB"\n'))
+    fleet.start_nodes("sat-01")
+    with contextlib.closing(open_connection(fleet, "sat-01")) as upload:
+        headers = get_token_header(fleet, "sat-01") | {"Content-Length": str(300 * MEBIBYTE)}
+        upload.request("POST", "/v1/pushes?stream=large&name=x", os.urandom(90 * MEBIBYTE), headers)
+        wait_until(lambda: fleet.run_json("sat-01", "status")["storage"]["used_bytes"] > 20 * MEBIBYTE)
+        push_path(fleet, write_random_file(tmp_path / "file", 80 * MEBIBYTE))
 
 
 def test_deadline_behind_a_failed_push_is_refused(fleet, tmp_path):

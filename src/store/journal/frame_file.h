@@ -18,7 +18,7 @@ class FrameFile {
   FrameFile(FileSystem& file_system, Path path, std::uint64_t number, OpenMode mode, CacheMode cache_mode);
 
   // The frame or seal of the first header at or after `offset`. Throws kIo if no block of the file is
-  // readable.
+  // readable, because then the device has failed, and not a sector.
   std::optional<Frame> find_frame(std::uint64_t offset);
   std::optional<Buffer> read_entries(const Frame& frame);  // Nullopt if both copies are corrupt.
   bool has_recoverable_blobs(const Frame& frame);

@@ -46,11 +46,9 @@ Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& l
 JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor) {
   create_directories_durably(file_system_, files_.get_directory());
   const JournalFiles::Listing listing = files_.list_files();
-  const JournalFiles::Listing readable = files_.select_readable_files(listing);
-  JournalFiles::ReplaySummary summary = files_.replay_records(readable, visitor);
-  summary.has_lost_commits |= readable != listing;
+  const JournalFiles::ReplaySummary summary = files_.replay_records(listing, visitor);
   if (summary.has_lost_commits) reserve_.run_write([&] { files_.quarantine_files(listing); });
-  if (summary.last_frame) rewrite_frame(readable.log_numbers.back(), *summary.last_frame);
+  if (summary.last_frame) rewrite_frame(listing.log_numbers.back(), *summary.last_frame);
   file_system_.sync_directory(files_.get_directory());
   for (const Path& path : listing.obsolete_paths) file_system_.remove_path(path);
 

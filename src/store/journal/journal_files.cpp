@@ -87,31 +87,6 @@ JournalFiles::Listing JournalFiles::list_files() const {
   return listing;
 }
 
-JournalFiles::Listing JournalFiles::select_readable_files(Listing listing) const {
-  std::optional<Error> read_error;
-  bool has_readable_file = false;
-  const auto is_unreadable = [&](const Path& path, std::uint64_t number) {
-    FrameFile file(file_system_, path, number, OpenMode::kRead, CacheMode::kBuffered);
-    try {
-      has_readable_file |= file.find_frame(0).has_value();
-      return false;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kIo) throw;
-      read_error = error;
-      return true;
-    }
-  };
-  const std::uint64_t first_number = listing.snapshot_number;
-  if (first_number != 0 && is_unreadable(get_snapshot_path(first_number), first_number))
-    listing.snapshot_number = 0;
-  // Logs that the snapshot replaced must not be replayed in its place.
-  std::erase_if(listing.log_numbers, [&](std::uint64_t number) {
-    return number < first_number ? listing.snapshot_number == 0 : is_unreadable(get_log_path(number), number);
-  });
-  if (read_error && !has_readable_file) throw Error(*read_error);
-  return listing;
-}
-
 JournalFiles::ReplaySummary JournalFiles::replay_records(const Listing& listing,
                                                          const EntryVisitor& visitor) const {
   std::unordered_map<std::string, std::uint64_t> update_counts;

@@ -29,8 +29,6 @@ class JournalFiles {
     std::uint64_t snapshot_number = 0;       // 0 if there is no snapshot.
     std::vector<std::uint64_t> log_numbers;  // Ascending. Those below snapshot_number matter for blobs only.
     std::vector<Path> obsolete_paths;
-
-    bool operator==(const Listing&) const = default;
   };
   struct ReplaySummary {
     std::uint64_t live_bytes = 0;      // Keys and values that were visited.
@@ -48,9 +46,6 @@ class JournalFiles {
   Path get_snapshot_path(std::uint64_t number) const;
   Path get_reserve_path() const { return directory_ / "reserve"; }
   Listing list_files() const;
-  // Omits the files of which no block is readable. Throws kIo if that is all of them, because then the device
-  // has failed.
-  Listing select_readable_files(Listing listing) const;
 
   // Visits the current value of each key. Memory follows the number of keys in the logs, not their values.
   // Throws kMalformedData for a newer format version.
