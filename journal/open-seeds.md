@@ -119,3 +119,19 @@ Seed 7301682 aborts on the invariant at `manifest/fragment.cpp:11`. In 7178995 a
 | 1 | 7329798 | liveness at # s: archive-# still lists pull row-#.bin as queued (waiting for sat-# to confirm the or |
 | 1 | 7337214 | liveness at # s: sat-# still lists push row-#.bin as queued (waiting for gs-#, which may hold earlie |
 | 1 | 7133306 | liveness at # s, row #: stays failed (sat-# has lost # bytes of the file, and no ground node has a c |
+
+## Sweeps during the work on 0.4.0
+
+These ran on development builds, between the fixes. All but the first two used the [narrower exemptions](bugs/checker-excuses-too-much.md).
+
+| Seeds | Runs | Failures |
+|---|---|---|
+| From 61,000,000 | 4,000 | 2: a stale `store_request_failed`, and the chunks of a push that no node knows |
+| From 61,004,000, on an unfinished build | 3,000 | 4 signals without a durable copy. They were not traced. The three that were rerun pass on a later build, and the kind did not recur. |
+| From 61,010,000 | 4,000 | 5: three errors of the simulator, [a spilled chunk](bugs/spilled-chunks-await-hourly-cleanup.md), and a bypass without a fault of the station, before the bypass was [restricted](bugs/thin-backhaul-resends.md) |
+| From 1,061,000,000, with checkpoints | 2,500 | 0 |
+| From 61,020,000 | 5,000 | 3: an exemption that was too narrow, a spilled chunk, and [a collected shard](bugs/shard-collected-after-loss-of-ticket.md), which is open |
+| From 61,030,000 | 5,000 | 0 |
+
+No failure in 5,000 seeds bounds the rate only at 6 in 10,000, with 95% confidence. That does not show a lower rate than the 1.8 of b2af296.
+The pairs of fault kinds were not repeated.

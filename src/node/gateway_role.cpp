@@ -144,6 +144,7 @@ void GatewayRole::connect_pulls() {
   });
   archive_monitor_.epoch_observers.add_observer([this] { pulls_.read_logs(); });
   archive_monitor_.epoch_observers.add_observer([this] { shard_indexer_.repeat_indexing(); });
+  archive_monitor_.epoch_observers.add_observer([this] { spill_cleaner_.schedule_cleanup(); });
   archive_monitor_.obstacle_observers.add_observer([this] {
     statuses_.schedule_updates();
     if (!archive_monitor_.get_obstacle()) pulls_.read_logs();  // Other gateways have appended meanwhile.

@@ -3,7 +3,8 @@
 namespace obt {
 namespace {
 
-constexpr std::size_t kMaximumClosedChainCount = 16;
+constexpr std::size_t kRecentClosedChainCount = 16;
+constexpr std::size_t kMaximumClosedChainCount = 1024;  // Every ChainReport carries them.
 
 bool contains_chain(const std::vector<ChainId>& chains, const ChainId& chain) {
   return std::ranges::find(chains, chain) != chains.end();
@@ -11,13 +12,21 @@ bool contains_chain(const std::vector<ChainId>& chains, const ChainId& chain) {
 
 }  // namespace
 
-void ClosedChains::add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage) {
+void ClosedChains::add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage,
+                                      std::set<ChainId> pending_chains) {
   for (const ChainHeader& header : previous_lineage) {
     if (std::ranges::count(lineage, header.chain, &ChainHeader::chain) == 0) chains.push_back(header.chain);
   }
-  if (chains.size() <= kMaximumClosedChainCount) return;
-  chains.erase(chains.begin(), chains.end() - kMaximumClosedChainCount);
-  is_truncated = true;
+  if (chains.size() <= kRecentClosedChainCount) return;
+  const auto first_recent = chains.end() - kRecentClosedChainCount;
+  const auto is_finished = [&](const ChainId& chain) { return !pending_chains.contains(chain); };
+  chains.erase(std::remove_if(chains.begin(), first_recent, is_finished), first_recent);
+  if (chains.size() > kMaximumClosedChainCount)
+    chains.erase(chains.begin(), chains.end() - kMaximumClosedChainCount);
+  for (const ChainId& chain : chains) pending_chains.erase(chain);
+  for (const ChainHeader& header : lineage) pending_chains.erase(header.chain);
+  pending_chains.erase(kInitialChain);
+  is_truncated = !pending_chains.empty();
 }
 
 std::vector<ChainId> list_named_chains(const Lineage& lineage) {

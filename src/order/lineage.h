@@ -1,6 +1,8 @@
 // How an orbital node updates its lineage with what a gateway tells it.
 #pragma once
 
+#include <set>
+
 #include "manifest/chain.h"
 
 namespace obt {
@@ -14,13 +16,14 @@ struct ChainSummary {
   OBT_FIELDS(head, decided, undecided)
 };
 
-// The last chains that a disk's lineage has dropped because they were decided. They order the chains again if
-// the store loses those decisions.
+// Of the chains that a disk's lineage has dropped because they were decided, the last ones and those with
+// pending pushes. They order the chains again if the store loses those decisions.
 struct ClosedChains {
   std::vector<ChainId> chains;  // Oldest first.
-  bool is_truncated = false;
+  bool is_truncated = false;    // It lacks a chain that has a pending push.
 
-  void add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage);
+  void add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage,
+                          std::set<ChainId> pending_chains);
   OBT_FIELDS(chains, is_truncated)
 };
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <sstream>
 
 #include "lab/simulated_fleet.h"
@@ -39,6 +41,37 @@ TEST(LongHistoryTest, WipedGatewayWaitsForASilentStationADayLater) {
 }
 
 SimulationCase parse_history(std::string_view text) { return read_history({"test.history", text}); }
+
+// Expected to fail: the node bypasses a station that is cut off from the archive.
+TEST(OpenHistoryTest, KnownIssueRangesThatACutOffStationSignalledAreSentAgain) {
+  const Report report = run_simulation(parse_history(R"(
+settings seed=1 duration=100 drain=600 must_drain=true
+drain_passes
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=gs-2 role=station
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=15 end=18 downlink_mbps=4 uplink_mbps=2 delay=0.03
+contact node=sat-1 station=gs-2 start=60 end=70 downlink_mbps=4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=600000
+event action=partition time=1 node=gs-1 duration=90
+)"));
+  EXPECT_TRUE(report.violations.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.metrics.downlink.repair_bytes, 0), "repair_bytes");
+}
+
+// Expected to fail in some timings: only a gateway that is not the collector knows the pull's content.
+TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedAfterTheLossOfATicket) {
+  constexpr std::uint64_t kMaximumSeed = 400;
+  SimulationCase simulation_case =
+      read_history(kHistoryDirectory / "../open_histories/shard_collected_after_loss_of_ticket.history");
+  std::optional<std::string> violation;
+  for (std::uint64_t seed = 1; seed <= kMaximumSeed && !violation; ++seed) {
+    simulation_case.scenario.seed = seed;
+    violation = find_first_violation(simulation_case);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
+}
 
 std::string record_event_log(const SimulationCase& simulation_case) {
   std::ostringstream log;

@@ -124,11 +124,7 @@ TEST_F(PromiseCheckerTest, DetectsPullResentByAnotherStation) {
   expect_no_violation();
   add_event(31s, kOtherStation, kSent, kSatellite, 2);
   expect_violation("bounded_resend", "which sat had acknowledged");
-  observation.faults = {{FaultType::kPause, kOtherStation, 20s, 30s}};
-  expect_violation("bounded_resend", "which sat had acknowledged");
-  observation.faults[0].start = 11s;  // Its socket may then hold a demand from before the acknowledgment.
-  expect_no_violation();
-  observation.faults[0].end = 28s;
+  observation.faults = {{FaultType::kPause, kOtherStation, 11s, 30s}};
   expect_violation("bounded_resend", "which sat had acknowledged");
 }
 
@@ -167,6 +163,41 @@ TEST_F(PromiseCheckerTest, PartitionExcusesOnlyTheRevocationsDuringIt) {
   observation.faults[0].end = 30s;
   expect_no_violation();
   EXPECT_EQ(create_report().metrics.downlink.repair_bytes, kWholeFile.size());
+}
+
+TEST_F(PromiseCheckerTest, BypassNeedsAFaultOfTheStationThatSignalled) {
+  observation.has_all_faults = true;
+  std::erase_if(observation.trace,
+                [](const ObservedTraceEvent& observed) { return observed.event.type == kAcknowledged; });
+  add_event(30s, kSatellite, kSentRepair, kOtherStation);
+  observation.faults = {{FaultType::kPartition, kOtherStation, 10s, 29s}};
+  expect_violation("bounded_resend", "to bypass a station");
+  observation.faults[0].node = kStation;
+  expect_exemption("bounded_resend, row 1: limit silence, after partition of gs-1 at 10.000 s");
+}
+
+TEST_F(PromiseCheckerTest, RecoveryNeedsANewDiskAWrongClockAndARestartBeforeIt) {
+  observation.transfers[1].recovery_time = 20s;
+  set_final_state(1, TransferState::kRecovered);
+  observation.faults = {{FaultType::kDiskLoss, kSatellite, 100ms, 200ms},
+                        {FaultType::kClockError, kSatellite, 300ms}};
+  expect_violation("no_silent_drop", "its node has not lost it");
+  observation.faults.push_back({FaultType::kCrash, kSatellite, 3s, 4s});
+  expect_no_violation();
+  observation.faults[1].start = 50s;
+  expect_violation("no_silent_drop", "its node has not lost it");
+}
+
+TEST_F(PromiseCheckerTest, ForgottenOutcomeExcusesOnlyItsOwnLogAndNoFurtherGap) {
+  observation.files[1].sequence = 1;
+  observation.faults = {{FaultType::kDiskLoss, kArchive, 11600ms, 11700ms},
+                        {FaultType::kRecordLoss, kObjectStore, 11600ms, 11600ms, 11600ms}};
+  observation.faults[1].damaged_logs = {"pulls/sat", "records/sat-2"};
+  expect_violation("stream_order", "no higher sequence");
+  observation.faults[1].damaged_logs = {"records/sat"};
+  expect_no_violation();
+  observation.files[1].sequence = 3;
+  expect_violation("stream_order", "has sequence=3");
 }
 
 TEST_F(PromiseCheckerTest, DetectsSuccessorVisibleFirst) {
@@ -262,9 +293,13 @@ TEST_F(PromiseCheckerTest, DetectsSilentlyMissedDeadline) {
 TEST_F(PromiseCheckerTest, OrderIsForgottenOnlyWithNodeGatewayAndStore) {
   observation.files[0].time = 20s;
   std::swap(observation.files[0].sequence, observation.files[1].sequence);
-  const std::vector<ObservedFault> losses{{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
-                                          {FaultType::kDiskLoss, kArchive, 3s, 4s},
-                                          {FaultType::kDiskLoss, kObjectStore, 3s, 3s}};
+  std::vector<ObservedFault> losses{{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
+                                    {FaultType::kDiskLoss, kArchive, 3s, 4s},
+                                    {FaultType::kDiskLoss, kObjectStore, 3s, 3s}};
+  losses[2].damaged_logs = {"records/sat"};
+  observation.faults = losses;
+  expect_violation("stream_order", "before row 1");
+  losses[2].logs_with_lost_order = {"records/sat"};
   for (std::size_t index = 0; index < losses.size(); ++index) {
     observation.faults = losses;
     observation.faults.erase(observation.faults.begin() + index);
@@ -275,21 +310,19 @@ TEST_F(PromiseCheckerTest, OrderIsForgottenOnlyWithNodeGatewayAndStore) {
 }
 
 TEST_F(PromiseCheckerTest, OrderLossNeedsOwnRecordsAndSnapshotWithoutManifest) {
-  scenario.nodes.push_back({"sat-2", Role::kOrbital});
-  scenario.transfers.push_back({1s, kArchive + 1, Direction::kPush, "stream", kWholeFile.end});
-  observation.transfers.emplace_back();
   observation.files[0].time = 20s;
   std::swap(observation.files[0].sequence, observation.files[1].sequence);
   add_event(1400ms, kArchive, kManifestStored);
   observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms},
                         {FaultType::kDiskLoss, kArchive, 5s, 6s, 1200ms},
                         {FaultType::kRecordLoss, kObjectStore, 5s, 5s, 4s}};
+  observation.faults[2].logs_with_lost_order = {"records/sat"};
   expect_no_violation();
 
-  observation.faults[2].row_index = 2;  // The lost records belong to sat-2.
+  observation.faults[2].logs_with_lost_order = {"records/sat-2"};
   expect_violation("stream_order", "before row 1");
 
-  observation.faults[2].row_index = 0;
+  observation.faults[2].logs_with_lost_order = {"records/sat"};
   observation.faults[1].snapshot_time = 4900ms;
   expect_violation("stream_order", "before row 1");
 }
@@ -331,6 +364,8 @@ TEST_F(PromiseCheckerTest, DetectsCopyThatIsNotRebuilt) {
   set_final_state(1, TransferState::kQueued);
   add_passes_until(60s);
   observation.faults = {{FaultType::kDiskLoss, kStation, 14s, 15s}};
+  expect_violation("custody", "has not rebuilt a second copy");
+  for (ScenarioNode& node : scenario.nodes) node.storage_bytes = kGibibyte;
   expect_violation("custody", "has not rebuilt a second copy");
   add_hop(1, 16s, 17s, {kArchive, kOtherStation});
   expect_no_violation();

@@ -51,13 +51,12 @@ void check_commands(const RunIndex& run, Findings& findings) {
     if (!time) continue;
     const auto is_exempt = std::bind_front(&Findings::add_exemption, &findings, Promise::kNoSilentDrop,
                                            Limit::kForgottenFact, *row_index);
-    const NodeId recorder = run.is_orbital(command.node) ? command.node : kObjectStore;
+    const Period write_period{
+        run.observation.transfers[*row_index].abandon_request_time.value_or(command.request_time),
+        command.reply_time};
     // After the second kind of loss, the row has a second transfer, which the command did not name.
-    if (is_exempt(run.faults.find_record_loss(
-            recorder,
-            {run.observation.transfers[*row_index].abandon_request_time.value_or(command.request_time),
-             command.reply_time},
-            *time)) ||
+    if (is_exempt(run.is_orbital(command.node) ? run.faults.find_disk_loss(command.node, write_period, *time)
+                                               : run.find_command_loss(*row_index, write_period, *time)) ||
         is_exempt(run.find_submission_loss(*row_index, run.observation.transfers[*row_index].reply_time)))
       continue;
     findings.violations.push_back(

@@ -121,13 +121,21 @@ class EventChecker {
   std::map<TransferId, std::map<NodeId, ExemptEviction>> exempt_evictions_;
 };
 
-// Whether a station and a gateway have room for every range at `time`.
-bool can_replicate_on_ground(const RunIndex& run, Duration time) {
+// Whether a gateway is up at `time`, and a station that can pin every undecided transfer. A gateway spills
+// what does not fit, and a station pins at least a quarter of its storage, except for two segments.
+bool can_replicate_on_ground(const RunIndex& run, const CopyTracker& tracker, Duration time) {
+  std::uint64_t pending_bytes = 0;
+  for (const auto& [id, transfer] : tracker.get_transfers())
+    pending_bytes += run.is_decided(id, time) ? 0 : run.get_payload_bytes(id);
+  const std::uint64_t required_bytes =
+      std::max(4 * pending_bytes, pending_bytes + 2 * std::uint64_t{kMaximumSegmentBytes});
+  const auto is_up = [&](NodeId node) { return !run.faults.find_outage(node, {time, time}); };
   const auto has_room = [&](NodeId node) {
-    return !run.faults.find_outage(node, {time, time}) && !run.scenario.get_node(node).storage_bytes;
+    return is_up(node) &&
+           run.scenario.get_node(node).storage_bytes.value_or(required_bytes) >= required_bytes;
   };
   return std::ranges::any_of(list_nodes(run.scenario, Role::kStation), has_room) &&
-         std::ranges::any_of(list_nodes(run.scenario, Role::kArchive), has_room);
+         std::ranges::any_of(list_nodes(run.scenario, Role::kArchive), is_up);
 }
 
 // The ground rebuilds a lost copy by itself, so it must have finished before a pass that follows a long gap.
@@ -136,8 +144,9 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
   for (const ActualPass& pass : run.passes) times.insert(std::min(pass.start, run.observation.end_time));
   CopyTracker tracker(run);
   for (const Duration time : times) {
-    if (!run.faults.has_converged({{}, time}, kNoNode) || !can_replicate_on_ground(run, time)) continue;
+    if (!run.faults.has_converged({{}, time}, kNoNode)) continue;
     tracker.advance_to(time);
+    if (!can_replicate_on_ground(run, tracker, time)) continue;
     const Duration change_time = tracker.get_last_change_time();  // A slow backhaul may still be busy.
     for (const auto& [id, transfer] : tracker.get_transfers()) {
       if (run.scenario.transfers[transfer.row_index].direction == Direction::kPull ||
@@ -176,21 +185,21 @@ const ObservedFault* find_base_loss(const RunIndex& run, const TransferStatus& s
 
 const ObservedFault* find_failure_cause(const RunIndex& run, const TransferStatus& status,
                                         const TransferCopies& transfer, Duration time) {
-  if (status.direction == Direction::kPull)
-    return run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
+  if (status.direction == Direction::kPull) return run.find_object_loss(transfer.row_index, time);
   // The store has the only copy of a published push.
   if (const auto* loss = run.faults.find_file_loss(kObjectStore, transfer.row_index, time);
       loss || status.is_missing)
     return loss;
   for (const ObservedFile* file : run.rows[transfer.row_index].files) {
-    if (const auto* loss = run.faults.find_record_loss(kObjectStore, {file->time, file->time}, time))
+    if (const auto* loss =
+            run.faults.find_record_loss(run.get_log_key(transfer.row_index), {file->time, file->time}, time))
       return loss;
   }
   if (status.reason.code == ReasonCode::kBaseLost) return find_base_loss(run, status, time);
   // The copies of an abandoned push are released, and the store can then lose the abandonment.
   if (const auto& request_time = run.observation.transfers[transfer.row_index].abandon_request_time;
       request_time && !transfer.fatal_fault)
-    return run.faults.find_record_loss(kObjectStore, {*request_time, time}, time);
+    return run.find_command_loss(transfer.row_index, {*request_time, time}, time);
   return transfer.fatal_fault;
 }
 

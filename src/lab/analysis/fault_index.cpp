@@ -9,6 +9,11 @@ constexpr int kConvergencePassCount = 3;
 
 }  // namespace
 
+bool covers_record(const ObservedFault& fault, Period write_period) {
+  if (fault.type == FaultType::kRecordLoss) return fault.snapshot_time >= write_period.start;
+  return fault.snapshot_time <= write_period.end && fault.end >= write_period.start;
+}
+
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault) {
   constexpr std::array kNames{"crash",       "disk_loss",   "pause",       "partition",  "corruption",
                               "disk_error",  "store_error", "record_loss", "file_loss",  "decommission",
@@ -66,11 +71,10 @@ const ObservedFault* FaultIndex::find_disk_loss(NodeId node, Period write_period
   });
 }
 
-const ObservedFault* FaultIndex::find_record_loss(NodeId node, Period write_period, Duration time) const {
-  if (const ObservedFault* disk_loss = find_disk_loss(node, write_period, time)) return disk_loss;
+const ObservedFault* FaultIndex::find_record_loss(const std::string& log_key, Period write_period,
+                                                  Duration time) const {
   return find_fault([&](const ObservedFault& fault) {
-    return fault.type == FaultType::kRecordLoss && fault.node == node &&
-           fault.snapshot_time >= write_period.start && fault.start <= time;
+    return fault.damaged_logs.contains(log_key) && covers_record(fault, write_period) && fault.start <= time;
   });
 }
 

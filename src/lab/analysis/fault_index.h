@@ -13,6 +13,8 @@ struct Period {  // Both ends are included.
 
 inline constexpr NodeId kAnyNode = std::numeric_limits<NodeId>::max();  // Also matches kObjectStore.
 
+// Whether `fault` of the store can have removed a record that was written during write_period.
+bool covers_record(const ObservedFault& fault, Period write_period);
 std::string format_fault(const Scenario& scenario, const ObservedFault& fault);
 
 class FaultIndex {
@@ -33,8 +35,8 @@ class FaultIndex {
   const ObservedFault* find_file_loss(NodeId node, std::size_t row_index, Duration time) const;
   // The first disk loss by `time` that removed what `node`, or kObjectStore, wrote during write_period.
   const ObservedFault* find_disk_loss(NodeId node, Period write_period, Duration time) const;
-  // The same for a log record, which the object store can also lose by itself.
-  const ObservedFault* find_record_loss(NodeId node, Period write_period, Duration time) const;
+  // The same for a record of the store's log with log_key, which can also expire or be damaged.
+  const ObservedFault* find_record_loss(const std::string& log_key, Period write_period, Duration time) const;
 
   // Whether every ground node must know at period.end what happened by period.start, because the period ends
   // with a long time without faults. Unless orbital_node is kNoNode, that node must know it too.

@@ -11,13 +11,14 @@ Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, 
   const ObservedTransfer& observed = run.observation.transfers[row_index];
   if (!observed.replacement_sha256) return observed.source_sha256;
   const bool has_loss = run.find_submission_loss(row_index, observed.reply_time) ||
-                        run.faults.find_record_loss(kObjectStore, {0s, file.time}, file.time);
+                        run.faults.find_record_loss(run.get_log_key(row_index), {0s, file.time}, file.time);
   if (!has_loss) {
     if (run.scenario.transfers[row_index].time > observed.replacement_time)
       return *observed.replacement_sha256;
     if (observed.reply && observed.reply->content) return observed.reply->content->sha256;
     for (const StatusPeriod& period : run.statuses) {
-      if (period.status->content && run.find_row_index(period.status->id) == row_index)
+      if (period.start <= file.time && period.status->content &&
+          run.find_row_index(period.status->id) == row_index)
         return period.status->content->sha256;
     }
   }

@@ -71,6 +71,10 @@ struct ObservedFault {
   TransferId transfer_id;
   std::size_t row_index = 0;
   Range removed_range;  // Of a kCorruption that has deleted a spilled chunk.
+  // Of a fault of the store: the keys of the logs that it took records from, and of those among them that
+  // lost a record of the order of chains.
+  std::set<std::string> damaged_logs;
+  std::set<std::string> logs_with_lost_order;
 
   bool is_outage() const {  // Whether it makes the node silent.
     using enum FaultType;

@@ -66,14 +66,18 @@ class OrderChecker {
     }
     if (!last_file || last_file->sequence <= decided_count) return;
     // The sequence numbers up to a file with a forgotten outcome stay reserved, and its stream is decided
-    // again.
+    // again. So each such loss lets every abandonment use one more number.
+    const auto abandoned_count = std::ranges::count_if(row_indexes_, [&](std::size_t index) {
+      return run_.observation.transfers[index].abandon_request_time.has_value();
+    });
+    std::set<const ObservedFault*> losses;
     for (const std::size_t index : row_indexes_) {
       for (const ObservedFile* file : run_.rows[index].files) {
-        if (file->is_intact_at_end &&
-            is_exempt(Limit::kForgottenFact, index, run_.find_commit_loss(*file, last_file->time)))
-          return;
+        const ObservedFault* loss = run_.find_commit_loss(*file, last_file->time);
+        if (file->is_intact_at_end && is_exempt(Limit::kForgottenFact, index, loss)) losses.insert(loss);
       }
     }
+    if (last_file->sequence <= decided_count + losses.size() * abandoned_count) return;
     add_violation(*last_file,
                   fmt::format("has sequence={}, but only {} files of its stream are visible or abandoned",
                               last_file->sequence, decided_count));
@@ -122,8 +126,8 @@ class OrderChecker {
     if (run_.scenario.transfers[earlier_index].ordered_by != kNoNode)
       return is_exempt(Limit::kForgottenFact, earlier_index,
                        run_.find_submission_loss(earlier_index, later_file.time));
-    if (!earlier_file &&
-        is_exempt(Limit::kSilence, earlier_index, run_.find_ambiguous_disk_loss(earlier_index)))
+    if (!earlier_file && is_exempt(Limit::kSilence, earlier_index,
+                                   run_.find_ambiguous_disk_loss(earlier_index, later_file.time)))
       return true;
     // A submission names its predecessor, unless the disk has lost that.
     const ObservedFault* loss =
@@ -148,8 +152,9 @@ class OrderChecker {
             run_.scenario.transfers[row_index].if_infeasible == InfeasiblePolicy::kRefuse);
   }
 
-  // The rollback that brought back a disk that was lost between first_loss and the later submission. Its
-  // inbox lacks the later files. For a push it also takes a wrong clock, and the file must be marked.
+  // The rollback that brought back the row, on a disk that was lost between first_loss and the later
+  // submission. Its inbox lacks the later files. For a push it also takes a wrong clock, and the file must be
+  // marked.
   const ObservedFault* find_disk_return(std::size_t row_index, std::size_t later_index,
                                         const ObservedFault& first_loss) const {
     const Duration file_time = find_first_file(row_index)->time;
@@ -167,7 +172,8 @@ class OrderChecker {
         return is_disk_loss(loss) && &loss < &rollback && rollback.snapshot_time <= loss.start &&
                loss.start <= run_.observation.transfers[later_index].reply_time;
       };
-      return is_disk_loss(rollback) && rollback.start <= file_time && rollback.snapshot_time > 0s &&
+      return is_disk_loss(rollback) && rollback.start <= file_time &&
+             rollback.snapshot_time > run_.scenario.transfers[row_index].time &&
              run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
   }
@@ -184,13 +190,9 @@ class OrderChecker {
       return loss != nullptr && loss->type == FaultType::kDiskLoss;
     };
     if (!std::ranges::all_of(list_nodes(run_.scenario, Role::kArchive), has_forgotten)) return nullptr;
-    // A restore rolls back the records of every node.
-    if (const auto* restore = run_.faults.find_disk_loss(kObjectStore, {submission_time, time}, time))
-      return restore;
     return run_.faults.find_fault([&](const ObservedFault& fault) {
-      return fault.type == FaultType::kRecordLoss && fault.snapshot_time >= submission_time &&
-             fault.start <= time && fault.row_index < run_.scenario.transfers.size() &&
-             run_.scenario.transfers[fault.row_index].node == node_;
+      return fault.logs_with_lost_order.contains(run_.get_log_key(row_index)) &&
+             covers_record(fault, {submission_time, time}) && fault.start <= time;
     });
   }
 
@@ -236,10 +238,11 @@ class OrderChecker {
   bool is_loss_evident(NodeId holder, const ObservedFault& loss, Duration time) const {
     using enum FaultType;
     const auto is_forgotten_push = [&](const ObservedFile& file) {
-      const ScenarioTransfer& transfer = run_.scenario.transfers.at(parse_transfer_name(file.name).value());
+      const std::size_t row_index = parse_transfer_name(file.name).value();
+      const ScenarioTransfer& transfer = run_.scenario.transfers.at(row_index);
       return file.node == node_ && file.direction == Direction::kPush && file.time <= loss.start &&
              transfer.time >= loss.snapshot_time &&
-             !run_.faults.find_record_loss(kObjectStore, {transfer.time, time}, time);
+             !run_.faults.find_record_loss(run_.get_log_key(row_index), {transfer.time, time}, time);
     };
     const auto is_unrecorded_pass = [&](const ScenarioContact& pass) {
       return pass.node == node_ && pass.station == holder && pass.start > loss.snapshot_time &&

@@ -83,7 +83,7 @@ class ReasonChecker {
       case kWaitingForBase:
         return run_.faults.find_fault(kAnyNode, kDestructiveFaults, {{}, period.start});
       case kObjectMissing:
-        return run_.faults.find_file_loss(kObjectStore, row_index, period.start);
+        return run_.find_object_loss(row_index, period.start) && run_.find_object_loss(row_index, period.end);
       case kLostWithDisk:
       case kOutOfOrder:
         return period.status->state == TransferState::kRecovered ||
@@ -104,6 +104,7 @@ class ReasonChecker {
       return run_.faults.find_fault(kObjectStore, {kDiskLoss, kRecordLoss}, {{}, problem.start});
     if (problem.kind == "storage_nearly_full") return may_lack_storage(problem.node, problem.start);
     if (problem.kind == "no_second_copy" && may_lack_station_storage(problem.start)) return true;
+    if (problem.kind == "streams_await_report" && awaits_silent_gateway(problem)) return true;
     const auto rule = kProblemRules.find(problem.kind);
     if (rule == kProblemRules.end())
       return has_current_fault(kAnyNode, kServiceFaults, period, problem.orbital_node);
@@ -119,6 +120,21 @@ class ReasonChecker {
                          NodeId orbital_node) const {
     return run_.faults.find_fault(node, types, {period.end, period.end}) ||
            !run_.faults.has_converged({{}, period.end}, orbital_node);
+  }
+
+  // After a loss of records, streams wait for each gateway until it is decommissioned.
+  bool awaits_silent_gateway(const ObservedProblem& problem) const {
+    const auto is_awaited = [&](NodeId gateway) {
+      const ObservedFault* outage = run_.faults.find_outage(gateway, {problem.end, problem.end});
+      if (outage == nullptr) return false;
+      const ObservedFault* decommission = run_.faults.find_fault([&](const ObservedFault& fault) {
+        return fault.type == kDecommission && fault.node == gateway && fault.start >= outage->start;
+      });
+      return problem.message.find(run_.scenario.get_node(gateway).name) != std::string::npos &&
+             !(decommission && run_.faults.has_converged({decommission->start, problem.end}, kNoNode));
+    };
+    return run_.faults.find_fault(kObjectStore, {kDiskLoss, kRecordLoss}, {{}, problem.start}) &&
+           std::ranges::any_of(list_nodes(run_.scenario, Role::kArchive), is_awaited);
   }
 
   bool may_lack_storage(NodeId node, Duration time) const {

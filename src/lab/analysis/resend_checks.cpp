@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kMinimumRepairOutage = 1s;
 // How long after the end of an outage the other nodes may still take the custodian for silent.
 constexpr Duration kMaximumReconnectionTime = 10s;
-// How long after it resumes from a pause a station may act on the old demands in its socket buffer.
-constexpr Duration kMaximumStaleDemandTime = 2s;
 
 // What one custodian has acknowledged to one sender.
 struct Acknowledgments {
@@ -22,6 +20,8 @@ struct TransferHistory {
   Duration start_time{};
   std::map<NodePair, Acknowledgments> acknowledgments;  // By sender and custodian.
   std::map<NodeId, IntervalSet> dropped;                // Evicted or discarded.
+  std::map<NodeId, IntervalSet> signalled_to_source;    // By station. It includes provisional signals.
+  IntervalSet acknowledged_to_source;
 };
 
 // A station's signal also covers the ranges that it passed on.
@@ -46,9 +46,16 @@ class ResendChecker {
     switch (event.type) {
       case TraceEventType::kSent:
       case TraceEventType::kSentBlind:
-      case TraceEventType::kSentRepair:
         return check_send(observed, history);
+      case TraceEventType::kSentRepair:
+        if (auto defect = check_bypass(observed, history)) return defect;
+        return check_send(observed, history);
+      case TraceEventType::kSignalled:
+        if (run_.is_orbital(event.peer) && run_.scenario.get_node(observed.node).role == Role::kStation)
+          history.signalled_to_source[observed.node] |= event.ranges;
+        break;
       case TraceEventType::kAcknowledged:
+        if (run_.is_orbital(observed.node)) history.acknowledged_to_source |= event.ranges;
         history.acknowledgments[pair].valid |= event.ranges;
         history.acknowledgments[pair].revoked -= event.ranges;
         history.acknowledgments[pair].events.push_back(&observed);
@@ -70,7 +77,6 @@ class ResendChecker {
         break;
       case TraceEventType::kManifestStored:
       case TraceEventType::kStored:
-      case TraceEventType::kSignalled:
         break;
     }
     return std::nullopt;
@@ -101,6 +107,40 @@ class ResendChecker {
     return std::nullopt;
   }
 
+  // A bypass resends ranges that a station has stored and signalled, so it needs a fault of that station. A
+  // real machine can be slow without one.
+  std::optional<std::string> check_bypass(const ObservedTraceEvent& send, TransferHistory& history) {
+    const std::optional<std::size_t> row_index = run_.find_row_index(send.event.id);
+    if (!run_.observation.has_all_faults || !run_.is_orbital(send.node) || !row_index) return std::nullopt;
+    IntervalSet bypassed;
+    IntervalSet explained = history.acknowledged_to_source;  // check_send() judges these.
+    for (const auto& [station, signalled] : history.signalled_to_source) {
+      const IntervalSet resent = send.event.ranges & (signalled - explained);
+      bypassed |= resent;
+      if (resent.empty()) continue;
+      explained |= resent - select_retained(resent, station, send, history);
+      if (findings_.add_exemption(Promise::kBoundedResend, Limit::kSilence, *row_index,
+                                  find_forwarding_fault(station, {history.start_time, send.time}, send.node)))
+        explained |= resent;
+    }
+    bypassed -= explained;
+    if (bypassed.empty()) return std::nullopt;
+    return fmt::format("resent {} to bypass a station that no fault had kept from forwarding",
+                       bypassed.to_string());
+  }
+
+  // A fault in `period` of `station` or of its path to a gateway, whose end `source` need not know yet.
+  const ObservedFault* find_forwarding_fault(NodeId station, Period period, NodeId source) const {
+    return run_.faults.find_fault([&](const ObservedFault& fault) {
+      const bool is_hit =
+          fault.type == FaultType::kPacketLoss ||
+          (fault.node == station && (fault.is_outage() || fault.type == FaultType::kDiskError ||
+                                     fault.type == FaultType::kDecommission));
+      return is_hit && fault.start <= period.end && fault.end >= period.start - kMaximumReconnectionTime &&
+             !run_.faults.has_converged({std::min(fault.end, period.end), period.end}, source);
+    });
+  }
+
   // Acknowledgments of `pair` up to the returned time forbid the send. A push crosses the space link once,
   // whichever station took it, and so does a pull. On the ground a range may go to several peers.
   std::optional<Duration> find_cutoff_time(const ObservedTraceEvent& send, NodePair pair) const {
@@ -109,16 +149,7 @@ class ResendChecker {
     if (custodian != send.event.peer || !run_.is_orbital(custodian)) return std::nullopt;
     const std::optional<std::size_t> pass_index = run_.find_pass_index(send.node, custodian, send.time);
     if (!pass_index) return std::nullopt;
-    Duration oldest_demand_time = run_.passes[*pass_index].start;
-    for (const ObservedFault& fault : run_.faults.get_faults()) {
-      if (fault.node != send.node || fault.start > send.time || fault.type != FaultType::kPause ||
-          fault.end < send.time - kMaximumStaleDemandTime)
-        continue;
-      const std::optional<std::size_t> paused_index = run_.find_pass_index(send.node, custodian, fault.start);
-      oldest_demand_time =
-          std::min(oldest_demand_time, paused_index ? run_.passes[*paused_index].start : fault.start);
-    }
-    return oldest_demand_time - kMinimumRepairOutage;
+    return run_.passes[*pass_index].start - kMinimumRepairOutage;
   }
 
   // The part of `ranges` whose latest acknowledgment came by cutoff_time and cannot have been forgotten.

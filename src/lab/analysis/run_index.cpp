@@ -1,6 +1,7 @@
 #include "lab/analysis/run_index.h"
 
 #include "lab/scenario_cluster.h"
+#include "object_store/record_log.h"
 
 namespace obt {
 namespace {
@@ -77,8 +78,20 @@ bool RunIndex::is_orbital(NodeId node) const {
 const ObservedFault* RunIndex::find_submission_loss(std::size_t row_index, Duration time) const {
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
   const ObservedTransfer& observed = observation.transfers[row_index];
-  return faults.find_record_loss(transfer.ordered_by == kNoNode ? transfer.node : kObjectStore,
-                                 {transfer.time, observed.reply ? observed.reply_time : time}, time);
+  const Period write_period{transfer.time, observed.reply ? observed.reply_time : time};
+  return transfer.ordered_by == kNoNode ? faults.find_disk_loss(transfer.node, write_period, time)
+                                        : faults.find_record_loss(get_log_key(row_index), write_period, time);
+}
+
+const ObservedFault* RunIndex::find_command_loss(std::size_t row_index, Period write_period,
+                                                 Duration time) const {
+  const ObservedFault* loss = faults.find_record_loss(get_log_key(row_index), write_period, time);
+  return loss ? loss : faults.find_record_loss(fmt::format("{}/commands", kFleetLogsKey), write_period, time);
+}
+
+std::string RunIndex::get_log_key(std::size_t row_index) const {
+  const ScenarioTransfer& transfer = scenario.transfers[row_index];
+  return format_log_key(transfer.direction, scenario.get_node(transfer.node).name);
 }
 
 const ObservedFault* RunIndex::find_file_loss(const ObservedFile& file, Duration time) const {
@@ -103,14 +116,19 @@ const ObservedFault* RunIndex::find_commit_loss(const ObservedFile& file, Durati
   if (is_noticed && std::ranges::any_of(statuses, is_remembered_outcome)) return nullptr;
   if (const ObservedFault* loss = find_file_loss(file, time)) return loss;
   const auto has_lost_outcome = [&](NodeId gateway) {
-    const ObservedFault* outage = faults.find_outage(gateway, {file.time, file.time});
+    using enum FaultType;
+    // A partitioned gateway still reads the store, but a stopped one does not.
+    const ObservedFault* outage =
+        faults.find_fault(gateway, {kCrash, kDiskLoss, kPause}, {file.time, file.time});
     // Once the loss is noticed, the fleet waits for a silent gateway.
     return faults.find_disk_loss(gateway, {file.time, outage ? outage->end : file.time}, time) ||
-           faults.find_fault(gateway, {FaultType::kDecommission}, {{}, time}) ||
+           (faults.find_outage(gateway, {time, time}) &&
+            faults.find_fault(gateway, {kDecommission}, {{}, time})) ||
            (!is_noticed && faults.find_fault(gateway, {FaultType::kCrash}, {time, time}));
   };
   if (!std::ranges::all_of(list_nodes(scenario, Role::kArchive), has_lost_outcome)) return nullptr;
-  return faults.find_record_loss(kObjectStore, {file.time, file.time}, time);
+  return faults.find_record_loss(get_log_key(parse_transfer_name(file.name).value()), {file.time, file.time},
+                                 time);
 }
 
 const ObservedFault* RunIndex::find_ledger_loss(NodeId node, Duration write_time, Duration time) const {
@@ -125,15 +143,32 @@ const ObservedFault* RunIndex::find_ledger_loss(NodeId node, Duration write_time
   });
 }
 
-const ObservedFault* RunIndex::find_ambiguous_disk_loss(std::size_t row_index) const {
-  const NodeId node = scenario.transfers[row_index].node;
-  const ObservedFault* submission_loss = find_submission_loss(row_index);
+const ObservedFault* RunIndex::find_ambiguous_disk_loss(std::size_t row_index, Duration time) const {
+  using enum FaultType;
+  const ScenarioTransfer& transfer = scenario.transfers[row_index];
+  const Duration reply_time = observation.transfers[row_index].reply_time;
   // Two disks that were both lost have no provable order. A current one is dated by the node's clock.
+  const ObservedFault* submission_loss = find_submission_loss(row_index, time);
+  const ObservedFault* process_end = submission_loss;
+  if (process_end == nullptr && faults.find_fault(transfer.node, {kClockError}, {{}, time}))
+    process_end = faults.find_fault(transfer.node, {kCrash, kDiskLoss}, {reply_time, time});
+  if (process_end == nullptr) return nullptr;
+  // No gateway need have learnt of the disk between the two faults.
   return faults.find_fault([&](const ObservedFault& fault) {
-    if (fault.type != FaultType::kDiskLoss || fault.node != node) return false;
-    return (submission_loss != nullptr && &fault != submission_loss) ||
-           (fault.start <= observation.transfers[row_index].reply_time &&
-            faults.find_fault(node, {FaultType::kClockError}));
+    const auto [start, end] = std::minmax(fault.start, process_end->start);
+    return fault.type == kDiskLoss && fault.node == transfer.node && &fault != process_end &&
+           fault.start <= (submission_loss ? time : reply_time) &&
+           !faults.has_converged({start, end - 1ns}, transfer.node);
+  });
+}
+
+const ObservedFault* RunIndex::find_object_loss(std::size_t row_index, Duration time) const {
+  const ScenarioTransfer& transfer = scenario.transfers[row_index];
+  return faults.find_fault([&](const ObservedFault& fault) {
+    return fault.type == FaultType::kFileLoss && fault.node == kObjectStore && fault.row_index == row_index &&
+           fault.start <= time &&
+           (transfer.direction == Direction::kPush ||
+            !faults.has_converged({fault.end, time}, transfer.node));
   });
 }
 

@@ -66,9 +66,15 @@ class RunIndex {
   // The fault by `time` that removed what `node` put into its ledger at write_time: a lost disk or machine,
   // or a crash before the next checkpoint.
   const ObservedFault* find_ledger_loss(NodeId node, Duration write_time, Duration time) const;
-  // The disk loss after which the archive cannot tell the disk that accepted the row from an older one that
-  // has returned (docs/disk-loss.md).
-  const ObservedFault* find_ambiguous_disk_loss(std::size_t row_index) const;
+  // The disk loss after which, by `time`, the archive cannot tell the disk that accepted the row from an
+  // older one that has returned (docs/disk-loss.md).
+  const ObservedFault* find_ambiguous_disk_loss(std::size_t row_index, Duration time) const;
+  // The fault because of which the store may lack the row's file at `time`. A shard is put again when its
+  // fault ends.
+  const ObservedFault* find_object_loss(std::size_t row_index, Duration time) const;
+  // The fault by `time` that removed a command for the row, or its effect, from the store.
+  const ObservedFault* find_command_loss(std::size_t row_index, Period write_period, Duration time) const;
+  std::string get_log_key(std::size_t row_index) const;         // Of the store's log that decides the row.
   std::uint64_t get_payload_bytes(const TransferId& id) const;  // `id` must belong to a row.
   // Whether the transfer was visible, refused or being abandoned at the time of the event.
   bool is_decided(const ObservedTraceEvent& observed) const {

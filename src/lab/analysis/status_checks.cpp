@@ -54,7 +54,9 @@ class StatusChecker {
                        ? nullptr
                        : run_.find_commit_loss(*row_.files.front(), run_.observation.end_time)) &&
         !is_exempt(Limit::kSilence, run_.find_submission_loss(row_index_)) &&
-        !is_exempt(Limit::kSilence, run_.find_ambiguous_disk_loss(row_index_)))
+        !is_exempt(Limit::kSilence,
+                   run_.find_ambiguous_disk_loss(
+                       row_index_, observed_.recovery_time.value_or(run_.observation.end_time))))
       return "although its node has not lost it";
     if (status.state == kRefused && observed_.reply && observed_.reply->id == status.id &&
         !row_.files.empty() && !is_exempt(Limit::kForgottenFact, find_outcome_loss()) &&
@@ -93,7 +95,7 @@ class StatusChecker {
     if (!earliest_time) return nullptr;
     const ObservedFault* loss =
         run_.faults.find_disk_loss(transfer_.node, {*earliest_time, end_time}, end_time);
-    return loss ? loss : run_.faults.find_record_loss(kObjectStore, {*earliest_time, end_time}, end_time);
+    return loss ? loss : run_.find_command_loss(row_index_, {*earliest_time, end_time}, end_time);
   }
 
   // A node judges deadlines by its own clock.

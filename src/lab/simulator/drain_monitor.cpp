@@ -30,6 +30,14 @@ bool lacks_base(const SimulatedNode& gateway, const TransferId& id) {
   });
 }
 
+bool has_fault_hit_base(const SimulationContext& context, const TransferStatus& file) {
+  if (!file.content || !file.content->base) return false;
+  const std::vector<ObservedTransfer>& transfers = context.observation.transfers;
+  const auto base =
+      std::ranges::find(transfers, file.content->base->sha256, &ObservedTransfer::source_sha256);
+  return context.index_faults().find_file_loss(kObjectStore, base - transfers.begin(), context.get_time());
+}
+
 bool awaits_unknown_pushes(const TransferStatus& status) {
   return status.reason.code == ReasonCode::kWaitingForManifest && status.position;
 }
@@ -131,7 +139,7 @@ void DrainMonitor::abandon_missing_deltas() {
     if (!gateway.is_responsive()) continue;
     Catalog& catalog = gateway.get_engine().get_catalog();
     for (const TransferStatus& file : catalog.list_missing_files(SIZE_MAX, /*node_name=*/"")) {
-      if (!lacks_base(gateway, file.id) ||
+      if (!lacks_base(gateway, file.id) || !has_fault_hit_base(context_, file) ||
           !context_.index_faults().has_converged({{}, context_.get_time()}, file.orbital_node) ||
           !abandoned_deltas_.insert(file.id).second)
         continue;

@@ -1,5 +1,7 @@
 #include "lab/simulator/durability_audit.h"
 
+#include <bit>
+
 #include "lab/scenario_cluster.h"
 #include "manifest/hash_chain.h"
 #include "object_store/directory/directory_store.h"
@@ -8,7 +10,8 @@
 namespace obt {
 namespace {
 
-constexpr std::uint64_t kMaximumAuditedBytes = 2 * kGibibyte;  // The sum of the audited disks' sizes.
+// The sum of the audited disks' sizes. Beyond it, the interval between audits doubles each time.
+constexpr std::uint64_t kMaximumAuditedBytes = 2 * kGibibyte;
 
 bool is_segment_intact(PayloadReader& reader, Range segment) {
   try {
@@ -73,7 +76,9 @@ IntervalSet find_recoverable_ranges(const SimulatedNode& node, const TransferId&
 
 void audit_durable_ranges(SimulationContext& context, const SimulatedNode& node, const TransferId& id,
                           const IntervalSet& ranges) {
-  if (ranges.empty() || context.audited_bytes > kMaximumAuditedBytes) return;
+  if (ranges.empty()) return;
+  if (context.audited_bytes > kMaximumAuditedBytes && !std::has_single_bit(++context.excess_audit_count))
+    return;
   context.audited_bytes += node.get_disk().get_used_bytes();
   const IntervalSet lost = ranges - find_recoverable_ranges(node, id, ranges);
   const NodeConfig& config = node.get_config();

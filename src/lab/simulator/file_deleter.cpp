@@ -5,6 +5,7 @@
 #include "archive/published_files.h"
 #include "lab/scenario_cluster.h"
 #include "object_store/directory/directory_store.h"
+#include "object_store/record_log.h"
 
 namespace obt {
 
@@ -65,10 +66,15 @@ std::optional<std::string> FileDeleter::find_undeleted_file() const {
   for (const auto& [period, deleter, status] : deleted_files_) {
     const bool is_push = status.direction == Direction::kPush;
     // A push whose record is lost is published again.
+    const ScenarioTransfer& transfer = context_.scenario.transfers[parse_transfer_name(status.name).value()];
+    const std::string log_key =
+        format_log_key(Direction::kPush, context_.scenario.get_node(transfer.node).name);
+    const auto has_lost_record = [&](const ObservedFault& fault) {
+      return fault.type == FaultType::kRecordLoss && fault.start >= transfer.time &&
+             fault.damaged_logs.contains(log_key);
+    };
     if (faults.find_disk_loss(is_push ? kObjectStore : deleter, period, context_.get_time()) ||
-        (is_push &&
-         faults.find_fault(kObjectStore, {FaultType::kRecordLoss},
-                           {context_.scenario.transfers[parse_transfer_name(status.name).value()].time})))
+        (is_push && faults.find_fault(has_lost_record)))
       continue;
     if (nodes_.at(deleter).get_file_system().select_disk(status.path).get_status(status.path))
       return status.path + " exists although its deletion was acknowledged";

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "lab/scenario_cluster.h"
+#include "object_store/record_log.h"
 #include "publication/spilled_payload.h"
 #include "store/payload/stored_extents.h"
 
@@ -22,6 +24,106 @@ std::optional<std::string> find_remaining_file(const SimulatedFileSystem& disk, 
   return description;
 }
 
+class ObjectAudit {
+ public:
+  ObjectAudit(const SimulationContext& context, const SimulatedNodes& nodes)
+      : context_(context), nodes_(nodes) {}
+
+  std::optional<LeakedObject> find_staged_object() const {
+    for (const auto& [id, node] : nodes_) {
+      if (!node.is_running()) continue;
+      // Its deletion can have failed, or have been undone by a restore.
+      const bool may_await_cleanup =
+          faults_.find_fault(id, {FaultType::kDiskError, FaultType::kStoreError}) ||
+          faults_.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kStoreError});
+      const NodeConfig& config = node.get_config();
+      if (auto file = find_remaining_file(node.get_disk(), config.data_directory / kStagingKey))
+        return LeakedObject{*file, may_await_cleanup};
+      for (const std::string& name : list_names(store_disk_, root_ / kStagingKey)) {
+        if (name.starts_with(config.name + "+"))
+          return LeakedObject{fmt::format("the staged object {} was never discarded", name),
+                              may_await_cleanup};
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<LeakedObject> find_superseded_base() const {
+    // A delayed gateway can write a base after its collection.
+    const bool may_await_cleanup = faults_.find_fault([&](const ObservedFault& fault) {
+      return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
+             fault.node != kObjectStore && context_.scenario.get_node(fault.node).role == Role::kArchive;
+    });
+    for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
+      const Path directory = root_ / "bases" / context_.cluster.get_node(node).name;
+      for (const std::string& stream : list_names(store_disk_, directory)) {
+        const std::vector<std::string> names = list_names(store_disk_, directory / stream);
+        if (names.size() > kMaximumBasesPerStream && !may_need_old_bases(node, stream))
+          return LeakedObject{fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
+                                          fmt::join(names, " ")),
+                              may_await_cleanup};
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<LeakedObject> find_spilled_chunk() const {
+    std::optional<LeakedObject> leak;
+    store_disk_.visit_files(root_ / kSpillKey, [&](const Path& path, const SparseBytes&) {
+      if (!may_need_chunks(parse_chunk_name(path.filename()).value().descriptor))
+        leak = {fmt::format("the spilled chunk {} was never deleted", path.string())};
+    });
+    return leak;
+  }
+
+ private:
+  // Whether a fault has removed the file's record, and also the file or every disk that knew its outcome.
+  bool is_missing_or_forgotten(const ObservedFile& file) const {
+    const auto has_lost_disk = [&](NodeId node) {
+      return faults_.find_disk_loss(node, {file.time, file.time}, context_.get_time()) != nullptr;
+    };
+    const bool is_forgotten = has_lost_disk(file.node) &&
+                              std::ranges::all_of(context_.cluster.list_nodes(Role::kArchive), has_lost_disk);
+    return file.direction == Direction::kPush && (is_forgotten || !store_disk_.get_status(file.path)) &&
+           faults_.find_record_loss(format_log_key(file.direction, context_.cluster.get_node(file.node).name),
+                                    {file.time, file.time}, context_.get_time());
+  }
+
+  // A base may be all that remains of a missing file, and that of a forgotten file looks like a pending
+  // push's.
+  bool may_need_old_bases(NodeId node, const std::string& stream) const {
+    // A machine that stays silent may return with a delta that its orbital node has forgotten.
+    if (faults_.find_fault(node, {FaultType::kDiskLoss}) &&
+        faults_.find_fault(&ObservedFault::destroys_machine))
+      return true;
+    return std::ranges::any_of(context_.observation.files, [&](const ObservedFile& file) {
+      return file.node == node && file.stream == stream && is_missing_or_forgotten(file);
+    });
+  }
+
+  // They may be all that remains of a missing file, or of a push that its node and every gateway have
+  // forgotten.
+  bool may_need_chunks(const PayloadDescriptor& descriptor) const {
+    const std::optional<std::size_t> row_index = context_.find_row_index(descriptor.id);
+    const auto is_lost_file = [&](const ObservedFile& file) {
+      return parse_transfer_name(file.name) == row_index && is_missing_or_forgotten(file);
+    };
+    const auto knows_transfer = [&](const SimulatedNode& node) {
+      return node.is_running() && node.get_config().role != Role::kStation &&
+             node.get_engine().get_catalog().read_status(descriptor.id);
+    };
+    return std::ranges::any_of(context_.observation.files, is_lost_file) ||
+           (faults_.find_fault(descriptor.orbital_node, {FaultType::kDiskLoss}) &&
+            std::ranges::none_of(nodes_, knows_transfer, &SimulatedNodes::value_type::second));
+  }
+
+  const SimulationContext& context_;
+  const SimulatedNodes& nodes_;
+  const FaultIndex faults_ = context_.index_faults();
+  const Path root_ = context_.cluster.archive.store;
+  SimulatedFileSystem& store_disk_ = nodes_.begin()->second.get_store_disk();
+};
+
 }  // namespace
 
 std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes) {
@@ -37,63 +139,12 @@ std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes) {
   return std::nullopt;
 }
 
-std::optional<std::string> find_leaked_object(const SimulationContext& context, const SimulatedNodes& nodes) {
-  const FaultIndex faults = context.index_faults();
-  const Path root = context.cluster.archive.store;
-  SimulatedFileSystem& store_disk = nodes.begin()->second.get_store_disk();
-  for (const auto& [id, node] : nodes) {
-    // A staged object whose deletion has failed, or was undone by a restore, is discarded after a day.
-    if (!node.is_running() || faults.find_fault(id, {FaultType::kDiskError, FaultType::kStoreError}) ||
-        faults.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kStoreError}))
-      continue;
-    const NodeConfig& config = node.get_config();
-    if (auto file = find_remaining_file(node.get_disk(), config.data_directory / kStagingKey)) return file;
-    for (const std::string& name : list_names(store_disk, root / kStagingKey)) {
-      if (name.starts_with(config.name + "+"))
-        return fmt::format("the staged object {} was never discarded", name);
-    }
-  }
-  // A base or a spilled range may be all that remains of a file that a restore has removed. If every
-  // disk has forgotten a file's outcome, its base looks like that of a pending push.
-  const auto is_missing = [&](const ObservedFile& file) {
-    const auto has_lost_disk = [&](NodeId node) {
-      return faults.find_disk_loss(node, {file.time, file.time}, context.get_time()) != nullptr;
-    };
-    const bool is_forgotten = has_lost_disk(file.node) &&
-                              std::ranges::all_of(context.cluster.list_nodes(Role::kArchive), has_lost_disk);
-    return file.direction == Direction::kPush && (is_forgotten || !store_disk.get_status(file.path)) &&
-           faults.find_record_loss(kObjectStore, {file.time, file.time}, context.get_time());
-  };
-  if (std::ranges::any_of(context.observation.files, is_missing)) return std::nullopt;
-  // A delayed gateway can write a base after its collection. The hourly listing finds that.
-  const bool has_late_writes = faults.find_fault([&](const ObservedFault& fault) {
-    return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
-           fault.node != kObjectStore && context.scenario.get_node(fault.node).role == Role::kArchive;
-  });
-  for (const NodeId node : context.cluster.list_nodes(Role::kOrbital)) {
-    if (has_late_writes) break;
-    // A machine that stays silent may return with a delta that its orbital node has forgotten.
-    if (faults.find_fault(node, {FaultType::kDiskLoss}) &&
-        faults.find_fault(&ObservedFault::destroys_machine))
-      continue;
-    const Path directory = root / "bases" / context.cluster.get_node(node).name;
-    for (const std::string& stream : list_names(store_disk, directory)) {
-      const std::vector<std::string> names = list_names(store_disk, directory / stream);
-      if (names.size() > kMaximumBasesPerStream)
-        return fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
-                           fmt::join(names, " "));
-    }
-  }
-  std::optional<std::string> description;
-  store_disk.visit_files(root / kSpillKey, [&](const Path& path, const SparseBytes&) {
-    // Nothing deletes the ranges of a push that both its node and its gateway have forgotten.
-    const NodeId gateway = context.cluster.get_node(path.parent_path().filename().native()).id;
-    const NodeId source = parse_chunk_name(path.filename()).value().descriptor.orbital_node;
-    if (!faults.find_fault(gateway, {FaultType::kDiskLoss}) ||
-        !faults.find_fault(source, {FaultType::kDiskLoss}))
-      description = fmt::format("the spilled chunk {} was never deleted", path.string());
-  });
-  return description;
+std::optional<LeakedObject> find_leaked_object(const SimulationContext& context,
+                                               const SimulatedNodes& nodes) {
+  const ObjectAudit audit(context, nodes);
+  if (auto object = audit.find_staged_object()) return object;
+  if (auto base = audit.find_superseded_base()) return base;
+  return audit.find_spilled_chunk();
 }
 
 }  // namespace obt

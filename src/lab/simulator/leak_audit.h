@@ -5,8 +5,13 @@
 
 namespace obt {
 
+struct LeakedObject {
+  std::string description;
+  bool may_await_cleanup = false;  // A fault can have left it to the hourly or daily listing of the store.
+};
+
 std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes);
 // Staged objects, spilled ranges and superseded bases.
-std::optional<std::string> find_leaked_object(const SimulationContext& context, const SimulatedNodes& nodes);
+std::optional<LeakedObject> find_leaked_object(const SimulationContext& context, const SimulatedNodes& nodes);
 
 }  // namespace obt

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/scenario_cluster.h"
+#include "object_store/record_log.h"
 
 namespace obt {
 namespace {
@@ -14,8 +15,13 @@ constexpr Duration kPollInterval = 200ms;
 bool may_lack_published_file(const SimulationContext& context, std::size_t row_index) {
   const FaultIndex faults = context.index_faults();
   const Duration now = context.get_time();
+  const std::string& node_name = context.scenario.get_node(context.scenario.transfers[row_index].node).name;
+  const auto has_lost_record = [&](const ObservedFile& file) {
+    return parse_transfer_name(file.name) == row_index &&
+           faults.find_record_loss(format_log_key(Direction::kPush, node_name), {file.time, file.time}, now);
+  };
   return faults.find_file_loss(kObjectStore, row_index, now) ||
-         faults.find_record_loss(kObjectStore, {0s, now}, now);
+         std::ranges::any_of(context.observation.files, has_lost_record);
 }
 
 RestoreClient::RestoreClient(SimulationContext& context, const SimulatedNodes& nodes, SimulatedClient& client,

@@ -16,6 +16,7 @@ class SimulatedFaults {
 
   void schedule_faults();
   void handle_activity(NodeId node);
+  void crash_node(SimulatedNode& node, FaultType type, std::optional<Duration> duration);
   bool is_finished() const { return scheduled_count_ == 0; }  // No fault is yet to start or to end.
 
  private:
@@ -30,7 +31,6 @@ class SimulatedFaults {
   void apply_event(const ScenarioEvent& event);
   void apply_device_fault(const DeviceFault& fault);
   void apply_disk_fault(SimulatedNode& node, const DeviceFault& fault);
-  void crash_node(SimulatedNode& node, FaultType type, std::optional<Duration> duration);
   void restart_node(SimulatedNode& node);
   void pause_node(SimulatedNode& node, std::optional<Duration> duration);
   void record_damaged_transfers(NodeId node);

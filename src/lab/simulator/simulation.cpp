@@ -24,6 +24,8 @@ namespace {
 
 // With a pass every 20 s. The longest wait of the design is 120 s, before a repair.
 constexpr Duration kMaximumStallTime = 180s;
+// Of a stall. By then, the checks that await the fleet's convergence have applied.
+constexpr Duration kCleanupDelay = 90s;
 constexpr std::array kTraceEventNames{"sent",      "sent_blind",   "sent_repair",    "stored",
                                       "signalled", "acknowledged", "revoked",        "evicted",
                                       "discarded", "released",     "manifest_stored"};
@@ -92,7 +94,20 @@ class Simulation final : private NodeObserver {
         return;
       }
       if (settings.must_drain) drain_.run_due_actions();
+      if (work && get_stall_time() > kCleanupDelay) start_periodic_cleanup(*work);
       advance_time(end_time);
+    }
+  }
+
+  // Nodes also run their hourly and daily cleanups when they start, so one restart stands for that wait.
+  void start_periodic_cleanup(const std::string& remaining_work) {
+    if (has_started_cleanup_) return;
+    const std::optional<LeakedObject> leak = find_leaked_object(context_, nodes_);
+    if (!leak || !leak->may_await_cleanup || leak->description != remaining_work) return;
+    has_started_cleanup_ = true;
+    for (auto& [id, node] : nodes_) {
+      if (node.is_responsive() && node.get_config().role != Role::kStation)
+        faults_.crash_node(node, FaultType::kCrash, 0s);
     }
   }
 
@@ -118,7 +133,7 @@ class Simulation final : private NodeObserver {
     if (!context_.settings.must_drain) return std::nullopt;
     if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults)
       return payload;
-    if (auto object = find_leaked_object(context_, nodes_)) return object;
+    if (auto object = find_leaked_object(context_, nodes_)) return object->description;
     if (auto file = file_deleter_.find_undeleted_file()) return file;
     return statuses_.find_missing_event();
   }
@@ -136,7 +151,11 @@ class Simulation final : private NodeObserver {
       audited = event.ranges;
     } else if (event.type == TraceEventType::kReleased) {
       audited_ranges_.erase({id, node.get_start_count(), event.id});
-      publications_.audit_release(node, event.id);
+      // A node that drops an entry without a manifest or data releases no copy.
+      if (manifest_holders_.contains({id, event.id}) || !event.ranges.empty())
+        publications_.audit_release(node, event.id);
+    } else if (event.type == TraceEventType::kManifestStored) {
+      manifest_holders_.emplace(id, event.id);
     }
   }
 
@@ -208,6 +227,8 @@ class Simulation final : private NodeObserver {
   StatusMonitor statuses_{context_, nodes_};
   std::map<std::tuple<NodeId, std::uint64_t, TransferId>, IntervalSet> audited_ranges_;  // Also by process.
   std::map<std::pair<NodeId, TransferId>, std::string> logged_statuses_;
+  std::set<std::pair<NodeId, TransferId>> manifest_holders_;
+  bool has_started_cleanup_ = false;
 };
 
 }  // namespace

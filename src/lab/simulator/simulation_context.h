@@ -32,6 +32,7 @@ struct SimulationContext {
   std::unordered_map<TransferId, std::size_t> row_indexes;
   std::vector<Violation> violations;  // Those that only the simulator can see.
   std::uint64_t audited_bytes = 0;
+  std::uint64_t excess_audit_count = 0;  // Of those that were due after the limit on audited_bytes.
   Duration progress_time{};  // Of the last stored range, release, operator action or end of a fault.
   bool is_store_mounted = true;
 };

@@ -4,6 +4,7 @@
 
 #include "lab/simulator/file_losses.h"
 #include "lab/simulator/simulated_content.h"
+#include "publication/publication_log.h"
 #include "publication/spilled_payload.h"
 
 namespace obt {
@@ -11,24 +12,33 @@ namespace {
 
 constexpr std::array kLogDirectories{"records", "pulls", "deletions", "logs"};
 
-// Records one kRecordLoss for each orbital node that owns one of record_paths, with the node's first row as
-// row_index. For an owner without rows, row_index is the row count.
-void record_log_loss(SimulationContext& context, const std::vector<Path>& record_paths,
-                     Duration snapshot_time) {
-  const auto& transfers = context.scenario.transfers;
-  std::set<std::size_t> row_indexes;
-  for (const Path& path : record_paths) {
-    const auto is_owner = [&](const ScenarioTransfer& transfer) {
-      return std::find(path.begin(), path.end(), Path(context.scenario.get_node(transfer.node).name)) !=
-             path.end();
-    };
-    row_indexes.insert(
-        static_cast<std::size_t>(std::ranges::find_if(transfers, is_owner) - transfers.begin()));
+using LogRecords = std::map<Path, Bytes>;  // By key.
+
+LogRecords read_log_records(SimulatedFileSystem& disk, const Path& root) {
+  LogRecords records;
+  for (const char* directory : kLogDirectories) {
+    disk.visit_files(root / directory, [&](const Path& path, const SparseBytes& bytes) {
+      Bytes& record = records[path.lexically_relative(root)] = Bytes(bytes.get_size());
+      bytes.read_at(0, record);
+    });
   }
-  for (const std::size_t row_index : row_indexes) {
-    ObservedFault& fault = context.record_fault(FaultType::kRecordLoss, kObjectStore, 0s);
-    fault.snapshot_time = snapshot_time;
-    fault.row_index = row_index;
+  return records;
+}
+
+bool has_chain_update(const Path& key, const Bytes& record) {
+  try {
+    return key.extension() == ".commit" && decode_record<CommitRecord>(key, record).chain_update;
+  } catch (const Error&) {
+    return false;  // The fault that has damaged it is its loss.
+  }
+}
+
+void describe_lost_records(const LogRecords& previous_records, const LogRecords& records,
+                           ObservedFault& fault) {
+  for (const auto& [key, record] : previous_records) {
+    if (records.contains(key) && records.at(key) == record) continue;
+    fault.damaged_logs.insert(key.parent_path());
+    if (has_chain_update(key, record)) fault.logs_with_lost_order.insert(key.parent_path());
   }
 }
 
@@ -73,14 +83,24 @@ void StoreFaults::apply_fault(const StoreFault& fault) {
   }
 }
 
+void StoreFaults::record_log_losses(FaultType type, Duration snapshot_time,
+                                    const std::function<void()>& change_store) {
+  const LogRecords previous_records = read_log_records(disk_, root_);
+  change_store();
+  ObservedFault& fault = context_.record_fault(type, kObjectStore, 0s);
+  fault.snapshot_time = snapshot_time;
+  describe_lost_records(previous_records, read_log_records(disk_, root_), fault);
+}
+
 void StoreFaults::restore_backup(const StoreFault& fault) {
   const Backup& backup = backups_[&fault];
   ++removal_count_;
   std::vector<Path> chunk_paths;  // A gateway keeps part of its custody in the store.
   disk_.visit_files(root_ / kSpillKey,
                     [&](const Path& path, const SparseBytes&) { chunk_paths.push_back(path); });
-  record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
-  context_.record_fault(FaultType::kDiskLoss, kObjectStore, 0s).snapshot_time = backup.time;
+  record_log_losses(FaultType::kDiskLoss, backup.time, [&] {
+    record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
+  });
   for (const Path& path : chunk_paths) {
     if (disk_.get_status(path)) continue;
     const NodeId gateway = context_.cluster.get_node(path.parent_path().filename().native()).id;
@@ -100,12 +120,15 @@ void StoreFaults::expire_records(const StoreFault& fault) {
   old_store.restore_snapshot(backups_[&fault].snapshot);
   std::vector<Path> expired_keys;
   old_store.visit_files("records", [&](const Path& key, const SparseBytes&) {
-    if (!disk_.get_status(root_ / key)) return;
-    spdlog::info("FAULT {} expires", key.string());
-    disk_.restore_snapshot(nullptr, root_ / key);
-    expired_keys.push_back(key);
+    if (disk_.get_status(root_ / key)) expired_keys.push_back(key);
   });
-  record_log_loss(context_, expired_keys, backups_[&fault].time);
+  if (expired_keys.empty()) return;
+  record_log_losses(FaultType::kRecordLoss, backups_[&fault].time, [&] {
+    for (const Path& key : expired_keys) {
+      spdlog::info("FAULT {} expires", key.string());
+      disk_.restore_snapshot(nullptr, root_ / key);
+    }
+  });
 }
 
 void StoreFaults::unmount_store(Duration duration) {
@@ -127,7 +150,8 @@ void StoreFaults::remove_shards(Duration duration) {
   for (const std::string& name : disk_.list_directory(directory)) {
     const Path path = directory / name;
     const auto repair = [this, path, snapshot = disk_.take_snapshot(path)] {
-      disk_.restore_snapshot(snapshot, path);
+      // A restore can have undone the first put, which is then repeated.
+      if (disk_.get_status(path.parent_path())) disk_.restore_snapshot(snapshot, path);
     };
     schedule_step(context_.get_time() + duration,
                   [this, repair] { completed_repairs_.emplace_back(repair)(); });
@@ -151,9 +175,10 @@ void StoreFaults::damage_record(Duration duration) {
   spdlog::info("FAULT {} is damaged", path.string());
   const SimulatedFileSystem::Snapshot intact_record = disk_.take_snapshot(path);
   const std::optional<Sha256Digest> intact_sha256 = hash_path(disk_, path);
-  disk_.flip_bit(path, context_.random.draw_integer(0, disk_.get_status(path)->size_bytes - 1));
   const Duration start = context_.record_fault(FaultType::kStoreError, kObjectStore, duration).start;
-  record_log_loss(context_, {path}, start);
+  record_log_losses(FaultType::kRecordLoss, start, [&] {
+    disk_.flip_bit(path, context_.random.draw_integer(0, disk_.get_status(path)->size_bytes - 1));
+  });
   const auto repair = [=, this, damaged_sha256 = hash_path(disk_, path)] {
     if (hash_path(disk_, path) == damaged_sha256) disk_.restore_snapshot(intact_record, path);
   };

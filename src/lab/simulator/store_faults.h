@@ -18,6 +18,8 @@ class StoreFaults {
   // Runs `step` at `time`, or as soon afterwards as the store is mounted.
   void schedule_step(Duration time, const std::function<void()>& step);
   void apply_fault(const StoreFault& fault);
+  // Calls change_store, and records a fault that names the logs that it has damaged.
+  void record_log_losses(FaultType type, Duration snapshot_time, const std::function<void()>& change_store);
   void restore_backup(const StoreFault& fault);
   void expire_records(const StoreFault& fault);
   void unmount_store(Duration duration);

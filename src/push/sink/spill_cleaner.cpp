@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kCleanupInterval = 1h;
 // Lets a running gateway remove its own chunks first, and limits the rate of listings.
 constexpr Duration kCleanupDelay = 5s;
+constexpr Duration kRelistingDelay = 1min;
 
 bool is_payload_obsolete(const Catalog& catalog, const TransferId& id) {
   const std::optional<TransferStatus> status = catalog.read_status(id);
@@ -49,12 +50,17 @@ SpillCleaner::SpillCleaner(const NodeContext& context, PeerTable& peers, const C
       job_(context.loop, context.problems,
            {.subject = "spill cleanup", .action = "remove the chunks of final transfers below spill/"},
            [this] { return prepare_cleanup(); }) {
-  peers.ownership_observers.add_observer([this] { job_.schedule_attempt(kCleanupDelay); });
-  job_.schedule_attempt(kCleanupDelay);
+  peers.ownership_observers.add_observer([this] { schedule_cleanup(); });
+  schedule_cleanup();
 }
 
+void SpillCleaner::schedule_cleanup() { job_.schedule_attempt(kCleanupDelay); }
+
 void SpillCleaner::handle_outcome(const TransferId& id) {
-  if (pending_ids_.erase(id) > 0 || job_.is_running()) job_.schedule_attempt(kCleanupDelay);
+  if (pending_ids_.erase(id) > 0 || job_.is_running()) schedule_cleanup();
+  // A silent gateway may have spilled since the last listing.
+  if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
+    job_.schedule_attempt(kRelistingDelay);
 }
 
 JobAttempt SpillCleaner::prepare_cleanup() {
@@ -69,7 +75,8 @@ JobAttempt SpillCleaner::prepare_cleanup() {
   return {[=, this] { *pending_ids = remove_final_chunks(store_, catalog_, running_gateways); },
           [this, pending_ids] {
             pending_ids_ = std::move(*pending_ids);
-            job_.schedule_attempt(kCleanupInterval);
+            // The return of a missing file makes its chunks obsolete, but is no outcome.
+            job_.schedule_attempt(pending_ids_.empty() ? kCleanupInterval : kRelistingDelay);
           }};
 }
 

@@ -19,6 +19,7 @@ class SpillCleaner {
                std::function<bool()> is_catalog_current);
 
   void handle_outcome(const TransferId& id);
+  void schedule_cleanup();
 
  private:
   JobAttempt prepare_cleanup();

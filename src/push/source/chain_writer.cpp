@@ -16,10 +16,11 @@ constexpr std::size_t kCheckedPassCount = 16;
 
 }  // namespace
 
-ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router)
+ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger)
     : context_(context),
       peers_(peers),
       router_(router),
+      ledger_(ledger),
       record_(read_node_record<ChainRecord>(context.store, kChainRecord)),
       lineage_(record_.lineage) {
   if (record_.recorded_time == WallTime())
@@ -104,6 +105,14 @@ void ChainWriter::send_report() {
   report_timer_.arm_after(kReportInterval);
 }
 
+std::set<ChainId> ChainWriter::list_pending_chains() const {
+  std::set<ChainId> chains;
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    if (entry.direction == Direction::kPush && entry.manifest) chains.insert(entry.manifest->position.chain);
+  }
+  return chains;
+}
+
 void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& notice) {
   if (!context_.is_gateway(origin.node) || durability_ != Durability::kDurable) return;
   if (std::exchange(wait_reason_, notice.wait_reason) != notice.wait_reason)
@@ -111,7 +120,7 @@ void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& 
   lineage_ = apply_summary(lineage_, notice.summary);
   if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
   if (lineage_ == record_.lineage) return;
-  record_.closed_chains.add_dropped_chains(record_.lineage, lineage_);
+  record_.closed_chains.add_dropped_chains(record_.lineage, lineage_, list_pending_chains());
   store_lineage();
   report_timer_.arm_after(0s);
 }

@@ -1,6 +1,7 @@
 // Gives this process's pushes their positions, and tells the gateway what its chain comes after.
 #pragma once
 
+#include "custody/ledger.h"
 #include "messaging/message_router.h"
 #include "push/messages.h"
 
@@ -8,7 +9,7 @@ namespace obt {
 
 class ChainWriter {
  public:
-  ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router);
+  ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger);
 
   // Appends the push to its stream. The caller must store the manifest in the same loop callback.
   void assign_position(Manifest& manifest);
@@ -37,6 +38,7 @@ class ChainWriter {
 
   void start_chain();
   void store_lineage();
+  std::set<ChainId> list_pending_chains() const;  // Those with a push that is not released.
   void record_passes();
   void send_report();
   void handle_notice(const MessageOrigin& origin, const ChainNotice& notice);
@@ -44,6 +46,7 @@ class ChainWriter {
   NodeContext& context_;
   PeerTable& peers_;
   MessageRouter& router_;
+  const Ledger& ledger_;
   ChainRecord record_;  // Its lineage lacks this process until that has a push, a pass or a contact.
   Lineage lineage_;
   Durability durability_ = Durability::kUnwritten;

@@ -1,0 +1,15 @@
+# Intact pushes were `recovered` after more than 16 restarts and a loss of records
+
+A limit of 23e9e9e that c35ca20 removed from the manual without a fix. The `journal` tester, a model, listed it, and a handwritten history reproduced it.
+
+**How it showed.** Three pushes stayed pending through 21 restarts of their node. After a restore of the store and a wipe of the gateway, two went to
+`recovered/`. With 14 restarts, all were published.
+
+**Cause.** A node remembered only its last 16 decided chains, and the gateway used none of a list that was truncated.
+
+**Fix.** The node also remembers each older chain that has a pending push. The list counts as truncated only if it lacks such a chain.
+
+**Cost.** 16 bytes in each chain report for each such chain. The list ends at 1,024 chains, so pushes that are pending from more processes than that can
+still be `recovered` after these losses.
+
+**Test.** The history `pending_pushes_outlast_many_restarts`.
