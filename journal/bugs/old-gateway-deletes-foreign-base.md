@@ -8,6 +8,6 @@ Found by the `stores` and `restore` testers, models.
 
 **Fix.** A directory is retained as its tar archive, which every release reads.
 
-**Cost.** None.
+**Cost.** None. Such a gateway still cannot `get`, `verify` or restore that directory, until it is upgraded.
 
 **Test.** `BaseStoreTest.DirectoryIsRetainedAsItsTarArchive`.

@@ -228,12 +228,19 @@ void Catalog::load_idempotency_key(const std::string& key) const {
 // Only the database knows of deletions.
 std::optional<TransferStatus> Catalog::read_status(const TransferId& id) const {
   std::optional<TransferStatus> status = find_status(id);
-  if (status && !is_final(status->state)) return status;
-  run_on_database([&](CatalogDatabase& database) {
-    const std::optional<TransferStatus> stored_status = database.read_status(id);
-    if (stored_status && (!status || status->is_deleted || stored_status->is_deleted))
-      complete_status(status.emplace(*stored_status));
-  });
+  const bool is_pending = status && !is_final(status->state);
+  if (is_pending && status->direction == Direction::kPull) return status;
+  try {
+    // A reader of a publication log can store an outcome, and so its event, before the loop learns of it.
+    run_on_database([&](CatalogDatabase& database) {
+      const std::optional<TransferStatus> stored_status = database.read_status(id);
+      if (stored_status && (is_pending ? !stored_status->path.empty()
+                                       : !status || status->is_deleted || stored_status->is_deleted))
+        complete_status(status.emplace(*stored_status));
+    });
+  } catch (const Error&) {
+    if (!is_pending) throw;
+  }
   return status;
 }
 

@@ -1,4 +1,6 @@
 // Restores of the store, and expired records, at exact points of a push's history.
+#include <gtest/gtest-spi.h>
+
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -186,6 +188,24 @@ TEST_P(SimulatedStoreFaultTest, StationThatAnswersNoAuditDoesNotStopARebuild) {
   };
   expect_all_visible();
   EXPECT_GE(station_bytes, kBytesPerSecond);
+}
+
+// Expected to fail: a claim shrinks only by a signal, which needs a commit.
+TEST_P(SimulatedStoreFaultTest, KnownIssueCopiesOfAStationWithAFailedDiskStillCount) {
+  add_pass(kStation, 1s, 4s);
+  add_pass(kOtherStation, 80s, 110s);
+  add_push(8 * kBytesPerSecond);
+  std::uint64_t station_bytes = 0;
+  simulation_case.device_faults = {{DeviceFaultType::kSlowDisk, kStation, 2900ms, 60s},
+                                   {DeviceFaultType::kPowerLoss, kStation, 60s, 1s}};
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    SimulatedFileSystem& disk = nodes.at(kStation).get_disk();
+    if (context.get_time() == 3s) disk.fail_from_operation(disk.get_operation_count());
+    if (context.get_time() == 50s)
+      station_bytes = nodes.at(kOtherStation).get_engine().get_snapshot().nodes.front().used_bytes;
+  };
+  expect_all_visible();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(station_bytes, kBytesPerSecond), "station_bytes");
 }
 
 }  // namespace

@@ -167,6 +167,14 @@ TEST_F(CatalogTest, ReportsAMissingFileAsFailedUntilItIsAbandoned) {
   EXPECT_THAT(list_events(*catalog), ElementsAre(1, 2));
 }
 
+TEST_F(CatalogTest, StoredPublicationPrecedesAPendingStatus) {
+  catalog->set_status(make_status(1, TransferState::kQueued));
+  TransferStatus outcome = make_status(1, TransferState::kVisible);
+  outcome.path = "/new/objects/sat/a/00000001/file";
+  catalog->apply_change({.rows = {{outcome}}});
+  EXPECT_EQ(catalog->read_status({1, 0}).value().state, TransferState::kVisible);
+}
+
 TEST_F(CatalogTest, PagesListEveryMatchOnce) {
   for (int number = 1; number <= 3000; ++number) {
     catalog->set_status(make_status(number, number % 2 ? TransferState::kQueued : TransferState::kVisible,

@@ -153,6 +153,19 @@ def test_pushes_that_were_sent_without_an_uplink_stay(start_cluster, tmp_path):
     }
 
 
+def test_pushes_that_were_sent_blind_do_not_block_a_full_disk(set_disk_capacity, start_cluster, tmp_path):
+    cluster = start_cluster(contacts=["sat-01,gs-01,0,3600,50,0,0,10,1"], plan=["sat-01,gs-01,0,3600,50,10"])
+    for step in range(1, 6):
+        push_step(cluster, tmp_path, step, "--keep-latest", 1)
+        wait_until(lambda step=step: len(list_transfers(cluster, "archive-1", "--state", "visible")) == step)
+    cluster.run_command("sat-01", "inhibit")
+    time.sleep(2)  # Until nothing is in flight.
+    set_disk_capacity(cluster, "sat-01", 5_600_000)
+    wait_until(lambda: get_storage(cluster)["capacity_bytes"] <= 5_600_000)
+    push_step(cluster, tmp_path, 6, "--keep-latest", 1)
+    assert list_transfers(cluster, "sat-01")[4]["reason_code"] not in ("superseded", "abandonment_requested")
+
+
 def test_watch_keeps_the_latest_checkpoint(start_cluster, tmp_path):
     cluster = start_cluster(contacts=FUTURE_CONTACT)
     for step in range(3):

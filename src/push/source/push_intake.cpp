@@ -134,6 +134,7 @@ void PushIntake::refuse_for_storage(const Manifest& manifest, std::string cause,
 
 void PushIntake::request_storage(StorageRequest request) {
   if (serve_storage_request(request)) return;
+  request.awaits_removal = stale_pushes_.abandon_superseded_pushes(request.submission);
   storage_requests_.push_back(std::move(request));
   shortage_observers.notify_observers();
   storage_timer_.arm_after(kStoragePollInterval);
@@ -174,8 +175,9 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
   const bool can_fit =
       has_storage || size_bytes <= std::min(storage_.get_capacity_bytes(), kMaximumPayloadBytes);
-  Duration timeout = is_in_pass ? kStorageTimeoutInContact : kStorageTimeout;
-  if (has_storage && storage_.get_releasing_bytes() > 0) timeout = kReleaseTimeout;
+  Duration timeout = is_in_pass || request.awaits_removal ? kStorageTimeoutInContact : kStorageTimeout;
+  if ((has_storage || request.awaits_removal) && storage_.get_releasing_bytes() > 0)
+    timeout = kReleaseTimeout;
   if (can_fit && context_.get_time() - request.start_time < timeout) return false;
   refuse_for_storage(
       manifest,

@@ -39,6 +39,7 @@ class PushIntake {
     StatusCallback refusal_callback;
     Submission submission;
     std::uint64_t disk_bytes = 0;  // They must be free on the disk itself.
+    bool awaits_removal = false;   // Of the payloads of superseded pushes.
   };
 
   bool is_admitted_by_payload(const Submission& submission, const Manifest& manifest);

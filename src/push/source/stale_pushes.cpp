@@ -78,4 +78,12 @@ void StalePushes::abandon_stale_pushes(const Submission& submission, std::uint64
   }
 }
 
+bool StalePushes::abandon_superseded_pushes(Submission submission) {
+  if (submission.keep_latest++ == 0) return false;
+  std::vector<CustodyEntry*> entries = list_stale_pushes(submission);
+  std::erase_if(entries, [](const CustodyEntry* entry) { return !was_sent_blind(*entry); });
+  for (CustodyEntry* entry : entries) abandon_push_(*entry, submission.token_name);
+  return !entries.empty();
+}
+
 }  // namespace obt

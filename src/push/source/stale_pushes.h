@@ -20,6 +20,9 @@ class StalePushes {
   // Those that were sent blind may be partly on the ground. They go only if the others free less than
   // required_bytes.
   void abandon_stale_pushes(const Submission& submission, std::uint64_t required_bytes);
+  // For an upload that lacks storage and may still fail: abandons those that accepted pushes have superseded,
+  // and that were kept only because they were sent blind. Returns whether there were any.
+  bool abandon_superseded_pushes(Submission submission);
 
  private:
   using PushQueue = std::map<std::uint64_t, TransferId>;  // By submission index.

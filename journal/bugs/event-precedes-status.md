@@ -1,0 +1,13 @@
+# An event said `visible`, and the status `queued`
+
+Found by the `record` tester, a model.
+
+**How it showed.** At a gateway that heard no other, after a restore was requested there (`event_precedes_status`).
+
+**Cause.** The lookup stored the outcome in the database, while the pending status in memory took precedence.
+
+**Fix.** A stored publication takes precedence.
+
+**Cost.** One database read for the status of a pending push.
+
+**Test.** `CatalogTest.StoredPublicationPrecedesAPendingStatus`.
