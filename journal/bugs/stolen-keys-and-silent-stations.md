@@ -1,10 +1,9 @@
-# Four recorded doubts that needed no change of code
+# Three recorded doubts that needed no change of code
 
 Listed by the `journal` tester, a model, from the documents. They were judged by reading, and not run on real processes.
 
 | Doubt | Judgement |
 |---|---|
 | A retired key still verifies relayed manifests. | A forgery needs a station's current key too, because only a ground node may relay such a manifest. The remedy for a theft is a replacement, which also drops the node's retired keys. Rejecting them would fail the intact pushes of a node that lost its disk before a rotation. |
-| A station's key can claim a second copy that does not exist, and the orbital node then evicts. | True, also for ranges that the station never received, and only when the node needs the space. The promises assume that no key is stolen. Waiting for the archive's word would tie evictions to the archive. A signed claim of the second holder would help, but is a new protocol. |
 | A new node waits for a station that is down, if the plan has a pass there before its first boot. | It cannot be told from a node that sent files in that pass and then lost its disk, and not waiting [misordered a stream](../seed-causes.md). The wait is listed as `streams_await_node`, and `decommission` or `abandon --predecessors` ends it. |
 | One run of the 40 GB gateway benchmark [timed out without output](../part-staging.md). | Unexplained, and not repeated: the machine had 58 GB of free disk. |

@@ -1,6 +1,7 @@
 #include "custody/claim_tracker.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "custody/custody_fixture.h"
 #include "wire/stored_value.h"
@@ -91,6 +92,12 @@ TEST_F(SecondHolderTest, ClaimLapsesWhereItsSecondHolderLacksTheRanges) {
   EXPECT_EQ(count_replicated_segments(), 8);
   receive_claim(kGateway, /*segment_count=*/3);
   EXPECT_EQ(count_replicated_segments(), 3);
+}
+
+// Expected to fail: see journal/bugs/unconfirmed-second-copy.md. An orbital node may evict replicated ranges.
+TEST_F(SecondHolderTest, SecondCopyCountsOnlyAfterItsHolderConfirmsIt) {
+  receive_replicated_claim({{Range{0, 1}, kGateway}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_replicated_segments(), 0), "Which is: 8");
 }
 
 TEST_F(SecondHolderTest, AnotherSecondHolderKeepsItsPartOfTheClaim) {

@@ -33,6 +33,12 @@ def rename_nodes(cluster, new_names, orbital_ids, is_gateway_wiped=False):
     cluster.configure_nodes(orbital_ids | GROUND_IDS)
 
 
+def start_old_release(cluster, node):
+    arguments = [OLD_OBT, "serve", "--cluster", cluster.cluster_file, "--node", node]
+    cluster.processes[node] = subprocess.Popen(arguments)
+    wait_until(lambda: cluster.is_serving(node))
+
+
 def submit_push(cluster, node, name):
     (cluster.directory / name).write_text(name)
     return cluster.run_json(node, "push", cluster.directory / name, "--stream", "s")
@@ -178,12 +184,61 @@ def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
         cluster.wipe_node(node)
     remove_path(cluster.store / "records")
     for node in cluster.nodes:
-        arguments = [OLD_OBT, "serve", "--cluster", cluster.cluster_file, "--node", node]
-        cluster.processes[node] = subprocess.Popen(arguments)
-        wait_until(lambda node=node: cluster.is_serving(node))
+        start_old_release(cluster, node)
     publish_file(cluster, "sat-01", "a")
     pull_shard(cluster, "sat-01")
     rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
     cluster.start_nodes(*cluster.nodes)
     assert (pull_shard(cluster, "sat-09"), publish_file(cluster, "sat-09", "b")) == (2, 2)
     assert list_objects(cluster) == {"sat-01/1/a", "sat-09/2/b"}
+
+
+@on_directory_store
+@pytest.mark.parametrize(
+    "phase",
+    [
+        pytest.param(
+            "during_rename",
+            marks=pytest.mark.xfail(strict=True, reason="the former log is indexed only after its move"),
+        ),
+        "after_rename",
+    ],
+)
+def test_gateway_that_restarts_first_lists_later_files_of_the_former_name(cluster, phase):
+    cluster.configure_nodes({"sat-01": 1, "archive-2": 22} | GROUND_IDS)
+    cluster.start_nodes(*cluster.nodes)
+    publish_file(cluster, "sat-01", "a")
+    owner, standby = "archive-2", "archive-1"  # The gateway ranking of orbital node 1.
+    old_text = cluster.cluster_file.read_text()
+    new_text = old_text.replace('name = "sat-01"', 'name = "sat-09"')
+    copy_path(cluster.directory / "keys/sat-01", cluster.directory / "keys/sat-09")
+    cluster.kill_nodes(standby)
+    cluster.cluster_file.write_text(new_text)
+    cluster.start_nodes(standby)
+    cluster.cluster_file.write_text(old_text)  # For the commands that address sat-01.
+    wait_until(lambda: cluster.list_files(node=standby) == {1: "a"})
+    second = cluster.publish_file("b")
+    if phase == "during_rename":
+        assert cluster.get_status(second, standby).get("state") == "visible"
+    cluster.kill_nodes("sat-01", "gs-01", owner)
+    cluster.cluster_file.write_text(new_text)
+    cluster.start_nodes(owner, "gs-01")
+    cluster.start_nodes("sat-09")
+    publish_file(cluster, "sat-09", "c")
+    assert list_objects(cluster) == {"sat-01/1/a", "sat-01/2/b", "sat-09/3/c"}
+    wait_until(lambda: cluster.get_status(second, standby).get("state") == "visible")
+    assert cluster.list_files(node=standby) == {1: "a", 2: "b", 3: "c"}
+
+
+@requires_old_release
+@on_directory_store
+@pytest.mark.xfail(strict=True, reason="an orbital node of 0.3.0 starts a second inbox log for its new name")
+def test_renamed_node_of_the_old_release_continues_its_pull_sequence(cluster):
+    cluster.wipe_node("sat-01")
+    start_old_release(cluster, "sat-01")
+    assert pull_shard(cluster, "sat-01") == 1
+    remove_path(cluster.get_data_directory("sat-01") / "inbox/s/00000001")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*GROUND_IDS)
+    start_old_release(cluster, "sat-09")
+    assert pull_shard(cluster, "sat-09") == 2

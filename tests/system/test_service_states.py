@@ -26,6 +26,25 @@ def test_old_station_disk_does_not_undo_the_cancellation_of_a_drain(cluster, tmp
     cluster.publish_file("b")
 
 
+def test_earlier_cancellation_does_not_end_the_drain_of_a_new_disk(cluster):
+    cluster.run_command("gs-01", "drain", "--timeout", 60)
+    cluster.run_command("gs-01", "drain", "--cancel")
+    cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    cluster.wipe_node("gs-01")
+    cluster.start_nodes("gs-01")
+    cluster.run_command("gs-01", "drain")
+    cluster.kill_nodes("gs-01")
+    records = set(cluster.store.glob("logs/commands/[0-9]*"))
+    assert records
+    cluster.start_nodes("gs-01", "archive-1")
+    wait_until(lambda: set(cluster.store.glob("logs/commands/[0-9]*")) - records)  # The drain is logged.
+    nodes = cluster.run_json("gs-01", "status")["nodes"]
+    assert [node["state"] for node in nodes if node["name"] == "gs-01"] == ["draining"]
+    cluster.run_command("gs-01", "drain", "--cancel")
+    cluster.publish_file("b")
+
+
 def test_decommission_follows_the_id_and_not_the_name(cluster):
     cluster.wipe_node("sat-01")
     cluster.kill_nodes("gs-01", "archive-1")

@@ -30,10 +30,9 @@ DrainReporter::DrainReporter(NodeContext& context, PeerTable& peers, const Ledge
 
 void DrainReporter::set_draining(bool is_draining) {
   has_command_ = true;
-  if (forwarder_.is_draining() && !is_draining) {
-    state_.has_unreported_cancellation = true;
-    put_node_record(context_.store, kStateRecord, state_);
-  }
+  state_.has_offline_command = !logged_service_;
+  if (forwarder_.is_draining() && !is_draining) state_.has_unreported_cancellation = true;
+  put_node_record(context_.store, kStateRecord, state_);
   forwarder_.set_draining(is_draining);
   update_report();
 }
@@ -55,8 +54,10 @@ bool DrainReporter::is_handover_complete() const {
          std::ranges::all_of(ledger_.get_entries() | std::views::values, is_known_to_gateway);
 }
 
-// A cancellation that this disk does not know is newer than the drain that the disk has recorded.
+// A cancellation that this disk does not know is newer than the drain that the disk has recorded, unless
+// the drain was ordered in this process, or before the station could read the log.
 void DrainReporter::apply_logged_cancellations() {
+  has_command_ |= std::exchange(state_.has_offline_command, false);
   if (logged_service_->cancellation_count <= state_.cancellation_count) return;
   state_.cancellation_count = logged_service_->cancellation_count;
   if (forwarder_.is_draining() && !has_command_ && logged_service_->state != ServiceState::kDrained)

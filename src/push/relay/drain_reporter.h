@@ -24,9 +24,11 @@ class DrainReporter {
     bool is_out_of_service = false;
     std::uint64_t cancellation_count = 0;  // The highest that this disk has reported or seen in the log.
     bool has_unreported_cancellation = false;
+    bool has_offline_command = false;  // No gateway has reported the log's record since the last command.
 
     bool operator==(const StoredState&) const = default;
-    OBT_FIELDS(report, is_out_of_service, cancellation_count, has_unreported_cancellation)
+    OBT_FIELDS(report, is_out_of_service, cancellation_count, has_unreported_cancellation,
+               has_offline_command)
   };
 
   bool is_handover_complete() const;

@@ -44,6 +44,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
     ownership_scan_.start();
   });
   decommissions.change_observers.add_observer([this] { refresh_logs(); });
+  // Until a renamed node's log is moved, another gateway may publish in the log of its former name, which no
+  // publisher of this gateway reads. The move notifies chain_observers.
+  chain_observers.add_observer([this](NodeId node) {
+    if (publisher_->get_node(node).has_former_name()) indexer_.index_logs([] {});
+  });
 }
 
 void PublicationDriver::refresh_logs() {
