@@ -33,7 +33,10 @@ def hide_file(fleet, name):
     """Leaves the file in the custody of gs-01 alone, and every node stopped."""
     fleet.kill_nodes("archive-1", "gs-02")
     transfer = fleet.submit_file(name)
-    wait_until(lambda: fleet.get_status(transfer, "sat-01")["reason_code"] == "in_ground_custody")
+    # The second replaces the first once the station reports that the gateway is down.
+    custody_codes = ("in_ground_custody", "archive_unreachable")
+    wait_until(lambda: fleet.get_status(transfer, "sat-01")["reason_code"] in custody_codes)
+    wait_until(lambda: fleet.get_status(transfer, "sat-01")["custody_bytes"] == len(name))
     fleet.kill_nodes("gs-01", "sat-01")
     return transfer
 
