@@ -130,6 +130,7 @@ HttpResponse show_overview(const ApiCall& call) {
                              {"role", to_string(self.role)},
                              {"time", snapshot.time},
                              {"counts", describe_state_counts(overview.counts)},
+                             {"deleted_count", overview.counts.deleted_count},
                              {"single_copy_bytes", overview.single_copy_bytes},
                              {"problems", describe_problems(overview.problems, overview.get_node_name)},
                              {"nodes", describe_nodes(overview, newest_pushes)},

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "config/removed_node.h"
+#include "manifest/restore_path.h"
 #include "status/pass_problems.h"
 #include "status/reachability_monitor.h"
 #include "status/storage_monitor.h"
@@ -48,20 +49,30 @@ Problem create_transfer_problem(const TransferStatus& status, std::string_view t
           std::move(remedy), to_string(status.id)};
 }
 
+std::string_view describe_failure_remedy(const TransferStatus& status) {
+  if (status.reason.code == ReasonCode::kNodeDecommissioned) return "Start its node again, or";
+  if (status.direction == Direction::kPush) return "Push the same file again, or";
+  return parse_restore_path(status.name) ? "Pull a file that `obt ls` lists, and"
+                                         : "Put the same file again, or";
+}
+
 void find_transfer_problems(Overview& overview, const PendingDigest& digest) {
   std::vector<Problem> problems;
   problems.reserve(digest.blocking_transfers.size());
   for (const TransferStatus& status : digest.blocking_transfers) {
-    problems.push_back(
-        create_transfer_problem(status, "failed: " + status.reason.text,
-                                fmt::format("{} the same file again, or run: {}",
-                                            status.direction == Direction::kPush ? "Push" : "Put",
-                                            overview.format_abandon_command(status.id))));
+    problems.push_back(create_transfer_problem(status, "failed: " + status.reason.text,
+                                               fmt::format("{} run: {}", describe_failure_remedy(status),
+                                                           overview.format_abandon_command(status.id))));
   }
   overview.problems.add_problems(kBlockedStream, std::exchange(problems, {}), digest.blocked_stream_count);
   for (const TransferStatus& status : digest.at_risk_transfers) {
     problems.push_back(create_transfer_problem(
-        status, status.deadline <= overview.snapshot.time ? "is late" : "cannot meet its deadline"));
+        status, status.deadline <= overview.snapshot.time ? "is late" : "cannot meet its deadline",
+        has_unknown_duration(status.reason.code)
+            ? fmt::format("It is {}. Resolve that, or run: {}", status.reason.text,
+                          overview.format_abandon_command(status.id))
+            : "Raise its priority, abandon transfers ahead of it, book more contacts, or run: " +
+                  overview.format_abandon_command(status.id)));
   }
   overview.problems.add_problems(kDeadlineAtRisk, std::move(problems), digest.at_risk_count);
   overview.single_copy_bytes = digest.single_copy_bytes;
@@ -78,7 +89,16 @@ void find_recent_refusals(Overview& overview, const Catalog& catalog) {
   if (overview.counts.by_state[TransferState::kRefused] == 0) return;
   const CatalogPage page =
       catalog.list_statuses({.states = {TransferState::kRefused}, .limit = kMaximumRefusalCount});
-  for (const TransferStatus& status : std::views::reverse(page.statuses)) {
+  std::vector<TransferStatus> refusals(page.statuses.rbegin(), page.statuses.rend());
+  for (const auto& [node, role] : overview.roles) {
+    if (!page.is_truncated || role != Role::kOrbital ||
+        std::ranges::count(refusals, node, &TransferStatus::orbital_node) > 0)
+      continue;
+    const CatalogQuery query{
+        .node_name = overview.get_node_name(node), .states = {TransferState::kRefused}, .limit = 1};
+    std::ranges::copy(catalog.list_statuses(query).statuses, std::back_inserter(refusals));
+  }
+  for (const TransferStatus& status : refusals) {
     if (status.final_time < overview.snapshot.time - kRefusalWarningAge) continue;
     overview.problems.add_problem(kTransferRefused,
                                   create_transfer_problem(status, "was refused: " + status.reason.text));

@@ -115,7 +115,8 @@ Json describe_timeline(const FleetView& fleet, const PassQuery& query, std::span
   std::map<std::pair<NodeId, NodeId>, WallTime> recorded_times;  // The latest of each pair.
   for (const PassRecord& pass : std::views::reverse(passes)) {
     documents.push_back(describe_pass(pass, fleet.get_node_name));
-    recorded_times[{pass.node, pass.station}] = pass.get_last_time();
+    if (pass.start <= fleet.snapshot.time + kToleratedPassClockOffset)
+      recorded_times[{pass.node, pass.station}] = pass.get_last_time();
   }
   for (const Pass& planned : list_planned_passes(fleet, query)) {
     if (planned.start < recorded_times[{planned.node, planned.station}]) continue;

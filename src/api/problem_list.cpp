@@ -23,7 +23,7 @@ void ProblemList::add_problems(ProblemKind kind, std::vector<Problem> examples, 
     };
     if (std::ranges::any_of(group.examples, is_same)) {
       --group.count;
-    } else if (group.examples.size() < kMaximumProblemExampleCount) {
+    } else if (group.examples.size() < kMaximumProblemExampleCount || !has_problem(kind.name, problem.node)) {
       group.examples.push_back(std::move(problem));
     }
   }

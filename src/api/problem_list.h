@@ -6,7 +6,8 @@
 
 namespace obt {
 
-// Counts all occurrences of each kind, and keeps the first few. Several nodes may report the same one.
+// Counts all occurrences of each kind, and keeps the first few and one of each node, for its alert. Several
+// nodes may report the same one.
 class ProblemList {
  public:
   // `count` includes the occurrences that `examples` omits.

@@ -1,5 +1,7 @@
 #include "custody/gateway_handover.h"
 
+#include "core/rounding.h"
+
 namespace obt {
 namespace {
 
@@ -107,6 +109,7 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
   if (!state.busy_start_time || now < state.next_probe_time || alternative == kNoNode) {
     state.busy_start_time = now;
     state.delivered_bytes = flow.get_delivered_bytes();
+    state.other_delivered_bytes = count_other_delivered_bytes(peer);
     state.sending_check_count = 0;
     return;
   }
@@ -122,8 +125,13 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
   if (state.sending_check_count < kRequiredSendingCheckCount &&
       flow.get_outstanding_bytes() <= delivered_bytes)
     return;
+  // A probe also gets the backhaul that the station's other flows have used. It must exceed twice that.
+  const std::uint64_t other_bytes =
+      is_push ? subtract_saturating(count_other_delivered_bytes(peer), state.other_delivered_bytes) : 0;
   // The link reports only whole fragments.
-  comparison.rate = compute_rate(std::max<std::uint64_t>(delivered_bytes, kMinimumSegmentBytes), busy_time);
+  comparison.rate = compute_rate(
+      std::max<std::uint64_t>(delivered_bytes, kMinimumSegmentBytes) + 2 * other_bytes / kRequiredRateRatio,
+      busy_time);
   const std::optional<BitRate> backhaul = context_.cluster.get_node(comparison.station).backhaul;
   const bool is_limited_by_station =
       backhaul && backhaul->bits_per_second < kRequiredRateRatio * comparison.rate.bits_per_second;
@@ -131,6 +139,14 @@ void GatewayHandover::check_busy_flow(NodeId peer, FlowState& state) {
   state.probe_interval = std::clamp(2 * state.probe_interval, kMinimumProbeInterval, kMaximumProbeInterval);
   state.next_probe_time = now + state.probe_interval;
   is_push ? probe_link(alternative, comparison) : router_.send_message(alternative, comparison);
+}
+
+std::uint64_t GatewayHandover::count_other_delivered_bytes(NodeId excluded_peer) const {
+  std::uint64_t size_bytes = 0;
+  for (const NodeId gateway : peers_.get_open_gateways()) {
+    if (gateway != excluded_peer) size_bytes += flows_.get_flow(gateway).get_delivered_bytes();
+  }
+  return size_bytes;
 }
 
 void GatewayHandover::probe_link(NodeId peer, GatewayComparison comparison) {

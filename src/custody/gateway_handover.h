@@ -38,8 +38,9 @@ class GatewayHandover {
  private:
   struct FlowState {
     std::optional<MonotonicTime> busy_start_time;
-    int sending_check_count = 0;        // Consecutive checks at which the flow had more to send.
-    std::uint64_t delivered_bytes = 0;  // At busy_start_time.
+    int sending_check_count = 0;              // Consecutive checks at which the flow had more to send.
+    std::uint64_t delivered_bytes = 0;        // At busy_start_time.
+    std::uint64_t other_delivered_bytes = 0;  // Likewise, to the other gateways.
     MonotonicTime next_probe_time;
     Duration probe_interval{};
   };
@@ -47,6 +48,7 @@ class GatewayHandover {
   NodeId find_alternative(NodeId gateway) const;
   void check_flows();
   void check_busy_flow(NodeId peer, FlowState& state);
+  std::uint64_t count_other_delivered_bytes(NodeId excluded_peer) const;
   void probe_link(NodeId peer, GatewayComparison comparison);
   void handle_comparison(const MessageOrigin& origin, const GatewayComparison& comparison);
   void announce_handover(NodeId gateway);

@@ -39,6 +39,8 @@ void report_stranded_transfers(const NodeContext& context, Ledger& ledger) {
   constexpr ProblemKind kTransfersStranded{"transfers_stranded", Severity::kCritical};
   for (const NodeId node : context.cluster.list_nodes(Role::kOrbital))
     context.problems.clear_problem(kTransfersStranded, std::to_string(node));
+  for (const NodeId node : context.cluster.list_nodes(Role::kOrbital))
+    context.problems.clear_problem(kTransfersStranded, std::to_string(node));
   std::map<NodeId, std::size_t> counts;
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (!context.is_orbital(entry.orbital_node)) ++counts[entry.orbital_node];
@@ -168,6 +170,7 @@ class NodeEngine final : public Engine {
     request_gateway_contacts();
     agent_.peers.update_gateway_rankings();
     plans_.handle_cluster_change();
+    report_stranded_transfers(agent_.context, agent_.ledger);
     report_stranded_transfers(agent_.context, agent_.ledger);
     if (plan_issuer_) plan_issuer_->report_unplanned_nodes();
     if (plan_broadcaster_) plan_broadcaster_->update_broadcasts();

@@ -16,6 +16,7 @@
 #include "push/sink/log_refresher.h"
 #include "push/sink/recovered_files.h"
 #include "push/sink/spill_cleaner.h"
+#include "status/eta_corrector.h"
 #include "status/fleet_mirror.h"
 #include "transfer/command_dispatcher.h"
 #include "transfer/command_executor.h"
@@ -144,6 +145,7 @@ class GatewayRole final : public TransferEndpoint {
   CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
   CommandDispatcher commands_;
   FleetMirror mirror_;
+  EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
   LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,
                          std::bind_front(&GatewayRole::offer_to_owner, this)};
 };

@@ -18,7 +18,9 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
       base_supplier_(agent_.context, services.file_system, agent_.router, agent_.ledger, catalog_, bases_,
                      registry_, chain_, std::bind_front(&OrbitalRole::abandon_push, this)),
       outcome_witness_(agent_.context, agent_.router, agent_.ledger, catalog_, services.receipts),
-      refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_) {
+      refusals_(agent_.context, agent_.router, agent_.ledger, catalog_, statuses_),
+      reporter_(agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_,
+                services.passes, [this] { return OrbitalRole::list_summaries().front(); }) {
   inbox_.get_bases().set_copy_lister([this] { return bases_.list_held_copies(); });
   intake_.shortage_observers.add_observer([this] { inbox_space_.recount_files(); });
   registry_.registration_observers.add_observer([this](const CustodyEntry& entry) {

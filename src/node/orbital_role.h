@@ -113,10 +113,7 @@ class OrbitalRole final : public TransferEndpoint {
   GroundObstacles ground_obstacles_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
   NoticeSequencer notices_{agent_.ledger, agent_.claims, agent_.auditor, statuses_,
                            std::bind_front(&OrbitalRole::apply_final_notice, this)};
-  GroundReporter reporter_{
-      agent_.context, agent_.peers, agent_.router, agent_.ledger, statuses_, refusals_, [this] {
-        return list_summaries().front();
-      }};
+  GroundReporter reporter_;
   std::map<TransferId, Reason> push_failures_;           // As the gateway last reported them.
   EntryTable<Reason> push_wait_reasons_{agent_.ledger};  // Likewise.
   std::optional<WallTime> last_signal_time_;

@@ -158,6 +158,11 @@ void StationRole::release_empty_pushes(NodeId peer, const CustodySignal& signal)
 }
 
 void StationRole::describe_transfer(const CustodyEntry& entry, TransferStatus& status) const {
+  // A station that prefetches a pull has only the archive's reply.
+  if (const Manifest* reply = entry.manifest ? nullptr : replies_.find_reply(entry.id)) {
+    status.stream = reply->stream;
+    status.name = reply->get_resolved_name();
+  }
   IntervalSet crossed_ranges = entry.get_progress(entry.orbital_node).claim.ranges;
   if (entry.direction == Direction::kPush)
     crossed_ranges = entry.get_claimed_ranges() | agent_.ledger.get_held_ranges(entry);

@@ -62,6 +62,10 @@ bool StreamPublisher::can_stage(const Transfer& transfer) const {
 bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load) {
   if (transfer.staged_sequence != sequence) reset_staging(transfer);
   if (transfer.object) return true;
+  // No retry can succeed before the payload is whole, so the error would outlive its cause.
+  if (transfer.staging_error && !is_source_complete(transfer) &&
+      transfer.retry_time <= context_.environment.loop.get_time())
+    set_staging_error(transfer, std::nullopt);
   if (!can_stage(transfer)) return false;
   if (transfer.retry_time > context_.environment.loop.get_time()) {
     retry_timer_.arm_at(*transfer.retry_time);

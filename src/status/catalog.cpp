@@ -239,6 +239,7 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
 CatalogCounts Catalog::get_counts() const {
   const auto lock = acquire_lock();
   CatalogCounts total = pending_counts_;
+  total.deleted_count = written_counts_.deleted_count;
   for (const CatalogCounts* counts : {&unwritten_counts_, &written_counts_}) {
     for (const auto& [state, count] : counts->by_state) total.by_state[state] += count;
   }

@@ -370,10 +370,14 @@ std::uint64_t CatalogDatabase::read_position(const std::string& source) {
 CatalogCounts CatalogDatabase::read_counts() {
   return run_reader([&](Connection& connection) {
     CatalogCounts counts;
-    const auto rows = connection.select_rows("SELECT state, row_count FROM categories");
-    while (rows->executeStep())
-      counts.by_state[static_cast<TransferState>(rows->getColumn(0).getInt())] +=
-          rows->getColumn(1).getInt64();
+    const auto rows = connection.select_rows("SELECT state, row_count, is_deleted FROM categories");
+    while (rows->executeStep()) {
+      const auto state = static_cast<TransferState>(rows->getColumn(0).getInt());
+      const std::uint64_t row_count = rows->getColumn(1).getInt64();
+      counts.by_state[state] += row_count;
+      if (state == TransferState::kVisible && rows->getColumn(2).getInt() != 0)
+        counts.deleted_count += row_count;
+    }
     return counts;
   });
 }

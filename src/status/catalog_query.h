@@ -53,6 +53,7 @@ struct CatalogEvent {
 
 struct CatalogCounts {
   std::map<TransferState, std::uint64_t> by_state;
+  std::uint64_t deleted_count = 0;  // The visible transfers whose files were deleted.
 };
 
 }  // namespace obt

@@ -1,10 +1,13 @@
 #include "status/ground_reporter.h"
 
+#include <ranges>
+
 #include "messaging/planned_rate.h"
 
 namespace obt {
 namespace {
 
+constexpr std::size_t kReportedPassCount = 32;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kLinkTimePerReport = 500us;  // Reports take 0.05% of the downlink.
 constexpr std::uint64_t kMinimumReportBytes = 300;
@@ -14,13 +17,14 @@ constexpr std::uint64_t kMaximumReportBytes = 32 * kKibibyte;
 
 GroundReporter::GroundReporter(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                                StatusPublisher& statuses, RefusalReporter& refusals,
-                               std::function<NodeSummary()> summarize_node)
+                               const PassHistory& passes, std::function<NodeSummary()> summarize_node)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
       statuses_(statuses),
       refusals_(refusals),
+      passes_(passes),
       summarize_node_(std::move(summarize_node)) {
   statuses_.update_observers.add_observer(
       [this](const TransferStatus& status) { unreported_ids_.insert(status.id); });
@@ -34,6 +38,7 @@ void GroundReporter::handle_gateway_change() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   if (std::exchange(gateway_, gateway) == gateway || gateway == kNoNode) return;
   scan_.start();
+  reported_pass_ids_.clear();
   report_timer_.arm_after(0s);
 }
 
@@ -53,6 +58,15 @@ void GroundReporter::send_report() {
     report.source_statuses.push_back(describe_source_status(entry));
     report.source_statuses.back().priority_nonce = entry.manifest->priority_nonce;
     budget_bytes = subtract_saturating(budget_bytes, encode_tagged(report.source_statuses.back()).size());
+  }
+  // Only this node knows that it was not running, and the ground would suspect the station.
+  // The first report of a contact stays small, because the gateway's audits wait for it.
+  const bool is_contact_new = peers_.get_state_age(peers_.select_relay_station()) < kReportInterval;
+  for (const auto& [id, pass] :
+       passes_.get_records() | std::views::reverse | std::views::take(kReportedPassCount)) {
+    if (!is_contact_new && pass.is_missed && pass.failure == PassCause::kNodeDown &&
+        reported_pass_ids_.insert(id).second)
+      report.missed_passes.push_back(pass);
   }
   router_.send_message(gateway_, report);
   refusals_.send_refusals(gateway_);

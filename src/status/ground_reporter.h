@@ -4,6 +4,7 @@
 #include "custody/ledger.h"
 #include "messaging/message_router.h"
 #include "status/messages.h"
+#include "status/pass_history.h"
 #include "status/refusal_reporter.h"
 
 namespace obt {
@@ -11,7 +12,7 @@ namespace obt {
 class GroundReporter {
  public:
   GroundReporter(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
-                 StatusPublisher& statuses, RefusalReporter& refusals,
+                 StatusPublisher& statuses, RefusalReporter& refusals, const PassHistory& passes,
                  std::function<NodeSummary()> summarize_node);
 
  private:
@@ -25,9 +26,11 @@ class GroundReporter {
   Ledger& ledger_;
   StatusPublisher& statuses_;
   RefusalReporter& refusals_;
+  const PassHistory& passes_;
   std::function<NodeSummary()> summarize_node_;
   NodeId gateway_ = kNoNode;
   std::set<TransferId> unreported_ids_;
+  std::set<PassId> reported_pass_ids_;  // To gateway_, in this contact.
   TransferId cursor_;
   LedgerScan scan_{context_.loop, ledger_,
                    [this](const CustodyEntry& entry) { unreported_ids_.insert(entry.id); }};

@@ -34,7 +34,8 @@ void PassHistory::put_pass(PassRecord pass) {
   const auto known = records_.find(id);
   const bool is_progress = pass.is_open && known != records_.end() && known->second.is_open;
   if (const PassRecord* other = is_progress ? nullptr : find_overlapping_pass(id.node, id.station, window)) {
-    if (pass.is_missed && !other->is_missed) return;
+    const bool is_explained = pass.failure == PassCause::kNoSignal && other->failure == PassCause::kNodeDown;
+    if (pass.is_missed && (!other->is_missed || is_explained)) return;
     if (other->is_missed) erase_record(other->get_id());
   }
   change_observers.notify_observers(pass);

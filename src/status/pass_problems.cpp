@@ -25,14 +25,16 @@ bool is_link_failure(PassCause cause) {
   return cause == kNoSignal || cause == kNoUplink || cause == kPacketLoss || cause == kLowRate;
 }
 
-std::map<NodeId, FailureStreak> find_failure_streaks(const PassHistory& history, WallTime since) {
+std::map<NodeId, FailureStreak> find_failure_streaks(const PassHistory& history, WallTime now) {
   std::map<NodeId, FailureStreak> streaks;
   for (const PassRecord& pass : history.get_records() | std::views::values | std::views::reverse |
                                     std::views::take(kExaminedPassCount)) {
     const bool has_failed = is_link_failure(find_cause(pass));
     const bool is_inconclusive = pass.failure != PassCause::kNone ||
                                  (pass.is_open && pass.end - pass.start < kMinimumJudgedPassDuration);
-    if (pass.get_last_time() < since || (!has_failed && is_inconclusive)) continue;
+    const bool is_recent =
+        pass.get_last_time() >= now - kMaximumProblemAge && pass.start <= now + kToleratedPassClockOffset;
+    if (!is_recent || (!has_failed && is_inconclusive)) continue;
     for (const auto& [node, peer] : {std::pair{pass.node, pass.station}, {pass.station, pass.node}}) {
       FailureStreak& streak = streaks[node];
       streak.has_ended |= !has_failed;
@@ -55,7 +57,7 @@ PassProblems::PassProblems(const NodeContext& context, PassHistory& history, Pro
 // A failed pass has two ends. One that fails with several peers explains the failures of those peers.
 // Otherwise the station is listed, or else an orbital node that has failed repeatedly.
 void PassProblems::update_problems() {
-  const auto streaks = find_failure_streaks(history_, context_.get_wall_time() - kMaximumProblemAge);
+  const auto streaks = find_failure_streaks(history_, context_.get_wall_time());
   std::map<NodeId, ProblemKind> kinds;
   for (const auto& [node, streak] : streaks) {
     if (streak.passes.empty()) continue;

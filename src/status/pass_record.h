@@ -32,6 +32,9 @@ std::string_view explain_cause(PassCause cause);
 inline constexpr double kFullPassFraction = 0.95;  // Of a planned rate, which counts whole IP packets.
 inline constexpr Duration kMinimumJudgedPassDuration = 3s;  // Of a pass that is still open.
 
+// A record that starts further in the future is from a wrong clock, and says nothing of the latest pass.
+inline constexpr Duration kToleratedPassClockOffset = 5s;
+
 struct PassDirection {
   std::uint64_t planned_bytes = 0;  // While the pass is open, up to now.
   PacketCounts packets;

@@ -7,7 +7,7 @@
 
 namespace obt {
 
-// Each list has a limited length. The counts cover all transfers.
+// Each list has a limited length, but omits no orbital node. The counts cover all transfers.
 struct PendingDigest {
   std::uint64_t blocked_stream_count = 0;
   std::vector<TransferStatus> blocking_transfers;  // The oldest failed transfer of each blocked stream.
@@ -26,10 +26,22 @@ class PendingIndex {
   std::vector<TransferId> list_unticketed_pulls(NodeId orbital_node, const std::string& stream) const;
 
  private:
+  class ExampleSet {
+   public:
+    void add_status(const TransferStatus& status);
+    void remove_status(const TransferStatus& status);
+    std::size_t count_ids() const { return ids_.size(); }
+    std::set<TransferId> select_ids(std::size_t limit) const;  // The oldest, and the oldest of each node.
+
+   private:
+    std::set<TransferId> ids_;
+    std::map<NodeId, std::set<TransferId>> node_ids_;
+  };
+
   std::set<std::tuple<NodeId, std::string, TransferId>> unticketed_pulls_;
   std::map<std::tuple<NodeId, Direction, std::string>, std::set<TransferId>> failed_ids_;  // By stream.
-  std::set<TransferId> at_risk_ids_;
-  std::set<TransferId> single_copy_ids_;
+  ExampleSet at_risk_ids_;
+  ExampleSet single_copy_ids_;
   std::uint64_t single_copy_bytes_ = 0;
 };
 

@@ -4,7 +4,6 @@ namespace obt {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
-constexpr Duration kToleratedSilence = 10s;  // A restart takes less.
 
 }  // namespace
 

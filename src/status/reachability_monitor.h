@@ -6,6 +6,7 @@
 namespace obt {
 
 inline constexpr ProblemKind kNodeUnreachable{"node_unreachable", Severity::kCritical};
+inline constexpr Duration kToleratedSilence = 10s;  // A restart takes less.
 
 class ReachabilityMonitor {
  public:

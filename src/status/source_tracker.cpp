@@ -62,9 +62,10 @@ void SourceTracker::handle_report(const MessageOrigin& origin, const NodeReport&
   query_unconfirmed_entries(origin.node);
 }
 
-void SourceTracker::record_pass(NodeId station, PassRecord pass) {
-  if (pass.station != station || !context_.is_station(station) || !context_.is_orbital(pass.node) ||
-      pass.encoded_samples.size() > kMaximumSampleBytes) {
+void SourceTracker::record_pass(NodeId reporter, PassRecord pass) {
+  const bool was_node_down = pass.is_missed && pass.failure == PassCause::kNodeDown;
+  if (reporter != (was_node_down ? pass.node : pass.station) || !context_.is_station(pass.station) ||
+      !context_.is_orbital(pass.node) || pass.encoded_samples.size() > kMaximumSampleBytes) {
     return;
   }
   // A station whose clock is ahead reports passes as missed that are yet to come.
@@ -72,7 +73,7 @@ void SourceTracker::record_pass(NodeId station, PassRecord pass) {
   // A station of an older version reports neither samples nor the plan.
   if (!pass.planned && pass.sample_interval == 0s) {
     const WallTime middle = WallTime(pass.start.time_since_epoch() / 2 + pass.end.time_since_epoch() / 2);
-    if (const auto planned = find_planned_pass(*context_.plan, pass.node, station, middle))
+    if (const auto planned = find_planned_pass(*context_.plan, pass.node, pass.station, middle))
       set_planned_pass(pass, *planned);
   }
   passes_.put_pass(std::move(pass));

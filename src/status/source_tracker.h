@@ -48,7 +48,7 @@ class SourceTracker {
   };
 
   void handle_report(const MessageOrigin& origin, const NodeReport& report);
-  void record_pass(NodeId station, PassRecord pass);
+  void record_pass(NodeId reporter, PassRecord pass);
   void handle_signal(NodeId node, const CustodySignal& signal);
   bool needs_confirmation(const CustodyEntry& entry) const;
   void expire_contacts();

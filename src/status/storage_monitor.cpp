@@ -118,7 +118,9 @@ void StorageMonitor::add_sample(std::uint64_t pinned_bytes) {
     covariance += deviation * sample.pinned_bytes;
     variance += deviation * deviation;
   }
-  growth_bytes_per_second_ = std::max(0.0, covariance / variance);
+  // Usage that only rises has at most 1.5 times its mean slope. More comes from a peak that has passed.
+  const double mean_slope = (pinned_bytes - samples_.front().pinned_bytes) / get_seconds(samples_.back());
+  growth_bytes_per_second_ = std::clamp(covariance / variance, 0.0, 1.5 * mean_slope);
 }
 
 }  // namespace obt

@@ -7,6 +7,7 @@ namespace obt {
 namespace {
 
 constexpr std::string_view kRecordPrefix = "summary/";
+constexpr Duration kMinimumSampleInterval = 2s;
 constexpr Duration kSaveInterval = 5s;
 
 }  // namespace
@@ -28,8 +29,13 @@ void SummaryTable::put_summary(const NodeSummary& summary) {
   entry.summary.clock_offset.reset();
   entry.arrival_time = context_.get_time();
   const Duration remote_time = std::max(summary.update_time, WallTime()).time_since_epoch();
-  entry.previous_clock_difference =
-      std::exchange(entry.clock_difference, remote_time - entry.arrival_time.time_since_epoch());
+  const Duration difference = remote_time - entry.arrival_time.time_since_epoch();
+  // Reports that were queued, as during a pause of this process, arrive together and are one sample.
+  if (!entry.clock_difference || entry.arrival_time - entry.sample_time >= kMinimumSampleInterval) {
+    entry.previous_clock_difference = entry.clock_difference;
+    entry.sample_time = entry.arrival_time;
+  }
+  entry.clock_difference = difference;
   if (!context_.is_orbital(summary.node)) return;
   unsaved_nodes_.insert(summary.node);
   save_timer_.arm_after(kSaveInterval);

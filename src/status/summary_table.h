@@ -24,9 +24,10 @@ class SummaryTable {
   struct Entry {
     NodeSummary summary;
     MonotonicTime arrival_time;
-    // The node's wall clock minus the monotonic clock here, by its last two reports to this process.
+    // The node's wall clock minus the monotonic clock here, by its last two samples in this process.
     std::optional<Duration> clock_difference;
     std::optional<Duration> previous_clock_difference;
+    MonotonicTime sample_time;  // When the last sample began.
   };
 
   NodeSummary complete_summary(const Entry& entry) const;

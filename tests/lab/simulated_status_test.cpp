@@ -416,5 +416,81 @@ TEST_P(SimulatedStatusTest, OrbitalEventsKeepTheStreamOrderAcrossGatewayRestarts
   run_and_list_causes();
 }
 
+TEST_P(SimulatedStatusTest, PassDatedInTheFutureHidesNoMissedOrPlannedPass) {
+  for (const Duration start : {10s, 40s, 110s}) add_pass(kStation, start, start + 10s);
+  scenario.contacts.resize(1);
+  scenario.events = {{.time = 5s, .action = EventAction::kClockSkew, .target = kStation, .clock_offset = 50h},
+                     {.time = 30s, .action = EventAction::kClockSkew, .target = kStation}};
+  checks[100s] = [this] {
+    EXPECT_THAT(final_problems, ElementsAre("missed_pass gs-1"));
+    const FleetView fleet{get_engine(kArchive).get_snapshot(), list_roles(*cluster),
+                          [](NodeId) { return ""; }};
+    EXPECT_EQ(describe_timeline(fleet, {}, get_engine(kArchive).get_pass_history().list_passes({})).size(),
+              passes.size() + 1);
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, GatewaysEtaDoesNotCountOnAnUnreachableStation) {
+  add_passes(5);
+  add_push(22 * kBytesPerSecond);
+  scenario.transfers.back().deadline = 90s;
+  scenario.events = {{24s, EventAction::kKill, kOtherStation}};
+  checks[23s] = [this] { EXPECT_EQ(get_first_status(kArchive).deadline_status, DeadlineStatus::kOnTrack); };
+  checks[42s] = [this] {
+    EXPECT_THAT(final_problems, ElementsAre("deadline_at_risk sat", "node_unreachable gs-2"));
+    EXPECT_NEAR(to_seconds(get_first_status(kArchive).eta.value() - kSimulationEpoch), 135, 5);
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, NoStationIsBlamedOnceAnOrbitalNodeReportsItsDowntime) {
+  add_passes(5);
+  scenario.events = {{30s, EventAction::kKill, kSatellite, 90s}};
+  EXPECT_THAT(run_and_list_causes(), ElementsAre("none", "node_down", "node_down", "node_down", "none"));
+  EXPECT_THAT(final_problems, IsEmpty());
+}
+
+TEST_P(SimulatedStatusTest, FinishedPushesPredictNoFullStorage) {
+  add_passes(2);
+  scenario.transfers.push_back({11s, kSatellite, Direction::kPull, "shards", 6});
+  add_push(3 * kBytesPerSecond, 30s);
+  checks[60s] = [this] {
+    EXPECT_EQ(get_engine(kSatellite).get_snapshot().nodes.front().growth_bytes_per_second, 0);
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, StationWithoutTheRequestNamesAPull) {
+  add_passes(2);
+  scenario.transfers.push_back({0s, kSatellite, Direction::kPull, "shards", 10 * kBytesPerSecond});
+  checks[35s] = [this] {
+    EXPECT_EQ(get_first_status(kOtherStation).stream, "shards");
+    EXPECT_EQ(get_first_status(kOtherStation).name, get_first_status(kSatellite).name);
+  };
+  run_and_list_causes();
+}
+
+TEST_P(SimulatedStatusTest, ManyProblemsOfOneNodeHideNoneOfAnother) {
+  static constexpr NodeId kOtherSatellite = kArchive + 1;
+  scenario.nodes.push_back({"sat-2", Role::kOrbital});
+  add_pass(kStation, 5s, 50s);
+  for (std::vector<ScenarioContact>* rows : {&scenario.plan, &scenario.contacts})
+    rows->emplace_back(ScenarioContact(rows->front())).node = kOtherSatellite;
+  scenario.transfers.push_back(
+      {2s, kOtherSatellite, Direction::kPush, "s", 100, 1s, InfeasiblePolicy::kRefuse});
+  for (int index = 0; index < 270; ++index) {
+    scenario.transfers.push_back({3s, kSatellite, index < 210 ? Direction::kPush : Direction::kPull, "s",
+                                  index == 210 ? 20 * kBytesPerSecond : 100, 1s,
+                                  index < 210 ? InfeasiblePolicy::kRefuse : InfeasiblePolicy::kQueue});
+  }
+  scenario.transfers.push_back({20s, kOtherSatellite, Direction::kPull, "s", 10 * kBytesPerSecond, 1s});
+  checks[45s] = [this] {
+    EXPECT_THAT(final_problems, testing::IsSupersetOf({"transfer_refused sat", "transfer_refused sat-2",
+                                                       "deadline_at_risk sat", "deadline_at_risk sat-2"}));
+  };
+  run_and_list_causes();
+}
+
 }  // namespace
 }  // namespace obt

@@ -165,3 +165,22 @@ def test_keyboard_opens_a_pass_with_its_plots_and_keeps_the_focus(browser, clust
     click_button(browser, "Next")
     wait_until(lambda: "Page 2" in get_text(browser, "#transfers"))
     assert browser.switch_to.active_element.text == "Next"
+
+
+def test_visible_tile_omits_deleted_files(browser, cluster, tmp_path):
+    for name in "abc":
+        push_path(cluster, write_random_file(tmp_path / name), "--wait")
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    browser.get(cluster.dashboard_url)
+    script = "return [...document.querySelectorAll('.tiles > *')].map((tile) => tile.textContent)"
+    wait_until(lambda: {"Visible2", "2Visible"} & set(browser.execute_script(script)))
+
+
+def test_dialog_of_a_planned_pass_follows_it_when_it_begins(browser, start_cluster):
+    contacts = ("sat-01,gs-01,0,3600,200,50,0,10,1", "sat-01,gs-02,10,3600,200,50,0,10,1")
+    cluster = start_cluster(nodes=("sat-01", "gs-01", "gs-02", "archive-1"), contacts=contacts)
+    browser.get(cluster.dashboard_url)
+    script = """return [...document.querySelectorAll('#passes g[role=button]')]
+        .find((bar) => bar.textContent.includes('over gs-02'))?.dispatchEvent(new Event('click'))"""
+    wait_until(lambda: browser.execute_script(script))
+    wait_until(lambda: "in progress" in get_text(browser, "dialog"))

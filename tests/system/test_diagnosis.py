@@ -245,3 +245,37 @@ def test_status_reads_the_reply_of_an_older_node(cluster):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         assert "7 visible" in cluster.run_command("sat-01", "status").stdout
         server.shutdown()
+
+
+def test_doctor_rejects_an_empty_or_foreign_store_of_a_stopped_gateway(cluster):
+    cluster.kill_node("archive-1")
+    assert "store" not in run_doctor(cluster, "archive-1", expected_status=1)
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(re.sub(r"(?<=id = .)[0-9a-f]{16}", "1" * 16, text))
+    assert "is foreign" in run_doctor(cluster, "archive-1", expected_status=1)["store"]["message"]
+    shutil.rmtree(cluster.directory / "archive")
+    (cluster.directory / "archive").mkdir()
+    assert "is empty" in run_doctor(cluster, "archive-1", expected_status=1)["store"]["message"]
+    assert not list((cluster.directory / "archive").iterdir())
+
+
+def test_failed_restore_and_late_transfer_have_remedies_that_apply(cluster):
+    def find_remedy(kind):
+        groups = cluster.run_json("sat-01", "status")["problems"]
+        return next((group["examples"][0]["remedy"] for group in groups if group["kind"] == kind), None)
+
+    push_path(cluster, cluster.cluster_file, "--wait")
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/1")
+    cluster.run_command(
+        "sat-01",
+        "pull",
+        "objects/sat-01/checkpoints/00000001/cluster.toml",
+        "--stream",
+        "s",
+        "--wait",
+        expected_status=5,
+    )
+    assert "`obt ls`" in wait_until(lambda: find_remedy("blocked_stream"))
+    cluster.run_command("archive-1", "put", cluster.cluster_file, "shard")
+    late = cluster.run_json("sat-01", "pull", "shard", "--stream", "s", "--deadline", "1s")
+    assert f"obt abandon {late['id']}" in wait_until(lambda: find_remedy("deadline_at_risk"))

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import signal
 import stat
 from functools import partial
 from pathlib import Path
@@ -163,6 +164,24 @@ def test_pending_push_of_an_id_that_no_node_remembers_is_reported_and_kept(clust
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21})
     cluster.start_nodes("gs-01", "archive-1")
     wait_until(lambda: cluster.list_files() == {1: "a", 2: "b"})
+
+
+@on_directory_store
+def test_transfers_are_no_longer_stranded_once_a_reload_adds_their_node(cluster):
+    node_ids = {"sat-01": 1, "gs-01": 11, "archive-1": 21}
+    cluster.configure_nodes({**node_ids, "sat-02": 22})
+    cluster.start_nodes("archive-1")
+    cluster.run_command("archive-1", "put", cluster.cluster_file, "shard")
+    cluster.run_command("archive-1", "pull", "shard", "--stream", "s", "--to", "sat-02")
+    text = cluster.cluster_file.read_text()
+    node_table = text[text.rindex("[[nodes]]") :]
+    cluster.configure_nodes(node_ids)
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: "transfers_stranded" in cluster.list_problem_kinds())
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text() + node_table)
+    cluster.run_tool("keygen")
+    cluster.processes["archive-1"].send_signal(signal.SIGHUP)
+    wait_until(lambda: "transfers_stranded" not in cluster.list_problem_kinds())
 
 
 def test_files_of_a_removed_node_keep_its_name(cluster):

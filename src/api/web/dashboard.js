@@ -9,6 +9,7 @@ const LISTED_PASS_COUNT = 200;
 // `selection` is what the dialog shows: { kind: "transfer" or "pass", id }.
 const state = {
   overview: null, updateTime: null, failure: null, pageCursors: [], selection: null, expandedKinds: new Set(),
+  plannedPass: null,  // The dialog shows it until the pass has a record, and so an id.
 };
 
 const actions = {
@@ -19,7 +20,7 @@ const actions = {
   showTransfer: (id) => selectDetails({ kind: "transfer", id }),
   showPass(pass) {
     dialog.showDetails("Pass", renderPassDetails(pass, formatDateTime));
-    selectDetails(pass.id && { kind: "pass", id: pass.id });
+    selectDetails(pass.id && { kind: "pass", id: pass.id }, pass.id ? null : pass);
   },
   expandKind(kind) {
     state.expandedKinds.add(kind);
@@ -111,10 +112,16 @@ function showTransferPage(pageCursors) {
   refreshPage();
 }
 
-function selectDetails(selection) {
-  state.selection = selection;
+function selectDetails(selection, plannedPass = null) {
+  Object.assign(state, { selection, plannedPass });
   writeAddress();
   refreshPage();
+}
+
+function followPlannedPass(passes) {
+  const { node, station, planned } = state.plannedPass;
+  const record = passes.find((pass) => pass.id && pass.node === node && pass.station === station && pass.planned?.[0] === planned[0]);
+  if (record) selectDetails({ kind: "pass", id: record.id });
 }
 
 // The dialog also closes to reveal the token field, and then opens again.
@@ -204,6 +211,7 @@ async function refreshPage() {
     passList.showItems(passes);
     showTransfers(page);
     if (details) dialog.showDetails(...details);
+    if (state.plannedPass) followPlannedPass(overview.passes);
   }
   showConnectionStatus();
 }

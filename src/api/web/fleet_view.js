@@ -101,7 +101,7 @@ function renderFleetTiles(overview, nodes, isFiltered) {
       Queued: formatCount(overview.counts.queued),
       Failed: formatCount(overview.counts.failed),
       Refused: formatCount(overview.counts.refused),
-      Visible: formatCount(overview.counts.visible),
+      Visible: formatCount(overview.counts.visible - overview.deleted_count),
       "With one copy": formatBytes(overview.single_copy_bytes),
     }),
     "Push backlog": formatBytes(sumField(backlogNodes, "push_backlog_bytes")),

@@ -7,11 +7,13 @@
 
 #include <fstream>
 
+#include "archive/archive_identity.h"
 #include "cli/doctor/checks.h"
 #include "cli/text_format.h"
-#include "object_store/s3/s3_store.h"
 #include "plan/plan_file.h"
+#include "platform/posix_file_system.h"
 #include "platform/system_random.h"
+#include "publication/archive.h"
 #include "security/key_files.h"
 
 namespace obt {
@@ -171,11 +173,20 @@ Finding check_object_store(const ClusterConfig& cluster, const NodeConfig& node,
         return {"store", kFailed, fmt::format("{} has the problem {}, which is listed below", store, kind)};
     }
   }
-  if (store.starts_with("s3://")) {
+  const bool is_s3 = store.starts_with("s3://");
+  if (replies == nullptr && (is_s3 || access(store.c_str(), R_OK | X_OK) == 0)) {
+    PosixFileSystem file_system;
     SystemRandom random;
-    if (replies == nullptr) create_s3_store(cluster.archive, node.name, random)->list_children(kStagingKey);
-    return {"store", kOk, store + " answers"};
+    const ArchiveIds ids =
+        read_archive_ids(*open_archive(cluster.archive, node.name, file_system, random)->get_object_store());
+    if (ids.empty() || (cluster.archive.id && std::ranges::count(ids, *cluster.archive.id) == 0)) {
+      return {"store", kFailed,
+              ids.empty() ? store + " is empty or not formatted"
+                          : fmt::format("{} is foreign: it holds archive {:016x}", store, ids.front()),
+              "Mount or configure the fleet's store. For a new archive, run: obt archive format"};
+    }
   }
+  if (is_s3) return {"store", kOk, store + " answers"};
   if (access(store.c_str(), F_OK) == 0) return check_directory("store", store, replies != nullptr);
   if (replies != nullptr) return {"store", kOk, fmt::format("the node reports no problem with {}", store)};
   return {"store", kFailed, store + " does not exist",

@@ -95,11 +95,14 @@ void PushIntake::commit_push(const Writer& writer, const StatusCallback& callbac
                           storage_.get_capacity_bytes());
   storage_.set_upload_bytes(manifest.id, 0);
   const std::optional<BaseFile> offered_base = std::exchange(*manifest.content, writer->get_content()).base;
-  if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(manifest, callback))
+  std::vector<IndexedBlock> index = writer->take_index();
+  Manifest candidate = manifest;  // The archive needs longer for a checkpoint that becomes a base.
+  candidate.content->can_be_base = !index.empty();
+  if (statuses_.reply_if_repeated(submission, callback) || refuse_if_infeasible(candidate, callback))
     return bases_.release_transfer(manifest.id);
 
   stale_pushes_.abandon_stale_pushes(submission, required_bytes);  // In the same commit as the new push.
-  bases_.commit_upload(manifest, writer->take_index(), offered_base, writer->get_saved_bytes());
+  bases_.commit_upload(manifest, std::move(index), offered_base, writer->get_saved_bytes());
   context_.counters.pushed_file_bytes += manifest.content->size_bytes;
   context_.counters.pushed_payload_bytes += manifest.content->payload_bytes;
   context_.store.adopt_payload(writer->get_payload());

@@ -1,0 +1,26 @@
+// On a gateway: postpones the ETAs that count on a station which is unreachable. Orbital nodes cannot know
+// that.
+#pragma once
+
+#include "messaging/peer_table.h"
+#include "status/transfer_status.h"
+
+namespace obt {
+
+class EtaCorrector {
+ public:
+  EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change);
+
+  void correct_status(TransferStatus& status) const;
+
+ private:
+  void update_stations();
+
+  const NodeContext& context_;
+  const PeerTable& peers_;
+  const std::function<void()> handle_change_;
+  std::set<NodeId> unreachable_stations_;
+  Timer update_timer_{context_.loop, [this] { update_stations(); }};
+};
+
+}  // namespace obt
