@@ -146,6 +146,20 @@ def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
     assert receive_pull(cluster, pull) == pulled_content
 
 
+@pytest.mark.xfail(strict=True, reason="a store that stays full takes no record of the deletion")
+def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster):
+    put_shard(cluster, "shard")
+    wait_for_collection(cluster)
+    proxy.intercept_request = lambda request, body: (
+        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        if request.command == "PUT"
+        else None
+    )
+    cluster.run_command("archive-2", "rm", "shards/shard")
+    proxy.intercept_request = lambda request, body: None
+    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
+
+
 def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):
     path = write_random_file(tmp_path / "set/a", LARGE_BYTES)
     for _ in range(2):

@@ -6,6 +6,7 @@ from command_support import read_tree, write_random_file
 from lab_support import OBT, OLD_OBT, wait_until
 from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import INLINE_BYTES, LARGE_BYTES, list_payloads, put_shard, read_shards
+from test_foreign_tar import send_directory
 
 pytestmark = requires_old_release
 GATEWAYS = ("archive-1", "archive-2")
@@ -51,6 +52,20 @@ def test_both_releases_share_the_shards(cluster, new_gateway, old_gateway):
     # MinIO stores an object as a directory. Small shards of the mixed fleet may be inline or not.
     files = [file for path in list_payloads(cluster.store) for file in (path, *path.rglob("*"))]
     assert sum(file.stat().st_size >= LARGE_BYTES for file in files) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 does not read layouts/")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_old_gateway_reads_a_foreign_tar_of_a_new_one(cluster, tmp_path):
+    cluster.kill_nodes("archive-2")
+    cluster.upgrade_nodes("archive-1")
+    cluster.start_nodes("sat-01")
+    tree = write_random_file(tmp_path / "tree/weights").parent
+    send_directory(cluster, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
+    wait_until(cluster.list_files)
+    cluster.start_nodes("archive-2")
+    wait_until(lambda: cluster.list_files(node="archive-2"))
+    cluster.run_command("archive-2", "verify")
 
 
 def test_backup_of_the_release_is_continued(cluster, tmp_path):
