@@ -68,9 +68,14 @@ class ArchiveCluster:
         wait_until(lambda: "store_rolled_back" in self.list_problem_kinds())
         self.run_command("archive-1", "archive", "accept")
 
-    def start_nodes(self, *nodes):
+    def start_nodes(self, *nodes, clock_offset_s=0):
         for node in nodes:
-            self.processes[node] = self.start_command(node, "serve", stdout=None)
+            arguments = []
+            if clock_offset_s:
+                offset_file = self.directory / f"{node}.clock_offset"
+                offset_file.write_text(str(clock_offset_s))
+                arguments = ["--clock-offset-file", offset_file]
+            self.processes[node] = self.start_command(node, "serve", *arguments, stdout=None)
         for node in nodes:
             wait_until(lambda node=node: self.is_serving(node))
 

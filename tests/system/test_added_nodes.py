@@ -97,3 +97,12 @@ def test_transfers_are_not_stranded_once_their_node_is_back(cluster):
     copy_path(cluster.directory / "old.toml", cluster.cluster_file)
     reload_nodes(cluster, "gs-01")
     wait_until(lambda: "transfers_stranded" not in cluster.list_problem_kinds("gs-01"))
+
+
+@pytest.mark.xfail(strict=True, reason="a gateway's reload of the cluster file also loads the keys")
+def test_gateway_reloads_the_cluster_file_despite_a_rejected_key_file(cluster):
+    add_node(cluster, "gs-02", 12, "station")
+    (cluster.directory / "keys/archive-1/secret_keys").chmod(0o644)
+    reload_nodes(cluster, "archive-1")
+    wait_until(lambda: "reload_failed" in cluster.list_problem_kinds())
+    assert "gs-02" in [node["name"] for node in cluster.run_json("archive-1", "status")["nodes"]]

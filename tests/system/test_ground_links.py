@@ -7,10 +7,13 @@ import socket
 import socketserver
 import threading
 import time
+import tomllib
 
 import pytest
+from archive_cluster import archive_cluster  # noqa: F401
 from command_support import hash_file, push_path, write_random_file
 from lab_support import find_free_port, run_obt, wait_until
+from plain_cluster import PlainCluster
 from release_fixture import FixtureCluster, pull_shard
 
 NODES = ("sat-01", "gs-01", "archive-1")
@@ -147,3 +150,31 @@ def test_station_reports_that_it_cannot_connect(fleet):
     assert f"TCP address 127.0.0.1:{fleet.ports['archive-1']}: Connection refused" in message
     fleet.start_node("archive-1")
     wait_until(lambda: not list_messages())
+
+
+@pytest.mark.xfail(strict=True, reason="without backhaul_mbps, any forwarding rate prevents a bypass")
+@pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+def test_station_with_a_slow_backhaul_is_bypassed_by_default(archive_cluster, tmp_path):  # noqa: F811
+    cluster = archive_cluster
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    plan = cluster.directory / "plan.csv"
+    plan.write_text(plan.read_text() + plan.read_text().splitlines()[1].replace("gs-01", "gs-02"))
+    text = cluster.cluster_file.read_text()
+    ports = {node["name"]: node["listen"].split(":")[1] for node in tomllib.loads(text)["nodes"]}
+    with PlainCluster(tmp_path, rate_mbps=0.3) as links:
+        for peer in ("archive-1", "gs-02"):
+            outbound_port, inbound_port = links.start_link(ports["gs-01"], ports[peer])
+            for source, target, port in (("gs-01", peer, outbound_port), (peer, "gs-01", inbound_port)):
+                text += (
+                    f'[[links]]\nfrom = "{source}"\nto = "{target}"\naddress = "127.0.0.1:{port}"\n'
+                    'protocol = "compact"\n'
+                )
+        cluster.cluster_file.write_text(text)
+        cluster.start_nodes(*NODES)
+        cluster.publish_file("a")
+        push = push_path(cluster, write_random_file(tmp_path / "b", 40_000_000))
+        # gs-01 needs more than 260 s to forward these bytes.
+        wait_until(lambda: cluster.get_status(push, "sat-01")["custody_bytes"] >= 10_000_000)
+        cluster.start_nodes("gs-02")
+        cluster.run_command("sat-01", "wait", push["id"], "--timeout", 25, expected_status=None)
+        assert cluster.get_status(push).get("state") == "visible"

@@ -371,3 +371,23 @@ def test_pull_for_a_replaced_id_does_not_block_the_replacement(cluster, tmp_path
     cluster.configure_nodes({"sat-01": 2, "gs-01": 11, "archive-1": 21})
     cluster.start_nodes(*cluster.nodes)
     cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
+
+
+@on_directory_store
+@pytest.mark.xfail(strict=True, reason="a rebuilt orbital catalog lacks the deletions of inbox files")
+def test_deleted_inbox_file_stays_deleted_after_a_catalog_rebuild(cluster, tmp_path):
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    pull = cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
+    cluster.run_command("sat-01", "rm", "s/1")
+
+    def list_deletion_flags():
+        transfers = cluster.run_json("sat-01", "status", "--limit", 0)["transfers"]
+        return [transfer.get("is_deleted") for transfer in transfers if transfer["state"] == "visible"]
+
+    wait_until(lambda: list_deletion_flags() == [True])
+    wait_until(lambda: cluster.get_status(pull).get("state") == "visible")
+    cluster.kill_nodes("sat-01")
+    for path in cluster.get_data_directory("sat-01").glob("catalog.sqlite*"):
+        path.unlink()
+    cluster.start_nodes("sat-01")
+    assert wait_until(list_deletion_flags) == [True]

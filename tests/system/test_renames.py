@@ -242,3 +242,21 @@ def test_renamed_node_of_the_old_release_continues_its_pull_sequence(cluster):
     cluster.start_nodes(*GROUND_IDS)
     start_old_release(cluster, "sat-09")
     assert pull_shard(cluster, "sat-09") == 2
+
+
+@on_directory_store
+@pytest.mark.xfail(strict=True, reason="the sequence limit of a restore omits the pushes of the former name")
+def test_restore_waits_for_the_first_push_after_a_rename(cluster):
+    publish_file(cluster, "sat-01", "a")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    plan = cluster.directory / "plan.csv"
+    plan.write_text(plan.read_text().replace(",400,100", ",1,1"))  # The push stays pending for 320 s.
+    cluster.start_nodes(*cluster.nodes)
+    path = write_random_file(cluster.directory / "b", 40_000_000)
+    push = cluster.run_json("sat-09", "push", path, "--stream", "s")
+    wait_until(lambda: cluster.get_status(push).get("stream"))
+    result = cluster.run_command(
+        "archive-1", "pull", "objects/sat-09/s/2", "--to", "sat-09", "--stream", "r", expected_status=None
+    )
+    assert cluster.get_status(push)["state"] != "visible"
+    assert result.returncode == 0, result.stderr

@@ -172,3 +172,18 @@ def test_token_of_a_new_disk_stays_valid_if_its_first_witness_is_new(cluster):
     cluster.processes["gs-01"].send_signal(signal.SIGCONT)
     wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
     assert is_accepted(cluster, "sat-01", token)
+
+
+@pytest.mark.xfail(strict=True, reason="after a restart, disks are ordered by their creation times")
+def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    cluster.wipe_node("sat-01")
+    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    cluster.start_nodes("sat-01", clock_offset_s=-86_400)
+    token = create_token(cluster, "sat-01", "job")
+    push = cluster.submit_file("a")  # Commits the disk's identity.
+    restart_with_log(cluster, "sat-01")
+    cluster.processes["gs-01"].send_signal(signal.SIGCONT)
+    wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
+    wait_until(lambda: cluster.get_status(push, "sat-01")["state"] in ("visible", "recovered"))
+    assert is_accepted(cluster, "sat-01", token)

@@ -81,3 +81,18 @@ def test_files_pass_through_a_station_whose_pins_exceed_its_lowered_limit(cluste
     occupant.unlink()
     cluster.wait_for_file(pinned)
     wait_until(lambda: cluster.run_json("gs-01", "status")["storage"]["capacity_bytes"] == 2_000_000)
+
+
+@pytest.mark.xfail(strict=True, reason="the times of a pass and of a decommission come from different clocks")
+def test_earlier_pass_does_not_end_a_decommission_under_clock_skew(cluster):
+    cluster.kill_nodes("archive-1")
+    cluster.start_nodes("archive-1", clock_offset_s=-300)
+    cluster.publish_file("a")
+    cluster.kill_nodes("sat-01")
+    cluster.run_command("archive-1", "decommission", "sat-01")
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: any(not row["is_open"] for row in cluster.run_json("archive-1", "passes")["passes"]))
+    cluster.run_command("gs-01", "drain", "--timeout", 60)  # Logged after any command that the pass caused.
+    states = {node["name"]: node["state"] for node in cluster.run_json("archive-1", "status")["nodes"]}
+    assert states["sat-01"] == "out_of_service"
