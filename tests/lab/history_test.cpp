@@ -73,6 +73,13 @@ TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedAfterTheLossOfATicket) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
 }
 
+TEST(OpenHistoryTest, KnownIssueSpilledChunksOfAForgottenPushStay) {
+  const SimulationCase simulation_case =
+      read_history(kHistoryDirectory / "../open_histories/spill_of_push_that_no_node_knows.history");
+  const std::optional<std::string> violation = find_first_violation(simulation_case);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "was never deleted");
+}
+
 std::string record_event_log(const SimulationCase& simulation_case) {
   std::ostringstream log;
   run_simulation(simulation_case, {.event_log = &log});

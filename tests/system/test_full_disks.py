@@ -173,8 +173,11 @@ def test_gateway_waits_for_a_store_that_starts_later(minio, tmp_path):
 
 def test_blocked_stream_does_not_fill_the_disk_of_a_gateway(mount_disk, fleet, tmp_path):
     mount_disk(fleet.get_data_directory("archive-1"), 64)
-    write_random_file(fleet.store / "objects/sat-01/blocked/00000001/foreign")
     fleet.start_nodes(*fleet.nodes)
+    fleet.publish_file(
+        "first", stream="blocked"
+    )  # A file beside an empty log would mean a rolled-back store.
+    write_random_file(fleet.store / "objects/sat-01/blocked/00000002/foreign")
     for size_bytes in [3_000_000] * 18 + [200_000] * 18 + [20_000] * 18:
         transfer = push_path(fleet, write_random_file(tmp_path / "file", size_bytes), stream="blocked")
     wait_until(lambda: fleet.get_status(transfer, "sat-01")["single_copy_bytes"] == 0)

@@ -112,8 +112,12 @@ class ObjectAudit {
       return node.is_running() && node.get_config().role != Role::kStation &&
              node.get_engine().get_catalog().read_status(descriptor.id);
     };
+    const auto has_lost_disk = [&](NodeId node) {
+      return faults_.find_fault(node, {FaultType::kDiskLoss}) != nullptr;
+    };
     return std::ranges::any_of(context_.observation.files, is_lost_file) ||
-           (faults_.find_fault(descriptor.orbital_node, {FaultType::kDiskLoss}) &&
+           (has_lost_disk(descriptor.orbital_node) &&
+            std::ranges::any_of(context_.cluster.list_nodes(Role::kArchive), has_lost_disk) &&
             std::ranges::none_of(nodes_, knows_transfer, &SimulatedNodes::value_type::second));
   }
 
