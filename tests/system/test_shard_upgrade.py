@@ -24,6 +24,13 @@ def cluster(request, tmp_path):
         cluster.kill_nodes(*cluster.processes)
 
 
+def upgrade_gateways(cluster):
+    """Puts use the keys of 0.3.0 until each gateway has replaced its marker, shortly after its start."""
+    cluster.upgrade_nodes(*GATEWAYS)
+    expected_names = {f"{gateway}+upgraded" for gateway in GATEWAYS}
+    wait_until(lambda: {path.name for path in cluster.store.glob("shards/indexers/*")} == expected_names)
+
+
 def put_both_sizes(cluster, prefix, node="archive-1"):
     names = {f"{prefix}/{size_bytes}": size_bytes for size_bytes in (INLINE_BYTES, LARGE_BYTES)}
     return {name: put_shard(cluster, name, size_bytes, node) for name, size_bytes in names.items()}
@@ -75,8 +82,7 @@ def test_backup_of_the_release_is_continued(cluster, tmp_path):
         put_both_sizes(cluster, prefix)
     copy_archive(cluster, backup, binary=OLD_OBT)
     cluster.run_command("archive-1", "prune", "shards/deleted-before/", "--keep", 0)
-    cluster.upgrade_nodes(*GATEWAYS)
-    wait_until(lambda: len(list(cluster.store.glob("shards/indexers/*+upgraded"))) == 2)
+    upgrade_gateways(cluster)
     cluster.run_command("archive-1", "prune", "shards/deleted-after/", "--keep", 0)
     expected_shards |= put_both_sizes(cluster, "replaced")
     cluster.tool_binary = OBT
@@ -114,7 +120,7 @@ def test_copy_of_the_release_refuses_an_upgraded_store(cluster, tmp_path):
     put_shard(cluster, "a")
     copy_archive(cluster, tmp_path / "backup")
     expected_tree = read_tree(tmp_path / "backup/shards")
-    cluster.upgrade_nodes(*GATEWAYS)
+    upgrade_gateways(cluster)
     put_shard(cluster, "a", node="archive-1")
     put_shard(cluster, "a", node="archive-2")
     assert (
@@ -134,7 +140,7 @@ def test_new_client_puts_no_unchanged_file_again(cluster, tmp_path):
 @pytest.mark.xfail(strict=True, reason="a 0.3.0 gateway is not refused after the layout has changed")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_downgraded_gateway_confirms_no_put_that_is_lost(cluster, tmp_path):
-    cluster.upgrade_nodes(*GATEWAYS)
+    upgrade_gateways(cluster)
     for node in GATEWAYS:
         put_shard(cluster, "a", node=node)
     cluster.kill_nodes("archive-2")
