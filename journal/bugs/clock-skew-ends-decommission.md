@@ -1,16 +1,21 @@
-# Clock skew ends a decommission
+# Clock skew ended a decommission
 
-Open. Found by the `losses` tester, a model. A regression: 0.3.0 passes the test.
+Found by the `losses` tester, a model, in [an earlier fix](decommission-outlasts-return.md). 0.3.0 does not have it.
 
 **How it showed.** A station's clock was ahead of the gateway's by more than the time between a satellite's last packet
 and `obt decommission`. The gateway logged `decommissioned_node_returned`, and the dead satellite was in service again:
-by itself with 4 s of skew, and after the loss of the gateway's disk with 30 s.
+by itself with 4 s of skew, and after the loss of the gateway's disk with 30 s. With the opposite skew, a real return did not count.
 
-**Cause.** `DecommissionList::handle_pass` compares the end of a pass, from the station's clock, with the time of the
-command, from the gateway's.
+**Cause.** The gateway compared the end of a pass, from the station's clock, with the time of the command, from its own.
 
-**Proposed fix.** End the decommission only on evidence that a station heard the node after that station received the
-command.
+**Fix.** A gateway tells each station the command's nonce, and how long it has known the command. The station reports that nonce once it has heard
+the node within that time. A delayed message only shortens the period. The station needs two packets that are 1 s apart, because after a pause
+it reads old ones.
 
-**Test.** `test_earlier_pass_does_not_end_a_decommission_under_clock_skew` in `test_service_states.py`, an expected
-failure.
+Counting only the packets after the station has received the notice was rejected: a pass over a station that is cut off would not count.
+
+**Cost.** Two more fields in `PeerStatus`, which 0.3.0 ignores. A pass without an uplink ends no decommission if it is shorter than 2 s, if its
+station runs 0.3.0, or if that station restarts before it reaches a gateway. The node's next pass then does.
+
+**Tests.** `test_earlier_pass_does_not_end_a_decommission_under_clock_skew` in `test_service_states.py`;
+`SimulatedCommandTest.PassBeforeADecommissionDoesNotEndIt` and `PassWithoutAnUplinkEndsADecommissionDespiteAPartitionAndClockSkew`.

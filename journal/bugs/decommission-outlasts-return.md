@@ -7,7 +7,7 @@ Found by the `recovery` tester (`decommission_sends_later_pushes_to_recovered`, 
 |---|---|---|
 | After a disk loss and a decommission, every push of the returning node was `recovered`. | The decommission counted as the end of the process, so its chain was excluded. | The chain stays undecided. If it has a complete file, it is adopted when the head's complete survey and the clock both date it after the head. Otherwise its reason names the command that excludes it. |
 | A file was `recovered` after two disk losses, although its stream had not continued. | Only a wiped gateway knew that its process had heard of the head. | The same two signs adopt it. |
-| A new push was `data_lost` after a pass without an uplink. | Only a chain report ended a decommission, and that needs an uplink. | A station's record of a later pass ends it too. A manifest would not do, because it may be days old. |
+| A new push was `data_lost` after a pass without an uplink. | Only a chain report ended a decommission, and that needs an uplink. | A station that [hears the node later](clock-skew-ends-decommission.md) ends it too. A manifest would not do, because it may be days old. |
 | A gateway of 23e9e9e ignored the command. | That build reads no command log. | `decommission`, `rm`, `prune` and `archive accept` are refused while such a gateway runs. |
 | A replacement started as decommissioned, and a renamed node did not stay so. | The log named only the node's name. | It has the id too. |
 

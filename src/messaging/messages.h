@@ -83,6 +83,13 @@ struct ServiceRecord {
   OBT_FIELDS(state, version, cancellation_count)
 };
 
+struct DecommissionNotice {
+  std::uint64_t nonce = 0;  // Of the command.
+  Duration minimum_age{};   // The time since the sender read the command.
+
+  OBT_FIELDS(nonce, minimum_age)
+};
+
 struct PeerStatus {
   static constexpr MessageType kType = MessageType::kPeerStatus;
   std::uint64_t credit_units = 0;  // Units are kLoadUnitBytes.
@@ -107,10 +114,13 @@ struct PeerStatus {
   bool has_unsigned_plan = false;
   bool is_draining = false;         // From a station.
   bool lacks_pull_storage = false;  // From a station. A drained one has no free_units, but serves pulls.
+  std::map<NodeId, DecommissionNotice> decommissions;  // From a gateway to a station, by orbital node.
+  // From a station to a gateway: the nonce of each of its `decommissions` whose node was heard afterwards.
+  std::map<NodeId, std::uint64_t> returned_nodes;
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
-             is_draining, lacks_pull_storage)
+             is_draining, lacks_pull_storage, decommissions, returned_nodes)
 };
 
 struct StatusRequest {

@@ -10,6 +10,9 @@
 
 namespace obt {
 
+// A node that was paused reads old packets for this long, which do not show that their sender is alive.
+inline constexpr Duration kReceiveQueueDelay = 1s;
+
 class PeerTable {
  public:
   explicit PeerTable(const NodeContext& context) : context_(context), start_time_(context.loop.get_time()) {}

@@ -49,8 +49,6 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });
-  services.passes.change_observers.add_observer(
-      std::bind_front(&DecommissionList::handle_pass, &decommissions_));
   connect_commands();
   services.receipts.receipt_observers.add_observer(
       std::bind_front(&Publisher::read_up_to, &publication_.get_publisher()));
@@ -67,8 +65,7 @@ void GatewayRole::connect_commands() {
     entry.direction == Direction::kPush ? publication_.abandon_predecessors(entry)
                                         : pulls_.abandon_predecessors(entry);
   });
-  command_log_.service_observers.add_observer(
-      [this](const std::string&) { agent_.signals.broadcast_status(); });
+  decommissions_.change_observers.add_observer([this] { agent_.signals.broadcast_status(); });
   decommissions_.change_observers.add_observer([this] { pulls_.handle_decommission_change(); });
 }
 
@@ -183,8 +180,9 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 }
 
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
-  if (agent_.context.is_station(peer))
-    status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
+  if (!agent_.context.is_station(peer)) return;
+  status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
+  status.decommissions = decommissions_.list_notices();
 }
 
 std::vector<NodeSummary> GatewayRole::list_summaries() const {

@@ -29,6 +29,9 @@ StationRole::StationRole(const RoleServices& services)
     if (!agent_.context.is_gateway(origin.node)) return;
     for (const TransferId& id : notice.missing_ids) released_ids_.erase(id);
   });
+  services.passes.change_observers.add_observer([this](const PassRecord& pass) {
+    if (pass.is_open) return_detector_.sample_link(pass.node);
+  });
   serve_survey_queries(agent_.context, agent_.router, agent_.ledger);
   agent_.claims.signal_observers.add_observer(std::bind_front(&StationRole::release_empty_pushes, this));
   agent_.claims.signal_observers.add_observer(
@@ -89,7 +92,10 @@ std::uint64_t StationRole::get_credit_bytes(NodeId peer) const {
 void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   status.gateway = get_gateway(peer);
   status.is_draining = forwarder_.is_draining() || drain_.is_out_of_service();
-  if (agent_.context.is_gateway(peer)) status.service = drain_.get_report();
+  if (agent_.context.is_gateway(peer)) {
+    status.service = drain_.get_report();
+    status.returned_nodes = return_detector_.list_returned_nodes(peer);
+  }
   status.free_units = get_acceptable_bytes(peer, Direction::kPush) / kLoadUnitBytes;
   status.lacks_pull_storage = get_acceptable_bytes(peer, Direction::kPull) < kMaximumSegmentBytes;
   BitRate rate = replicator_.get_saturated_rate();

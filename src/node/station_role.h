@@ -8,6 +8,7 @@
 #include "push/bases/base_references.h"
 #include "push/relay/drain_reporter.h"
 #include "push/relay/push_forwarder.h"
+#include "push/relay/return_detector.h"
 #include "push/relay/signal_merger.h"
 #include "status/station_reporter.h"
 
@@ -59,6 +60,7 @@ class StationRole final : public NodeRole {
   PushForwarder forwarder_{agent_.context,  agent_.peers, agent_.ledger, agent_.storage, agent_.signals,
                            agent_.receiver, agent_.flows, topology_,     replicator_};
   DrainReporter drain_{agent_.context, agent_.peers, agent_.ledger, forwarder_, agent_.signals};
+  ReturnDetector return_detector_{agent_};
   DemandTable demands_{agent_.context, agent_.peers, agent_.ledger, agent_.claims, agent_.flows, replies_};
   PayloadDeduplicator deduplicator_{agent_.context, agent_.ledger, agent_.storage, agent_.receiver};
   ShardCache shard_cache_{agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.storage,

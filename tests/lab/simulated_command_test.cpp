@@ -205,6 +205,37 @@ TEST_P(SimulatedCommandTest, PassWithoutAnUplinkEndsADecommission) {
   expect_all_visible();
 }
 
+TEST_P(SimulatedCommandTest, PassWithoutAnUplinkEndsADecommissionDespiteAPartitionAndClockSkew) {
+  add_push(1000);
+  add_push(10 * kBytesPerSecond, 12s);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 24s);
+  add_pass(kStation, 50s, 65s);
+  drop_packets({kStation, kSatellite}, 10s, 40s);
+  simulation_case.decommissions = {{kArchive, 10s, kSatellite}};
+  run_at(40s, kArchive,
+         [](Engine& engine) { EXPECT_EQ(get_last_status(engine).state, TransferState::kQueued); });
+  scenario.events = {{.time = 5s, .action = kClockSkew, .target = kArchive, .clock_offset = 1h},
+                     {6s, kPartition, kStation, 24s}};
+  expect_all_visible();
+}
+
+TEST_P(SimulatedCommandTest, PassBeforeADecommissionDoesNotEndIt) {
+  add_push(10 * kBytesPerSecond);
+  add_pass(kStation, 1s, 5s);
+  add_pass(kStation, 50s, 65s);
+  drop_packets({kStation, kSatellite}, 0s, 40s);
+  simulation_case.decommissions = {{kArchive, 7s, kSatellite}};
+  run_at(40s, kArchive,
+         [](Engine& engine) { EXPECT_EQ(get_last_status(engine).state, TransferState::kFailed); });
+  // The station reports the pass, or reads its last packets, after the command.
+  for (const EventAction action : {kPartition, kPause}) {
+    scenario.events = {{.time = 0s, .action = kClockSkew, .target = kStation, .clock_offset = 4s},
+                       {4s, action, kStation, 10s}};
+    expect_all_visible();
+  }
+}
+
 TEST_P(SimulatedCommandTest, PushesResumeIfASatelliteReturnsAfterADiskLossAndADecommission) {
   add_push(1000);
   add_push(10 * kBytesPerSecond, 12s);

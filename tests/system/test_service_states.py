@@ -83,7 +83,6 @@ def test_files_pass_through_a_station_whose_pins_exceed_its_lowered_limit(cluste
     wait_until(lambda: cluster.run_json("gs-01", "status")["storage"]["capacity_bytes"] == 2_000_000)
 
 
-@pytest.mark.xfail(strict=True, reason="the times of a pass and of a decommission come from different clocks")
 def test_earlier_pass_does_not_end_a_decommission_under_clock_skew(cluster):
     cluster.kill_nodes("archive-1")
     cluster.start_nodes("archive-1", clock_offset_s=-300)

@@ -9,10 +9,7 @@ namespace {
 
 constexpr const char* kListKey = "decommissioned";  // Its children are named after the nodes.
 constexpr std::uint64_t kMaximumReportedVersion =
-    UINT32_MAX;                               // A faulty station cannot exhaust the versions.
-constexpr Duration kMaximumClockOffset = 5s;  // Between a station and this gateway.
-// A gateway that was paused reads old messages first, which do not show that their sender is alive.
-constexpr Duration kReceiveQueueDelay = 1s;
+    UINT32_MAX;  // A faulty station cannot exhaust the versions.
 
 }  // namespace
 
@@ -31,8 +28,13 @@ DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers,
     if (context_.is_station(node) && status.service && status.service->version <= kMaximumReportedVersion)
       submit_service(node, *status.service);
     handle_node_heard(node);
+    for (const auto& [orbital_node, nonce] : status.returned_nodes) {
+      if (context_.is_station(node) && context_.is_orbital(orbital_node) &&
+          nonce == get_command_nonce(orbital_node))
+        end_decommission(orbital_node);
+    }
   });
-  log_.service_observers.add_observer(std::bind_front(&DecommissionList::handle_service_change, this));
+  log_.service_observers.add_observer([this](const std::string&) { handle_service_change(); });
   log_.end_observers.add_observer([this] { listing_job_.schedule_attempt(); });
 }
 
@@ -45,26 +47,32 @@ void DecommissionList::add_node(NodeId node, EventLoop::Completion completion) {
   log_.submit_command({.type = CommandType::kSetService,
                        .node_name = name,
                        .service = {ServiceState::kDecommissioned, 0, get_service(node).cancellation_count},
-                       .node = node,
-                       .time = context_.get_wall_time()},
+                       .node = node},
                       std::move(completion));
 }
 
 void DecommissionList::handle_node_heard(NodeId node) {
+  const auto read_time = read_times_.find({node, get_command_nonce(node)});
+  if (read_time == read_times_.end() || context_.get_time() >= read_time->second + kReceiveQueueDelay)
+    end_decommission(node);
+}
+
+void DecommissionList::end_decommission(NodeId node) {
   const ServiceRecord service = get_service(node);
-  if (service.state != ServiceState::kDecommissioned || context_.get_time() < earliest_return_times_[node])
-    return;
+  if (service.state != ServiceState::kDecommissioned) return;
   spdlog::warn("event=decommissioned_node_returned node={}", context_.get_name(node));
   submit_service(node, {ServiceState::kInService, service.version + 1, service.cancellation_count});
 }
 
-void DecommissionList::handle_pass(const PassRecord& pass) {
-  if (pass.is_missed || get_service(pass.node).state != ServiceState::kDecommissioned) return;
-  const LoggedCommand* command = log_.find_service_command(context_.get_name(pass.node), pass.node);
-  const WallTime time = command != nullptr && command->time != WallTime() ? command->time : start_time_;
-  if (pass.end <= time || pass.end > context_.get_wall_time() + kMaximumClockOffset) return;
-  earliest_return_times_.erase(pass.node);
-  handle_node_heard(pass.node);
+std::map<NodeId, DecommissionNotice> DecommissionList::list_notices() const {
+  std::map<NodeId, DecommissionNotice> notices;
+  for (const auto& [key, read_time] : read_times_) {
+    const auto [node, nonce] = key;
+    if (context_.is_orbital(node) && nonce == get_command_nonce(node) &&
+        get_service(node).state == ServiceState::kDecommissioned)
+      notices[node] = {nonce, context_.get_time() - read_time};
+  }
+  return notices;
 }
 
 bool DecommissionList::is_decommissioned(NodeId node) const {
@@ -89,6 +97,11 @@ ServiceRecord DecommissionList::get_service(NodeId node) const {
   return is_listed ? ServiceRecord{ServiceState::kDecommissioned} : logged;
 }
 
+std::uint64_t DecommissionList::get_command_nonce(NodeId node) const {
+  const LoggedCommand* command = log_.find_service_command(context_.get_name(node), node);
+  return command == nullptr ? 0 : command->nonce;
+}
+
 void DecommissionList::submit_service(NodeId node, const ServiceRecord& service) {
   if (service.version <= get_service(node).version) return;
   submitted_services_[node] = service;
@@ -100,12 +113,13 @@ void DecommissionList::submit_service(NodeId node, const ServiceRecord& service)
 }
 
 // A contact stays open for seconds after its peer has died, so only a reply shows that the node is alive.
-void DecommissionList::handle_service_change(const std::string& name) {
-  const auto node = std::ranges::find(context_.cluster.nodes, name, &NodeConfig::name);
-  if (node != context_.cluster.nodes.end() && get_service(node->id).state == ServiceState::kDecommissioned) {
-    spdlog::warn("event=node_decommissioned node={}", name);
-    earliest_return_times_[node->id] = context_.get_time() + kReceiveQueueDelay;
-    context_.loop.schedule_callback(earliest_return_times_[node->id], [this, id = node->id] {
+void DecommissionList::handle_service_change() {
+  for (const NodeConfig& node : context_.cluster.nodes) {
+    if (get_service(node.id).state != ServiceState::kDecommissioned ||
+        !read_times_.try_emplace({node.id, get_command_nonce(node.id)}, context_.get_time()).second)
+      continue;
+    spdlog::warn("event=node_decommissioned node={}", node.name);
+    context_.loop.schedule_callback(context_.get_time() + kReceiveQueueDelay, [this, id = node.id] {
       if (peers_.is_open(id)) router_.send_message(id, StatusRequest{});
     });
   }
@@ -117,7 +131,7 @@ JobAttempt DecommissionList::prepare_listing(ObjectStore& store) {
   return {[&store, names] { *names = store.list_children(kListKey); },
           [this, names] {
             listed_names_ = {names->begin(), names->end()};
-            for (const std::string& name : *names) handle_service_change(name);
+            if (!names->empty()) handle_service_change();
           }};
 }
 
