@@ -1,5 +1,6 @@
 """Fixtures that run clusters of real processes."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -8,6 +9,19 @@ from browser_support import start_browser
 from lab_support import Cluster, run_scenario, write_scenario
 from s3_support import MinioServer, format_archive_settings
 from watch_support import TrainingDirectory
+
+DISPOSABLE_DIRECTORY = pytest.StashKey()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Deletes the data of each test that has not failed. The suite writes about 20 GB."""
+    report = (yield).get_result()
+    if call.when == "call" and not report.failed and "tmp_path" in item.funcargs:
+        item.stash[DISPOSABLE_DIRECTORY] = item.funcargs["tmp_path"]
+    if call.when == "teardown" and report.passed and DISPOSABLE_DIRECTORY in item.stash:
+        shutil.rmtree(item.stash[DISPOSABLE_DIRECTORY], ignore_errors=True)
+        item.stash[DISPOSABLE_DIRECTORY].mkdir(exist_ok=True)  # Otherwise pytest reuses its name.
 
 
 @pytest.fixture
