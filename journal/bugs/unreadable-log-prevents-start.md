@@ -1,13 +1,18 @@
-# One unreadable log keeps a node from starting (open)
+# One unreadable log kept a node from starting
 
 Recorded as a limit of 0.3.0, and shown by the `recovery` tester (`unreadable_journal_log_prevents_start`), a model, at the start of the round.
 
-**Cause.** A log without a readable block counts as a failed device, even if it has only 12 KiB.
+**Cause.** A log without a readable block counted as a failed device, even if it had only 12 KiB.
 
-**Attempt.** The node treated such a log as lost commits, like a deleted one, if another file of the journal was readable. The `disks` tester, a model, showed
-that this was worse. A temporary error quarantined intact pushes. If the log became readable again, two pushes shared one payload file, and abandoning one destroyed
-the other. While it stayed unreadable, no compaction succeeded. So the change was undone.
+**First attempt.** The node treated such a log at once as lost commits. The `disks` tester, a model, showed that this was worse, so it was undone.
+A temporary error quarantined intact pushes (`transient_read_error_loses_pushes`). If the log became readable again, two pushes shared one payload file
+(`read_error_reuses_payload_file`). While it stayed unreadable, no compaction succeeded (`unreadable_log_stops_compaction`).
 
-A fix must remove the log from the journal for good, and take payloads back from the quarantine if its records return.
+**Fix.** A process repeats the entries of small earlier logs in its first commit, so their loss costs no record and no wait. For any other file, nothing tells a
+temporary fault from a lasting one except time. Starts and compactions fail until they have done so in 10 distinct minutes. Then the file is linked into the
+quarantine and replaced by an empty one, so its records never return.
 
-**Test.** `QuarantineTest.KnownIssueOneUnreadableLogPreventsTheStart` expects the failure.
+**Cost.** The first commit grows by up to 32 KiB of entries. A lasting fault in the newest log or the snapshot stops the node for about 10 minutes. A fault that
+ends later than that loses the file's commits; their payloads stay in the quarantine. 0.3.0 ignores the new entry and files.
+
+**Tests.** `tests/store/unreadable_file_test.cpp`.

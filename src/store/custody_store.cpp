@@ -33,7 +33,7 @@ class JournaledStore final : public CustodyStore, private DiskIntegrity {
         journal_.recover_records(std::bind_front(&JournaledStore::load_entry, this));
     position_ = summary.sequence;
     has_lost_commits_ = summary.has_lost_commits;
-    index_.reconcile_files();
+    index_.reconcile_files(has_lost_commits_);
     problems_.check_quarantine();
   }
 

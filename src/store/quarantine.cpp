@@ -21,7 +21,7 @@ void Quarantine::move_files(const std::vector<Path>& paths) const {
 void Quarantine::link_files(std::vector<Path> paths) const {
   std::erase_if(paths, [&](const Path& path) {
     const std::optional<FileStatus> status = file_system_.get_status(path);
-    return !status || (status->link_count > 1 && has_files());
+    return !status || status->size_bytes == 0 || (status->link_count > 1 && has_files());
   });
   if (paths.empty()) return;
   const Path subdirectory = create_subdirectory();

@@ -1,6 +1,5 @@
 // Lost and unreadable disk blocks, scrubbing, and the quarantine.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/block_io.h"
 #include "core/file_operations.h"
@@ -250,14 +249,6 @@ TEST(QuarantineTest, KeepsAnIndexedPayloadWhoseUserLostItsRecord) {
   process.scheduler.run_for(1s);
   EXPECT_EQ(compute_sha256(read_whole_file(disk, "/data/quarantine/2" / kDataPath.filename())),
             payload.end_state);
-}
-
-TEST(QuarantineTest, KnownIssueOneUnreadableLogPreventsTheStart) {
-  SimulatedFileSystem disk;
-  for (const std::uint64_t seed : {1, 2})
-    StoreProcess(disk).ingest_payload(generate_payload(seed, kFilePayloadBytes));
-  disk.set_unreadable_ranges(kLogPath, Range{0, kGibibyte});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(StoreProcess{disk}), "Input/output error");
 }
 
 TEST(QuarantineTest, UnreadableDeviceIsAnErrorAndNotAnEmptyStore) {

@@ -33,7 +33,7 @@ std::optional<Frame> FrameFile::find_frame(std::uint64_t offset) {
     }
   }
   if (size_bytes_ > kDiskBlockBytes && unreadable_.ranges.contains_range({0, size_bytes_})) {
-    throw Error(ErrorCode::kIo, "{}", unreadable_.cause);
+    throw UnreadableFileError(path_, unreadable_.cause);
   }
   return std::nullopt;
 }

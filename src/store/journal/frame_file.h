@@ -12,13 +12,20 @@ struct Frame {
   bool is_seal() const { return header.part == FramePart::kSeal; }
 };
 
+// No block of the file is readable.
+struct UnreadableFileError : Error {
+  UnreadableFileError(Path path, std::string_view cause)
+      : Error(ErrorCode::kIo, "{}", cause), path(std::move(path)) {}
+
+  Path path;
+};
+
 // Methods block. They throw kMalformedData for a newer format version.
 class FrameFile {
  public:
   FrameFile(FileSystem& file_system, Path path, std::uint64_t number, OpenMode mode, CacheMode cache_mode);
 
-  // The frame or seal of the first header at or after `offset`. Throws kIo if no block of the file is
-  // readable, because then the device has failed, and not a sector.
+  // The frame or seal of the first header at or after `offset`. Throws UnreadableFileError.
   std::optional<Frame> find_frame(std::uint64_t offset);
   std::optional<Buffer> read_entries(const Frame& frame);  // Nullopt if both copies are corrupt.
   bool has_recoverable_blobs(const Frame& frame);

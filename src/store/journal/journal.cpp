@@ -4,6 +4,7 @@
 
 #include "core/file_operations.h"
 #include "store/disk_space.h"
+#include "store/journal/unreadable_files.h"
 
 namespace obt {
 namespace {
@@ -46,7 +47,10 @@ Journal::Journal(const Path& data_directory, FileCache& file_cache, EventLoop& l
 JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor) {
   create_directories_durably(file_system_, files_.get_directory());
   const JournalFiles::Listing listing = files_.list_files();
-  const JournalFiles::ReplaySummary summary = files_.replay_records(listing, visitor);
+  JournalFiles::ReplaySummary summary;
+  const bool has_lost_file = replay_or_quarantine(file_system_, files_, reserve_, loop_.get_wall_time(),
+                                                  [&] { summary = files_.replay_records(listing, visitor); });
+  summary.has_lost_commits |= has_lost_file;
   if (summary.has_lost_commits) reserve_.run_write([&] { files_.quarantine_files(listing); });
   if (summary.last_frame) rewrite_frame(listing.log_numbers.back(), *summary.last_frame);
   file_system_.sync_directory(files_.get_directory());
@@ -68,6 +72,12 @@ JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor
     frame_bytes_ += file_system_.get_status(files_.get_log_path(number)).value_or(FileStatus{}).size_bytes;
   }
   committed_position_ = next_position_;
+  // A short run leaves a log of a few blocks, which one fault can destroy. The first commit makes it
+  // redundant.
+  if (!summary.has_lost_commits && summary.log_entries && !summary.log_entries->empty()) {
+    for (const JournalEntry& entry : *summary.log_entries) append_entry(entry);
+    append_entry({kRestatementTable});
+  }
   remove_obsolete_logs();
   return summary;
 }
@@ -193,8 +203,9 @@ void Journal::start_compaction() {
   const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] {
-        *live_bytes = files_.compact_logs(number, reserve_);
+      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes(), time = loop_.get_wall_time()] {
+        replay_or_quarantine(file_system_, files_, reserve_, time,
+                             [&] { *live_bytes = files_.compact_logs(number, reserve_); });
         reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
       },
       [this, number, live_bytes](const std::optional<Error>& error) {

@@ -9,6 +9,7 @@ namespace obt {
 namespace {
 
 constexpr std::size_t kSnapshotFrameBytes = 256 * kKibibyte;
+constexpr std::size_t kMaximumRestatementBytes = 32 * kKibibyte;
 
 void replay_log(FrameFile log, const EntryVisitor& visitor, JournalFiles::ReplaySummary& summary) {
   summary.last_frame.reset();
@@ -72,6 +73,10 @@ Path JournalFiles::get_snapshot_path(std::uint64_t number) const {
   return directory_ / fmt::format("{:012}.snapshot", number);
 }
 
+Path JournalFiles::get_read_failure_path(std::uint64_t minute) const {
+  return directory_ / fmt::format("{:012}.unreadable", minute);
+}
+
 JournalFiles::Listing JournalFiles::list_files() const {
   Listing listing;
   for (const std::string& name : file_system_.list_directory(directory_)) {
@@ -79,6 +84,7 @@ JournalFiles::Listing JournalFiles::list_files() const {
     const std::string_view suffix = std::from_chars(name.data(), name.data() + name.size(), number).ptr;
     if (suffix == ".log") listing.log_numbers.push_back(number);
     if (suffix == ".snapshot.tmp") listing.obsolete_paths.push_back(directory_ / name);
+    if (suffix == ".unreadable") listing.read_failure_paths.push_back(directory_ / name);
     if (suffix == ".snapshot") {
       const std::uint64_t older_number = std::exchange(listing.snapshot_number, number);
       if (older_number != 0) listing.obsolete_paths.push_back(get_snapshot_path(older_number));
@@ -94,7 +100,8 @@ JournalFiles::ReplaySummary JournalFiles::replay_records(const Listing& listing,
   replay_logs(
       listing, [&](JournalEntry& entry) { ++update_counts[get_qualified_key(entry)]; }, summary);
 
-  summary = {};
+  summary = {.log_entries = std::vector<JournalEntry>()};
+  std::size_t log_entry_bytes = 0;
   const auto visit_entry = [&](JournalEntry& entry, bool is_latest) {
     const bool is_live = is_latest && entry.value;
     (is_live ? summary.live_bytes : summary.obsolete_bytes) += count_entry_bytes(entry);
@@ -104,10 +111,18 @@ JournalFiles::ReplaySummary JournalFiles::replay_records(const Listing& listing,
     visit_entry(entry, !update_counts.contains(get_qualified_key(entry)));
   };
   const auto visit_log_entry = [&](JournalEntry& entry) {
-    visit_entry(entry, --update_counts[get_qualified_key(entry)] == 0);
+    const bool is_latest = --update_counts[get_qualified_key(entry)] == 0;
+    if (is_latest) log_entry_bytes += count_entry_bytes(entry);
+    if (log_entry_bytes > kMaximumRestatementBytes) summary.log_entries.reset();
+    if (is_latest && summary.log_entries) summary.log_entries->push_back(entry);
+    visit_entry(entry, is_latest);
   };
   if (listing.snapshot_number != 0) replay_snapshot(listing.snapshot_number, visit_snapshot_entry, summary);
-  replay_logs(listing, visit_log_entry, summary);
+  try {
+    replay_logs(listing, visit_log_entry, summary);
+  } catch (const UnreadableFileError& error) {
+    throw Error(ErrorCode::kIo, "two reads of {} differ: {}", error.path.string(), error.what());
+  }
   if (std::ranges::any_of(update_counts, [](const auto& item) { return item.second != 0; })) {
     throw Error(ErrorCode::kIo, "two reads of the logs in {} differ", directory_.string());
   }
@@ -131,11 +146,22 @@ void JournalFiles::replay_snapshot(std::uint64_t number, const EntryVisitor& vis
 
 void JournalFiles::replay_logs(const Listing& listing, const EntryVisitor& visitor,
                                ReplaySummary& summary) const {
+  std::optional<UnreadableFileError> read_error;
+  const auto visit_entry = [&, has_damaged_snapshot = summary.has_lost_commits](JournalEntry& entry) {
+    if (entry.table != kRestatementTable) return visitor(entry);
+    summary.has_lost_commits = has_damaged_snapshot;
+    read_error.reset();
+  };
   for (const std::uint64_t number : listing.log_numbers) {
     if (number < listing.snapshot_number) continue;
-    replay_log({file_system_, get_log_path(number), number, OpenMode::kRead, CacheMode::kBuffered}, visitor,
-               summary);
+    try {
+      replay_log({file_system_, get_log_path(number), number, OpenMode::kRead, CacheMode::kBuffered},
+                 visit_entry, summary);
+    } catch (const UnreadableFileError& error) {
+      read_error = error;
+    }
   }
+  if (read_error) throw *std::move(read_error);
 }
 
 std::uint64_t JournalFiles::compact_logs(std::uint64_t number, DiskReserve& reserve) const {

@@ -9,6 +9,8 @@
 namespace obt {
 
 inline constexpr std::uint64_t kLogRotationBytes = 4 * kMebibyte;
+// An erasure in this table marks a commit that restates the entries of all logs since the snapshot.
+inline constexpr std::uint32_t kRestatementTable = 128;
 
 // A frame's entries are a concatenation of these.
 struct JournalEntry {
@@ -29,6 +31,7 @@ class JournalFiles {
     std::uint64_t snapshot_number = 0;       // 0 if there is no snapshot.
     std::vector<std::uint64_t> log_numbers;  // Ascending. Those below snapshot_number matter for blobs only.
     std::vector<Path> obsolete_paths;
+    std::vector<Path> read_failure_paths;
   };
   struct ReplaySummary {
     std::uint64_t live_bytes = 0;      // Keys and values that were visited.
@@ -36,6 +39,8 @@ class JournalFiles {
     std::uint64_t sequence = 0;        // Of the last commit.
     bool has_lost_commits = false;
     std::optional<Frame> last_frame;  // The last complete commit in the last log.
+    // The last entry of each key in the logs, unless they exceed the size of a small commit.
+    std::optional<std::vector<JournalEntry>> log_entries;
   };
 
   JournalFiles(FileSystem& file_system, const Path& data_directory)
@@ -45,10 +50,11 @@ class JournalFiles {
   Path get_log_path(std::uint64_t number) const;
   Path get_snapshot_path(std::uint64_t number) const;
   Path get_reserve_path() const { return directory_ / "reserve"; }
+  Path get_read_failure_path(std::uint64_t minute) const;
   Listing list_files() const;
 
   // Visits the current value of each key. Memory follows the number of keys in the logs, not their values.
-  // Throws kMalformedData for a newer format version.
+  // Throws kMalformedData for a newer format version, and UnreadableFileError only before the first visit.
   ReplaySummary replay_records(const Listing& listing, const EntryVisitor& visitor) const;
   // Durably replaces the current snapshot by snapshot `number`. Returns its ReplaySummary::live_bytes.
   std::uint64_t compact_logs(std::uint64_t number, DiskReserve& reserve) const;

@@ -18,7 +18,8 @@ PayloadDirectory::PayloadDirectory(Path data_directory, std::shared_ptr<FileCach
       loop_(loop),
       problems_(problems) {}
 
-std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::uint64_t>& indexed_numbers) {
+std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::uint64_t>& indexed_numbers,
+                                                          bool has_lost_commits) {
   FileSystem& file_system = file_cache_->get_file_system();
   const Path directory = PayloadFiles::get_directory(data_directory_);
   create_directories_durably(file_system, directory);
@@ -38,7 +39,7 @@ std::set<std::uint64_t> PayloadDirectory::reconcile_files(const std::set<std::ui
     if (indexed_numbers.contains(number)) {
       if (paths.empty()) missing_numbers.insert(number);
       if (std::ranges::count(paths, files.get_path(PayloadFile::kPending)) > 0) mark_committed(files);
-    } else if (removed_numbers_.contains(number) || !files.may_hold_acknowledged_data()) {
+    } else if (removed_numbers_.contains(number) || !files.may_hold_acknowledged_data(has_lost_commits)) {
       remove_unindexed_files(files);
     } else {
       std::ranges::copy(paths, std::back_inserter(unaccounted_paths));

@@ -21,7 +21,8 @@ class PayloadDirectory {
   // deletes or quarantines the files that are not among `indexed_numbers`, and returns the numbers that have
   // no file.
   void load_removal(std::uint64_t file_number) { removed_numbers_.insert(file_number); }
-  std::set<std::uint64_t> reconcile_files(const std::set<std::uint64_t>& indexed_numbers);
+  std::set<std::uint64_t> reconcile_files(const std::set<std::uint64_t>& indexed_numbers,
+                                          bool has_lost_commits);
 
   PayloadFiles get_files(std::uint64_t file_number) const {
     return {file_cache_, data_directory_, file_number};

@@ -44,9 +44,10 @@ void PayloadFiles::create_files(std::initializer_list<PayloadFile> kinds) const 
   file_cache_->get_file_system().sync_directory(directory_);
 }
 
-bool PayloadFiles::may_hold_acknowledged_data() const {
+bool PayloadFiles::may_hold_acknowledged_data(bool has_lost_commits) const {
   FileSystem& file_system = file_cache_->get_file_system();
-  return !file_system.get_status(get_path(PayloadFile::kPending)) &&
+  // After a crash, the pending file can outlast the commit that listed the payload.
+  return (has_lost_commits || !file_system.get_status(get_path(PayloadFile::kPending))) &&
          std::ranges::any_of(kContentFiles, [&](PayloadFile kind) {
            return file_system.get_status(get_path(kind)).value_or(FileStatus{}).size_bytes > 0;
          });

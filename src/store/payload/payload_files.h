@@ -26,7 +26,8 @@ class PayloadFiles {
   void create_files(std::initializer_list<PayloadFile> kinds) const;
   bool close_if_deleted() const;  // Returns whether the data file is missing.
   bool is_hard_linked() const;
-  bool may_hold_acknowledged_data() const;             // False if the files are pending or empty.
+  // False if the files are empty, or pending while no commit is lost.
+  bool may_hold_acknowledged_data(bool has_lost_commits) const;
   void require_space(std::uint64_t size_bytes) const;  // Throws kStorageExhausted.
   std::uint64_t measure_space() const;                 // As CustodyStore::get_available_disk_bytes() does.
 

@@ -41,13 +41,13 @@ void PayloadIndex::load_record(PayloadRecord record) {
   update_stored_bytes(*payload);
 }
 
-void PayloadIndex::reconcile_files() {
+void PayloadIndex::reconcile_files(bool has_lost_commits) {
   std::set<std::uint64_t> file_numbers;
   for (const auto& [id, payload] : payloads_) {
     if (const FileStorage* storage = payload->get_file_storage())
       file_numbers.insert(storage->get_file_number());
   }
-  const std::set<std::uint64_t> missing_numbers = directory_.reconcile_files(file_numbers);
+  const std::set<std::uint64_t> missing_numbers = directory_.reconcile_files(file_numbers, has_lost_commits);
   for (const auto& [id, payload] : payloads_) {
     const FileStorage* storage = payload->get_file_storage();
     if (!storage || !missing_numbers.contains(storage->get_file_number())) continue;

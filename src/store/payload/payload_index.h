@@ -62,7 +62,7 @@ class PayloadIndex {
 
   // Start-up: load_record() for each record, then reconcile_files(), which blocks.
   void load_record(PayloadRecord record);
-  void reconcile_files();
+  void reconcile_files(bool has_lost_commits);
 
   const std::map<TransferId, SharedPayload>& get_payloads() const { return payloads_; }
   SharedPayload find_payload(const TransferId& id) const;
