@@ -19,8 +19,11 @@ commit starts, so a commit cannot move to another file. Deleting a payload befor
 The `disks` tester, a model, then stopped a node again with 6,300 pulls, whose records outgrew the reserve. An orbital node now rejects pulls for which
 its disk has no space. That error is not listed as a transfer, because that would be a record too.
 
-**Open.** The reserves cannot be made on a disk that is already full at the upgrade. Such a gateway cannot `prune`, which 0.3.0 could while its own reserve was
-unused, and such an orbital node can still stop. One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to fail.
+A gateway that was upgraded on a full disk had no reserve for its catalog, and could not `prune` (`upgrade_on_full_disk`, the same tester). The first start now
+gives the catalog half of the journal's reserve.
+
+**Open.** If 0.3.0 has spent that reserve too, no block is free and every file holds data. Freeing any of it safely takes a commit, which takes a block.
+One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to fail.
 
 **Cost.** 12 MiB of each disk, or more with a long queue. On a full disk a commit can wait for a running compaction, and compactions write up to 8 times as much as commits.
 

@@ -12,7 +12,8 @@ Found by the `custody` tester, a model, at the start of the round.
 **Cost.** An incompressible file that is too large is refused only once it has filled the free storage, unless it exceeds that 256 times or `compression` is off.
 Until then it evicts, as a compressible one always did.
 
-**Open.** The `disks` tester, a model, showed that such an upload also drops other streams' bases, and can get a concurrent push refused. No sample proves that
-the rest will not compress, so the upload would have to yield to pushes that are known to fit. `test_oversized_upload_does_not_displace_a_push_that_fits` is expected to fail.
+The `disks` tester, a model, showed that such an upload got a concurrent push refused (`oversized_push_refuses_others`). Now an upload whose ratio so far projects a
+payload that is too large, for the storage or for its deadline, is refused as soon as another push needs its reservation. It still evicts, and drops optional bases
+(`refused_push_takes_storage`): no sample proves that the rest will not compress, and a node must do both before it refuses a push. That costs one delta and no data.
 
 **Tests.** `tests/system/test_full_disks.py`.

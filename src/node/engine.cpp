@@ -39,8 +39,6 @@ void report_stranded_transfers(const NodeContext& context, Ledger& ledger) {
   constexpr ProblemKind kTransfersStranded{"transfers_stranded", Severity::kCritical};
   for (const NodeId node : context.cluster.list_nodes(Role::kOrbital))
     context.problems.clear_problem(kTransfersStranded, std::to_string(node));
-  for (const NodeId node : context.cluster.list_nodes(Role::kOrbital))
-    context.problems.clear_problem(kTransfersStranded, std::to_string(node));
   std::map<NodeId, std::size_t> counts;
   for (const auto& [id, entry] : ledger.get_entries()) {
     if (!context.is_orbital(entry.orbital_node)) ++counts[entry.orbital_node];

@@ -26,14 +26,31 @@ void DiskReserve::resize_file(std::uint64_t target_bytes, std::uint64_t margin_b
     if (size_bytes_ > kShrinkFactor * target_bytes) file->set_size(size_bytes_ = target_bytes);
     const std::uint64_t free_bytes =
         subtract_saturating(file_system_.get_available_bytes(path_.parent_path()), margin_bytes);
-    for (const std::uint64_t end = std::min(target_bytes, size_bytes_ + free_bytes); size_bytes_ < end;) {
-      const Bytes filler(std::min(kGrowthBytes, end - size_bytes_), 0xff);
-      file->write_at(size_bytes_, filler);
-      size_bytes_ += filler.size();
-    }
+    grow_file(*file, std::min(target_bytes, size_bytes_ + free_bytes));
   } catch (const Error& error) {
     spdlog::debug("{} has {} of target_bytes={}: {}", path_.string(), size_bytes_, target_bytes,
                   error.what());
+  }
+}
+
+void DiskReserve::create_from_reserve(DiskReserve& source) {
+  try {
+    const std::optional<FileStatus> status = file_system_.get_status(source.path_);
+    if (!status || file_system_.get_status(path_)) return;
+    const auto file = file_system_.open_file(path_, OpenMode::kCreateExclusive, CacheMode::kBuffered);
+    source.release_space(status->size_bytes / 2);
+    grow_file(*file, status->size_bytes / 2);
+  } catch (const Error& error) {
+    spdlog::debug("{} has {} bytes of {}: {}", path_.string(), size_bytes_, source.path_.string(),
+                  error.what());
+  }
+}
+
+void DiskReserve::grow_file(File& file, std::uint64_t target_bytes) {
+  while (size_bytes_ < target_bytes) {
+    const Bytes filler(std::min(kGrowthBytes, target_bytes - size_bytes_), 0xff);
+    file.write_at(size_bytes_, filler);
+    size_bytes_ += filler.size();
   }
 }
 

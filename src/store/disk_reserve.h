@@ -16,10 +16,13 @@ class DiskReserve {
 
   // Resizes the file to about target_bytes, but leaves margin_bytes of the disk free. Never throws.
   void resize_file(std::uint64_t target_bytes, std::uint64_t margin_bytes);
+  // Creates the file, unless it exists, from half of the space of `source`. Never throws.
+  void create_from_reserve(DiskReserve& source);
   // Repeats `write` while it throws kStorageExhausted and the file can release further space.
   void run_write(const std::function<void()>& write);
 
  private:
+  void grow_file(File& file, std::uint64_t target_bytes);
   bool release_space(std::uint64_t size_bytes);
 
   FileSystem& file_system_;

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import select
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archive_cluster import ArchiveCluster
@@ -68,15 +70,18 @@ def test_orbital_node_delivers_and_frees_its_push_on_a_full_disk(mount_disk, fle
 
 
 @pytest.mark.parametrize(
-    "has_catalog_reserve",
+    ("has_catalog_reserve", "journal_reserve_bytes"),
     [
-        True,
+        (True, 0),
+        (False, MEBIBYTE),  # As 0.3.0 leaves it.
         pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="a disk of 0.3.0 has no such reserve")
+            False, 0, marks=pytest.mark.xfail(strict=True, reason="0.3.0 has spent its only reserve")
         ),
     ],
 )
-def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path, has_catalog_reserve):
+def test_gateway_prunes_after_a_restart_on_a_full_disk(
+    mount_disk, tmp_path, has_catalog_reserve, journal_reserve_bytes
+):
     disk = tmp_path / "disk"
     mount_disk(disk, 80)
     for name, path in [("store", tmp_path / "archive"), ("node", tmp_path / "data" / "archive-1")]:
@@ -90,7 +95,7 @@ def test_gateway_prunes_after_a_restart_on_a_full_disk(mount_disk, tmp_path, has
             cluster.wait_for_file(push_path(cluster, write_random_file(tmp_path / name, 5 * MEBIBYTE)))
         cluster.processes["archive-1"].terminate()  # SQLite then deletes its write-ahead log.
         cluster.processes.pop("archive-1").wait()
-        (disk / "node" / "journal" / "reserve").unlink()
+        os.truncate(disk / "node" / "journal" / "reserve", journal_reserve_bytes)
         if not has_catalog_reserve:
             (disk / "node" / "catalog.reserve").unlink()
         fill_disk(disk)
@@ -132,7 +137,6 @@ def test_push_that_fits_is_accepted_although_its_start_is_incompressible(fleet, 
     assert refused["reason_code"] == "storage_exhausted"
 
 
-@pytest.mark.xfail(strict=True, reason="an upload holds storage until it turns out not to fit")
 def test_oversized_upload_does_not_displace_a_push_that_fits(fleet, tmp_path):
     text = fleet.cluster_file.read_text()
     fleet.cluster_file.write_text(text.replace("id = 1\n", 'id = 1\nstorage_bytes = "100MB"\n'))
@@ -142,6 +146,25 @@ def test_oversized_upload_does_not_displace_a_push_that_fits(fleet, tmp_path):
         upload.request("POST", "/v1/pushes?stream=large&name=x", os.urandom(90 * MEBIBYTE), headers)
         wait_until(lambda: fleet.run_json("sat-01", "status")["storage"]["used_bytes"] > 20 * MEBIBYTE)
         push_path(fleet, write_random_file(tmp_path / "file", 80 * MEBIBYTE))
+
+
+def test_oversized_upload_returns_its_disk_space_to_a_push_that_fits(mount_disk, fleet, tmp_path):
+    mount_disk(fleet.get_data_directory("sat-01"), 160)
+    fleet.start_nodes("sat-01")
+
+    def get_used_bytes():
+        return fleet.run_json("sat-01", "status")["storage"]["used_bytes"]
+
+    with contextlib.closing(open_connection(fleet, "sat-01")) as upload, ThreadPoolExecutor() as executor:
+        headers = get_token_header(fleet, "sat-01") | {"Content-Length": str(900 * MEBIBYTE)}
+        upload.request("POST", "/v1/pushes?stream=large&name=x", os.urandom(100 * MEBIBYTE), headers)
+        wait_until(lambda: get_used_bytes() > 50 * MEBIBYTE)
+        push = executor.submit(push_path, fleet, write_random_file(tmp_path / "file", 100 * MEBIBYTE))
+        # At 1 MiB/s the upload would need 30 s to reach its own refusal.
+        while not select.select([upload.sock], [], [], 0.25)[0]:
+            upload.send(os.urandom(MEBIBYTE // 4))
+        assert b"another push needs it" in upload.getresponse().read()
+        assert push.result()["state"] == "queued"
 
 
 def test_deadline_behind_a_failed_push_is_refused(fleet, tmp_path):

@@ -8,6 +8,7 @@ constexpr Duration kStoragePollInterval = 20ms;
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
 constexpr Duration kReleaseTimeout = 30s;  // While the node is freeing disk space.
+constexpr Duration kDeletionTimeout = 3s;  // For the files of a preempted upload.
 // An upload starts only with this much disk space, so that a small one needs no further request.
 constexpr std::uint64_t kInitialDiskBytes = kMebibyte;
 // Storage for this many further pushes takes precedence over stale ones that were sent blind.
@@ -72,23 +73,28 @@ PushIntake::Writer PushIntake::start_upload(const Submission& submission, Manife
 
 void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
                              const std::function<void(std::optional<TransferStatus>)>& callback) {
-  Manifest& manifest = uploads_.at(writer).manifest;
+  Upload& upload = uploads_.at(writer);
+  Manifest& manifest = upload.manifest;
   manifest.content->payload_bytes = total_bytes;
-  manifest.content->size_bytes = uploads_.at(writer).submission.size_bytes.value_or(total_bytes);
+  manifest.content->size_bytes = upload.submission.size_bytes.value_or(total_bytes);
+  upload.projected_bytes = writer->project_payload_bytes(upload.submission.size_bytes.value_or(0));
   request_storage({manifest, context_.get_time(), [callback] { callback(std::nullopt); },
                    [this, writer, callback](const TransferStatus& status) {
                      cancel_push(writer);
                      callback(status);
                    },
-                   uploads_.at(writer).submission, writer->get_required_disk_bytes()});
+                   upload.submission, writer->get_required_disk_bytes()});
 }
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
-  if (!writer->get_storage_error().empty()) {
-    refuse_for_storage(uploads_.at(writer).manifest, writer->get_storage_error(), callback);
+  for (const std::string& cause : {writer->get_storage_error(), uploads_.at(writer).preemption_cause}) {
+    if (cause.empty()) continue;
+    refuse_for_storage(uploads_.at(writer).manifest, cause, callback);
     return cancel_push(writer);
   }
-  auto [submission, manifest] = std::move(uploads_.extract(writer).mapped());
+  Upload upload = std::move(uploads_.extract(writer).mapped());
+  const Submission& submission = upload.submission;
+  Manifest& manifest = upload.manifest;
   const std::uint64_t required_bytes =
       subtract_saturating(storage_.get_used_bytes() - storage_.get_evictable_bytes() +
                               kReservedPushCount * writer->get_content().payload_bytes,
@@ -114,13 +120,16 @@ void PushIntake::commit_push(const Writer& writer, const StatusCallback& callbac
 void PushIntake::cancel_push(const Writer& writer) {
   const auto upload = uploads_.extract(writer);
   if (!upload) return;
+  if (!upload.mapped().preemption_cause.empty())
+    preemption_end_time_ = context_.get_time() + kDeletionTimeout;
   storage_.set_upload_bytes(upload.mapped().manifest.id, 0);
   bases_.release_transfer(upload.mapped().manifest.id);
 }
 
 bool PushIntake::refuse_if_infeasible(const Manifest& manifest, const StatusCallback& callback) {
-  const std::optional<std::string> reason =
-      schedule_.find_refusal_reason(manifest, manifest.content->payload_bytes);
+  // Before its upload, a file that may compress is known only to need one byte.
+  const std::optional<std::string> reason = schedule_.find_refusal_reason(
+      manifest, std::max<std::uint64_t>(manifest.content->payload_bytes, manifest.content->size_bytes > 0));
   if (!reason) return false;
   const TransferId id = registry_.record_refusal(manifest, {ReasonCode::kDeadlineInfeasible, *reason},
                                                  DeadlineStatus::kInfeasible);
@@ -161,9 +170,52 @@ bool PushIntake::claim_stale_storage(const StorageRequest& request, std::uint64_
          storage_.evict_until_free(storage_.get_obtainable_bytes());
 }
 
+// Whether the projected payload would be refused even if it were the only upload.
+bool PushIntake::is_likely_refused(const Upload& upload) {
+  std::uint64_t limit_bytes =
+      storage_.get_obtainable_bytes() + stale_pushes_.count_stale_bytes(upload.submission);
+  for (const auto& [writer, other] : uploads_) limit_bytes += storage_.get_upload_bytes(other.manifest.id);
+  return upload.projected_bytes > limit_bytes ||
+         schedule_.find_refusal_reason(upload.manifest, upload.projected_bytes);
+}
+
+// No sample shows that the rest of a file will not compress, so an upload continues beyond a projection that
+// does not fit, but only in storage that no other push needs.
+void PushIntake::preempt_uploads(const StorageRequest& request, std::uint64_t additional_bytes) {
+  std::vector<Upload*> candidates;
+  std::uint64_t obtainable_bytes = storage_.get_obtainable_bytes();
+  for (auto& [writer, upload] : uploads_) {
+    if (!upload.preemption_cause.empty() || !is_likely_refused(upload)) continue;
+    if (upload.manifest.id == request.manifest.id) return;
+    candidates.push_back(&upload);
+    obtainable_bytes += storage_.get_upload_bytes(upload.manifest.id);
+  }
+  if (additional_bytes > obtainable_bytes + stale_pushes_.count_stale_bytes(request.submission)) return;
+  for (Upload* upload : candidates) {
+    upload->preemption_cause = fmt::format(
+        "not enough storage: another push needs it, and at its ratio so far this file takes "
+        "payload_bytes={}, "
+        "too many for storage_bytes={} or for its deadline",
+        upload->projected_bytes, storage_.get_capacity_bytes());
+    storage_.set_upload_bytes(upload->manifest.id, 0);
+  }
+}
+
+// A preempted upload frees its disk space only when its next request is refused.
+bool PushIntake::is_preemption_running() const {
+  return context_.get_time() < preemption_end_time_ || std::ranges::any_of(uploads_, [](const auto& item) {
+           return !item.second.preemption_cause.empty();
+         });
+}
+
 // Returns false if the request is to wait.
 bool PushIntake::serve_storage_request(const StorageRequest& request) {
   const Manifest& manifest = request.manifest;
+  for (const auto& [writer, upload] : uploads_) {
+    if (upload.manifest.id != manifest.id || upload.preemption_cause.empty()) continue;
+    refuse_for_storage(manifest, upload.preemption_cause, request.refusal_callback);
+    return true;
+  }
   const std::uint64_t size_bytes = compute_required_bytes(*manifest.content);
   const std::uint64_t reserved_bytes = storage_.get_upload_bytes(manifest.id);
   const std::uint64_t additional_bytes = subtract_saturating(size_bytes, reserved_bytes);
@@ -174,6 +226,10 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
     storage_.set_upload_bytes(manifest.id, size_bytes);
     request.grant_callback();
     return true;
+  }
+  if (size_bytes <= kMaximumPayloadBytes) {
+    preempt_uploads(request, additional_bytes);
+    if (is_preemption_running() && context_.get_time() - request.start_time < kReleaseTimeout) return false;
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();
   const bool can_fit =

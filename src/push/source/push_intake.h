@@ -30,6 +30,8 @@ class PushIntake {
   struct Upload {
     Submission submission;
     Manifest manifest;
+    std::uint64_t projected_bytes = 0;  // Of the payload, at the last request for storage.
+    std::string preemption_cause;       // Unless it is empty, another push has taken the reservation.
   };
 
   struct StorageRequest {
@@ -49,6 +51,9 @@ class PushIntake {
   void request_storage(StorageRequest request);
   void serve_storage_requests();
   bool serve_storage_request(const StorageRequest& request);
+  bool is_likely_refused(const Upload& upload);
+  void preempt_uploads(const StorageRequest& request, std::uint64_t additional_bytes);
+  bool is_preemption_running() const;
   bool claim_stale_storage(const StorageRequest& request, std::uint64_t additional_bytes);
 
   NodeContext& context_;
@@ -62,6 +67,7 @@ class PushIntake {
   StalePushes& stale_pushes_;
   std::map<Writer, Upload> uploads_;
   std::list<StorageRequest> storage_requests_;
+  MonotonicTime preemption_end_time_;  // By then the files of the ended preempted uploads are deleted.
   Timer storage_timer_{context_.loop, [this] { serve_storage_requests(); }};
 };
 

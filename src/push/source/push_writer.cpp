@@ -25,6 +25,11 @@ void PushWriter::write_file(const ByteSource& source, const StorageRequester& re
   describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
 }
 
+std::uint64_t PushWriter::project_payload_bytes(std::uint64_t size_bytes) const {
+  if (file_bytes_ == 0 || file_bytes_ >= size_bytes) return payload_bytes_;
+  return static_cast<std::uint64_t>(static_cast<double>(payload_bytes_) * size_bytes / file_bytes_);
+}
+
 EncodedFile PushWriter::copy_file(const ByteSource& source) {
   payload_->append_source([&](MutableByteView buffer) {
     const std::size_t count = source(buffer);

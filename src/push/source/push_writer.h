@@ -34,7 +34,10 @@ class PushWriter {
   // Reads `source` to its end, unless request_storage refuses or the disk is full. request_storage may be
   // empty if the submission had a size, and neither is_compressible nor may_compress.
   void write_file(const ByteSource& source, const StorageRequester& request_storage = {});
+  // Valid during a call of request_storage.
   std::uint64_t get_required_disk_bytes() const { return required_disk_bytes_; }
+  // The payload's size if a file of size_bytes shrinks like the part that has been read.
+  std::uint64_t project_payload_bytes(std::uint64_t size_bytes) const;
 
   // Valid after write_file(), on any thread.
   // Unless it is empty, committing the push refuses it for this cause.
