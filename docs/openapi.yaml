@@ -17,7 +17,7 @@ paths:
     get:
       summary: Answers once the store is open and while the event loop runs.
       security: []
-      responses: {"200": {description: "`node`, `role`, `problems`, and `status`: `critical` while a critical problem concerns this node, and otherwise `ok`", content: {application/json: {}}}}
+      responses: {"200": {description: "`node`, `role`, `problems`, `has_queued_uploads`, and `status`: `critical` while a critical problem concerns this node, and otherwise `ok`", content: {application/json: {}}}}
   /metrics:
     get:
       summary: Prometheus metrics. A node that serves TLS names blocked streams only for a token without prefixes.

@@ -17,7 +17,7 @@ alone would let stalled clients exclude all others, so an upload that waits for 
 
 ## Cost
 
-A batch has at most 20,000 items. A 25th large upload waits, and `obt` gives up on it after 150 s. An upload may stall for 24 hours at most. Smaller requests, and
+A batch has at most 20,000 items. A 25th large upload waits. An upload may stall for 24 hours at most. Smaller requests, and
 downloads, are bounded only by the number of connections. A plan counts as 24 MiB although it may have 256.
 
 A related lead is unchanged: links that multiply a directory's entries take memory in `obt push` itself. Links are documented to arrive as copies, and no node is affected.

@@ -1,8 +1,6 @@
 #include "api/http_client.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "object_store/s3/curl_handle.h"
@@ -76,12 +74,16 @@ std::size_t write_response_body(char* data, std::size_t, std::size_t size, CallS
   }
 }
 
+// Returns whether the server answers, and has a reason for not reading the rest of an upload.
 bool probe_server(const CallState& state) {
   HttpClient client(state.endpoint, state.server_timeout);
   client.set_cancellation_check(state.is_cancelled);
   try {
-    client.perform_call({.target = {"/health"}, .stall_timeout = state.server_timeout / kProbesPerTimeout});
-    return true;
+    const HttpResult result = client.perform_call(
+        {.target = {"/health"}, .stall_timeout = state.server_timeout / kProbesPerTimeout});
+    if (state.sent_body_bytes == 0 || state.is_body_sent) return true;
+    const auto health = nlohmann::json::parse(result.body, nullptr, /*allow_exceptions=*/false);
+    return health.contains("has_queued_uploads") && health["has_queued_uploads"] == true;
   } catch (const Error&) {
     return false;
   }
@@ -121,9 +123,7 @@ void set_callbacks(CallState& state) {
   curl_easy_setopt(state.handle, CURLOPT_PREREQDATA, &state);
 }
 
-int configure_socket(const int* timeout_ms, curl_socket_t socket, curlsocktype /*type*/) {
-  // Keep-alive probes are sent only while no data awaits acknowledgment.
-  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_ms, sizeof *timeout_ms);
+int configure_socket(void* /*data*/, curl_socket_t socket, curlsocktype /*type*/) {
   // Closing resets the connection, so that a node discards a cancelled request that it has not read yet.
   const linger option{.l_onoff = 1};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
@@ -131,12 +131,11 @@ int configure_socket(const int* timeout_ms, curl_socket_t socket, curlsocktype /
 }
 
 // A submission has no timeout, and a node that loses power does not close its connections.
-void detect_dead_server(CURL* handle, const int* upload_timeout_ms) {
+void detect_dead_server(CURL* handle) {
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
   curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, configure_socket);
-  curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, upload_timeout_ms);
 }
 
 void configure_upload(CURL* handle, std::optional<std::uint64_t> body_bytes, curl_slist* headers) {
@@ -172,18 +171,16 @@ Error make_call_error(const HttpEndpoint& endpoint, const CallState& state, CURL
 }  // namespace
 
 HttpClient::HttpClient(HttpEndpoint endpoint, Duration upload_timeout)
-    : endpoint_(std::move(endpoint)),
-      upload_timeout_ms_(static_cast<int>(upload_timeout / 1ms)),
-      handle_(create_curl_handle()) {}
+    : endpoint_(std::move(endpoint)), upload_timeout_(upload_timeout), handle_(create_curl_handle()) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
   CURL* handle = handle_.get();
-  CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_ms_ * 1ms};
+  CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_};
   const CurlHeaderList headers(
       curl_slist_append(nullptr, ("Authorization: Bearer " + endpoint_.token).c_str()), curl_slist_free_all);
   curl_easy_reset(handle);  // Keeps the connection.
   set_callbacks(state);
-  detect_dead_server(handle, &upload_timeout_ms_);
+  detect_dead_server(handle);
   curl_easy_setopt(handle, CURLOPT_URL, (endpoint_.url + format_target(call.target)).c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, call.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());

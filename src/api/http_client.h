@@ -33,7 +33,7 @@ struct HttpEndpoint {
 class HttpClient {
  public:
   // A call fails once the server has taken no byte of its request, or answered no request at all, for
-  // upload_timeout.
+  // upload_timeout. An upload waits longer while the server reports a queue of uploads.
   HttpClient(HttpEndpoint endpoint, Duration upload_timeout);
 
   void set_cancellation_check(std::function<bool()> is_cancelled) { is_cancelled_ = std::move(is_cancelled); }
@@ -43,7 +43,7 @@ class HttpClient {
 
  private:
   HttpEndpoint endpoint_;
-  int upload_timeout_ms_;
+  Duration upload_timeout_;
   std::function<bool()> is_cancelled_ = [] { return false; };
   std::unique_ptr<void, void (*)(void*)> handle_;
 };

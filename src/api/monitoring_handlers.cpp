@@ -5,6 +5,7 @@
 #include "api/node_json.h"
 #include "api/pass_json.h"
 #include "api/prometheus_metrics.h"
+#include "api/upload_queue.h"
 #include "api/web_pages.h"
 #include "archive/vanished_file_monitor.h"
 
@@ -94,6 +95,7 @@ HttpResponse check_health(const ApiCall& call) {
   return make_json_response({{"status", is_critical ? "critical" : "ok"},
                              {"node", self.name},
                              {"role", to_string(self.role)},
+                             {"has_queued_uploads", has_queued_uploads()},
                              {"problems", problems}});
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <list>
 
+#include "api/upload_queue.h"
+
 namespace obt {
 namespace {
 
@@ -12,7 +14,6 @@ constexpr std::uint64_t kOverheadBytes = kMebibyte;
 constexpr std::size_t kIncrementBytes = kMebibyte;  // Of the reservation for a body of unknown size.
 constexpr std::uint64_t kBudgetBytes = 576 * kMebibyte;
 constexpr std::uint64_t kGuaranteedClassBytes = 48 * kMebibyte;  // So that no size class excludes another.
-constexpr Duration kCheckInterval = 250ms;
 
 std::mutex budget_mutex;
 std::condition_variable release_condition;
@@ -63,9 +64,8 @@ void UploadMemory::reserve_memory(std::unique_lock<std::mutex>& lock, std::uint6
   const std::uint64_t size_bytes = std::min(body_bytes, kMaximumBufferedBytes) + kOverheadBytes;
   if (size_bytes <= size_bytes_) return;
   while (!fits_budget(size_bytes)) {
-    if (!request_.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    cancel_longest_stall(stall_timeout_);
-    release_condition.wait_for(lock, kCheckInterval);
+    if (request_.is_connected()) cancel_longest_stall(stall_timeout_);
+    wait_for_other_uploads(request_, release_condition, lock);
   }
   size_bytes_ = size_bytes;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/upload_queue.h"
 #include "core/parallel_jobs.h"
 
 namespace obt {
@@ -11,7 +12,6 @@ constexpr std::uint64_t kLargeUploadBytes = 16 * kMebibyte;
 constexpr std::array<std::uint64_t, 3> kSizeClassLimits{kSmallUploadBytes, kLargeUploadBytes,
                                                         256 * kMebibyte};
 constexpr Duration kSlowClientLag = 500ms;
-constexpr Duration kPermitCheckInterval = 250ms;
 
 // The last class is for unknown sizes.
 std::size_t find_size_class(std::optional<std::uint64_t> size_bytes) {
@@ -35,7 +35,10 @@ UploadPermit::SizeClass& UploadPermit::select_size_class(std::optional<std::uint
 // After the delegation, an exception runs the destructor.
 UploadPermit::UploadPermit(const HttpRequest& request)
     : UploadPermit(request, select_size_class(request.body_bytes)) {
+  // A wait for memory counts like a slow client, because the uploads that have it may need a permit to end.
+  set_reading(true);
   memory_.emplace(request, find_size_class(request.body_bytes));
+  if (set_reading(false)) wait_for_admission();
 }
 
 UploadPermit::UploadPermit(const HttpRequest& request, SizeClass& size_class)
@@ -54,8 +57,7 @@ int UploadPermit::wait_for_admission() {
   std::unique_lock lock(size_class_.mutex);
   size_class_.permits.remove(this);
   while (count_active_uploads() >= limit) {
-    if (!request_.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    size_class_.release_condition.wait_for(lock, kPermitCheckInterval);
+    wait_for_other_uploads(request_, size_class_.release_condition, lock);
   }
   client_lag_ = 0s;
   update_time_ = std::chrono::steady_clock::now();

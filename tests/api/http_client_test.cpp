@@ -73,5 +73,34 @@ TEST(HttpClientTest, SlowRequestLastsWhileTheServerAnswersOthers) {
   shutdown(listener.get(), SHUT_RDWR);
 }
 
+TEST(HttpClientTest, UploadOutlastsItsTimeoutOnlyInAQueue) {
+  for (const bool has_queue : {false, true}) {
+    const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0), "create a socket");
+    HttpClient client({"node sat-01", "http://" + start_listening(listener.get()), "token"}, 6s);
+    bool is_cancelled = false;
+    client.set_cancellation_check([&, deadline = std::chrono::steady_clock::now() + (has_queue ? 12s : 60s)] {
+      return is_cancelled = std::chrono::steady_clock::now() > deadline;
+    });
+    const std::jthread server([&] {
+      const FileDescriptor upload(accept(listener.get(), nullptr, nullptr), "accept the upload");
+      constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+      send(upload.get(), kContinue.data(), kContinue.size(), MSG_NOSIGNAL);
+      const std::string body = fmt::format(R"({{"has_queued_uploads": {}}})", has_queue);
+      const auto response = fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+      for (int probe = 0; (probe = accept(listener.get(), nullptr, nullptr)) >= 0; close(probe)) {
+        std::array<char, 1024> request{};
+        recv(probe, request.data(), request.size(), 0);
+        send(probe, response.data(), response.size(), MSG_NOSIGNAL);
+      }
+    });
+    const ByteSource zeros = [](MutableByteView buffer) {
+      return std::ranges::fill(buffer, 0) - buffer.begin();
+    };
+    EXPECT_THROW(client.perform_call({"POST", {"/"}, zeros, kGibibyte}), Error);
+    EXPECT_EQ(is_cancelled, has_queue);
+    shutdown(listener.get(), SHUT_RDWR);
+  }
+}
+
 }  // namespace
 }  // namespace obt
