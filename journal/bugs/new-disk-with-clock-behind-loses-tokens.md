@@ -1,15 +1,22 @@
-# A new disk whose clock was behind loses its tokens
+# A new disk whose clock was behind lost its tokens
 
-Open. Found by the `losses` tester, a model. A regression: 0.3.0 passes the test.
+Found by the `losses` tester, a model, in [an earlier fix](revocation-misjudges-disks.md). 0.3.0 does not have it.
 
 **How it showed.** A satellite first started on a new disk with its clock before the creation time of the former disk. A
-token was created, and the node restarted before its first contact. That contact revoked the token. Without the restart
-it stays valid.
+token was created, and the node restarted before its first contact. That contact revoked the token. Two more cases showed during the fix: an old
+disk whose clock had been ahead kept a revoked token, and a disk kept its tokens when it returned for the second time.
 
-**Cause.** `DiskHistory::precedes_disk` compares the creation times before it considers `is_unchecked`, so the new disk
-counts as an image of an older one.
+**Cause.** Unless a witness had seen both disks, their creation times ordered them.
 
-**Proposed fix.** Order disks without their clocks, for example by a generation number that a witness confirms. Testing
-`is_unchecked` first is not enough: an image from before a disk's first contact must still lose its tokens.
+**Fix.** A disk lists the witnesses that have answered it. Another disk is later if a witness saw it after this one, or if a listed witness names
+it for the first time. A copy of the files cannot know which witnesses its original has met, so it treats all as listed. The node recognizes a copy
+by the inode number and birth time of `node_id`, which it only compares for equality.
 
-**Test.** `test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind` in `test_revocation.py`, an expected failure.
+**Limit.** Take a device image of a disk, revoke a token, and lose the disk before it has any contact. After the next disk, restore the image. The
+bytes on the node and on every witness are then those of a new disk whose clock was behind, and the token is valid. The same image also passes
+without the disk in between, whatever the rule.
+
+**Cost.** A new data directory that is copied before its first contact loses its tokens in that contact, if the node has had another disk.
+
+**Tests.** In `test_revocation.py`: `test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind`,
+`test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact` and `test_disk_is_old_each_time_that_it_returns`.

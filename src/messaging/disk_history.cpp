@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "manifest/chain.h"
-
 namespace obt {
 namespace {
 
@@ -27,18 +25,25 @@ void DiskHistory::add_boot(const Boot& boot) {
   boots.push_back(boot);
 }
 
+void DiskHistory::set_directory_fingerprint(std::uint64_t fingerprint) {
+  has_unlisted_witnesses |= directory_fingerprint ? directory_fingerprint != fingerprint : !is_unchecked;
+  directory_fingerprint = fingerprint;
+}
+
 bool DiskHistory::contains_state(const DiskState& state) const {
   const auto boot = std::ranges::find(boots, state.boot_id, &Boot::boot_id);
   return boot != boots.end() && (boot + 1 == boots.end() || state.position <= boot[1].start_position);
 }
 
-bool DiskHistory::precedes_disk(const DiskState& state, bool is_superseded) const {
-  if (is_superseded) return true;
-  if (std::min(creation_time, state.creation_time) >= kEarliestSetClock)
-    return creation_time < state.creation_time;
-  // The other disk came first if this one started empty, and witnesses keep naming it for a while.
-  return !is_unchecked &&
-         std::ranges::none_of(losses, [&](const Loss& loss) { return loss.state.disk_id == state.disk_id; });
+bool DiskHistory::precedes_disk(const DiskState& state, NodeId witness, bool is_superseded) const {
+  const auto has_loss = [&](const auto& predicate) {
+    return std::ranges::any_of(
+        losses, [&](const Loss& loss) { return loss.state.disk_id == state.disk_id && predicate(loss); });
+  };
+  if (is_superseded && !has_loss([](const Loss& loss) { return loss.is_later; })) return true;
+  // A witness that has never seen this disk names an earlier one. So does one whose own disk is restored.
+  return (has_unlisted_witnesses || std::ranges::count(witnesses, witness) > 0) &&
+         !has_loss([&](const Loss& loss) { return !is_superseded || loss.state.boot_id == state.boot_id; });
 }
 
 bool DiskHistory::add_loss(const Loss& loss) {

@@ -12,11 +12,10 @@ namespace obt {
 struct DiskState {
   BootId disk_id{};  // The boot id of the first process on the disk.
   BootId boot_id{};
-  std::uint64_t position =
-      0;                   // Positions are comparable within one boot only, because a rollback reuses them.
-  WallTime creation_time;  // Of the disk, on its node's clock. Release 0.3.0 does not keep it.
+  // Positions are comparable within one boot only, because a rollback reuses them.
+  std::uint64_t position = 0;
 
-  OBT_FIELDS(disk_id, boot_id, position, creation_time)
+  OBT_FIELDS(disk_id, boot_id, position, kRetiredField<WallTime>)
 };
 
 struct DiskHistory {
@@ -42,15 +41,21 @@ struct DiskHistory {
   std::vector<Loss> losses;
   bool is_unchecked = false;               // The disk started empty, and no witness has answered since.
   std::optional<BootId> old_disk_boot_id;  // The last boot that learned that a later disk had been in use.
-  WallTime creation_time;                  // Unset unless the disk started empty.
+  std::optional<std::uint64_t> directory_fingerprint;  // It changes when the files are copied.
+  // Since the disk last learned that it was old: the witnesses that have answered it, and whether others
+  // may have, because it is a copy or an earlier release has used it.
+  std::vector<NodeId> witnesses;
+  bool has_unlisted_witnesses = false;
 
   void add_boot(const Boot& boot);
+  void set_directory_fingerprint(std::uint64_t fingerprint);  // Call it after add_boot().
   bool contains_state(const DiskState& state) const;
   // For a state of another disk. is_superseded: the witness had seen this disk before that one.
-  bool precedes_disk(const DiskState& state, bool is_superseded) const;
+  bool precedes_disk(const DiskState& state, NodeId witness, bool is_superseded) const;
   bool add_loss(const Loss& loss);  // Returns false if the loss of that boot is already known.
 
-  OBT_FIELDS(disk_id, boots, losses, is_unchecked, old_disk_boot_id, creation_time)
+  OBT_FIELDS(disk_id, boots, losses, is_unchecked, old_disk_boot_id, kRetiredField<WallTime>,
+             directory_fingerprint, witnesses, has_unlisted_witnesses)
 };
 
 // Receives DiskHistory::old_disk_boot_id at the start, if there is one, and whenever it is set.

@@ -23,7 +23,7 @@ constexpr std::size_t kMaximumEarlierDiskCount = 16;
 }  // namespace
 
 DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
-                         OldDiskHandler handle_old_disk)
+                         std::uint64_t directory_fingerprint, OldDiskHandler handle_old_disk)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -34,11 +34,13 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
     const auto record = decode_stored_value<PeerRecord>(value);
     peer_records_[record.node] = record;
   });
-  if (history_.boots.empty() && get_state().position == 0) history_.creation_time = context_.get_wall_time();
   history_.add_boot({context_.boot_id, get_state().position});
+  history_.set_directory_fingerprint(directory_fingerprint);
   spdlog::info("event=disk_opened disk_id={} position={} is_empty={}", format_hex(history_.disk_id),
                get_state().position, get_state().position == 0);
   save_history();
+  // Otherwise a copy could have tokens but no history, and count as a new disk.
+  if (history_.is_unchecked && handle_old_disk_) context_.store.request_commit([] {});
   if (history_.old_disk_boot_id && handle_old_disk_) handle_old_disk_(*history_.old_disk_boot_id);
 
   router_.add_handler<DiskReport>(std::bind_front(&DiskMonitor::handle_report, this));
@@ -48,8 +50,7 @@ DiskMonitor::DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& 
 }
 
 DiskState DiskMonitor::get_state() const {
-  return {history_.disk_id, context_.boot_id, context_.store.get_integrity().get_position(),
-          history_.creation_time};
+  return {history_.disk_id, context_.boot_id, context_.store.get_integrity().get_position()};
 }
 
 void DiskMonitor::record_revocation() {
@@ -114,10 +115,8 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
   if (witness == witnesses_.end()) return;
   const DiskState& remembered = reply.remembered_state;
   const bool is_same_disk = remembered.disk_id == history_.disk_id;
-  const bool is_new_later_disk = !is_same_disk && history_.precedes_disk(remembered, reply.is_superseded) &&
-                                 std::ranges::none_of(history_.losses, [&](const DiskHistory::Loss& loss) {
-                                   return loss.is_later && loss.state.disk_id == remembered.disk_id;
-                                 });
+  const bool is_new_later_disk =
+      !is_same_disk && history_.precedes_disk(remembered, origin.node, reply.is_superseded);
   const bool is_new_loss =
       !history_.contains_state(remembered) && history_.add_loss({origin.node, remembered});
   if (is_new_loss) {
@@ -129,9 +128,13 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
   if (is_new_later_disk || (is_new_loss && is_same_disk)) {
     for (DiskHistory::Loss& loss : history_.losses) loss.is_later |= loss.state.disk_id == remembered.disk_id;
     history_.old_disk_boot_id = context_.boot_id;
+    history_.witnesses.clear();
+    history_.has_unlisted_witnesses = false;
     if (handle_old_disk_) handle_old_disk_(context_.boot_id);
   }
-  if (std::exchange(history_.is_unchecked, false) || is_new_loss || is_new_later_disk) save_history();
+  const bool is_new_witness = std::ranges::count(history_.witnesses, origin.node) == 0;
+  if (is_new_witness) history_.witnesses.push_back(origin.node);
+  if (std::exchange(history_.is_unchecked, false) || is_new_loss || is_new_witness) save_history();
 
   const bool knew_boot = std::exchange(witness->second.knows_boot, remembered.boot_id == context_.boot_id);
   if (witness->second.knows_boot) {

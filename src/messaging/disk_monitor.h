@@ -30,7 +30,7 @@ struct DiskReportReply {
 class DiskMonitor {
  public:
   DiskMonitor(NodeContext& context, PeerTable& peers, MessageRouter& router,
-              OldDiskHandler handle_old_disk = nullptr);
+              std::uint64_t directory_fingerprint, OldDiskHandler handle_old_disk);
 
   void record_revocation();  // Witnesses then recognize an earlier copy of this disk.
 

@@ -66,7 +66,8 @@ class NodeEngine final : public Engine {
                 environment.initial_plan}),
         plans_(agent_.context, agent_.peers, agent_.router, agent_.signals, agent_.receiver, agent_.flows,
                environment.plan_file_error),
-        disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.handle_old_disk),
+        disk_monitor_(agent_.context, agent_.peers, agent_.router, environment.directory_fingerprint,
+                      environment.handle_old_disk),
         role_(create_role(environment)) {
     agent_.context.policy = role_.get();
     report_stranded_transfers(agent_.context, agent_.ledger);

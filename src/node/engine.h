@@ -28,8 +28,9 @@ struct EngineEnvironment {
   TraceSink* trace = nullptr;
   bool use_ingest_threads = true;
   CatalogOptions catalog;
-  std::string plan_file_error;     // Why initial_plan lacks rows of the plan file, or empty.
-  OldDiskHandler handle_old_disk;  // Optional.
+  std::string plan_file_error;              // Why initial_plan lacks rows of the plan file, or empty.
+  std::uint64_t directory_fingerprint = 0;  // From read_directory_fingerprint().
+  OldDiskHandler handle_old_disk;           // Optional.
 };
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;

@@ -9,6 +9,7 @@
 #include "core/file_operations.h"
 #include "link/ltp/plain_link_layer.h"
 #include "node/data_permissions.h"
+#include "node/directory_fingerprint.h"
 #include "node/known_nodes.h"
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
@@ -117,6 +118,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .catalog = {.database_path =
                        self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
        .plan_file_error = initial_plan.error,
+       .directory_fingerprint = read_directory_fingerprint(self_.data_directory),
        .handle_old_disk = [this](const BootId& boot_id) {
          tokens_.revoke_restored_tokens(format_hex(boot_id));
        }});

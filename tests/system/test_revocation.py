@@ -174,7 +174,6 @@ def test_token_of_a_new_disk_stays_valid_if_its_first_witness_is_new(cluster):
     assert is_accepted(cluster, "sat-01", token)
 
 
-@pytest.mark.xfail(strict=True, reason="after a restart, disks are ordered by their creation times")
 def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     cluster.wipe_node("sat-01")
@@ -187,3 +186,43 @@ def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
     wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
     wait_until(lambda: cluster.get_status(push, "sat-01")["state"] in ("visible", "recovered"))
     assert is_accepted(cluster, "sat-01", token)
+
+
+def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(cluster, tmp_path):
+    cluster.kill_nodes("sat-01")
+    for node in ("gs-01", "archive-1"):
+        cluster.wipe_node(node)
+    shutil.rmtree(cluster.get_data_directory("sat-01"))
+    cluster.start_nodes("sat-01", clock_offset_s=86_400)
+    token = create_token(cluster, "sat-01", "revoked")
+    cluster.run_command("sat-01", "events")  # Waits for the pending commit.
+    cluster.kill_nodes("sat-01")
+    shutil.copytree(cluster.get_data_directory("sat-01"), tmp_path / "image")
+    cluster.start_nodes("sat-01")
+    cluster.run_command("sat-01", "token", "revoke", "revoked")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("gs-01")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    cluster.wipe_node("sat-01")
+    (tmp_path / "image").rename(cluster.get_data_directory("sat-01"))
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    assert not is_accepted(cluster, "sat-01", token)
+
+
+def test_disk_is_old_each_time_that_it_returns(cluster, tmp_path):
+    directory = cluster.get_data_directory("sat-01")
+
+    def swap_disks():
+        cluster.kill_nodes("sat-01")
+        directory.rename(tmp_path / "removed")
+        (tmp_path / "spare").rename(directory)
+        (tmp_path / "removed").rename(tmp_path / "spare")
+        wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01", "archive-1")
+
+    (tmp_path / "spare").mkdir()
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01", "archive-1")
+    for name in ("first", "second"):
+        token = create_token(cluster, "sat-01", name)
+        swap_disks()
+        swap_disks()
+        assert not is_accepted(cluster, "sat-01", token)
