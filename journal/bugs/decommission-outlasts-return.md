@@ -5,15 +5,14 @@ Found by the `recovery` tester (`decommission_sends_later_pushes_to_recovered`, 
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After a disk loss and a decommission, every push of the returning node was `recovered`. | The decommission counted as the end of the process, so its chain was excluded. | The chain stays undecided. If it has a complete file, it is adopted when the head's complete survey and the clock both date it after the head. Otherwise its reason names the command that excludes it. |
-| A file was `recovered` after two disk losses, although its stream had not continued. | Only a wiped gateway knew that its process had heard of the head. | The same two signs adopt it. |
+| After a disk loss and a decommission, every push of the returning node was `recovered`. | The decommission counted as the end of the process, so its chain was excluded. | The chain stays undecided, and its reason names the command that excludes it. |
+| A file was `recovered` after two disk losses, although its stream had not continued. | Only a wiped gateway knew that its process had heard of the head. | The log keeps that report. The first fix [used the clock](clock-decides-adoption.md). |
 | A new push was `data_lost` after a pass without an uplink. | Only a chain report ended a decommission, and that needs an uplink. | A station that [hears the node later](clock-skew-ends-decommission.md) ends it too. A manifest would not do, because it may be days old. |
 | A gateway of 23e9e9e ignored the command. | That build reads no command log. | `decommission`, `rm`, `prune` and `archive accept` are refused while such a gateway runs. |
 | A replacement started as decommissioned, and a renamed node did not stay so. | The log named only the node's name. | It has the id too. |
 
-**Cost.** Commands have two more fields, which 0.3.0 ignores. An adopted file has `"order_proven": false`; it is out of order only if a ground node
-that the survey skipped as decommissioned, or its old disk, returns with it, and the node's clock was wrong too.
+**Cost.** Commands have one more field, which 0.3.0 ignores.
 
-**Tests.** `ChainPlannerTest.Decommission*` and `AdoptsAChainBetweenTwoDiskLossesWhoseReportIsLost`; `SimulatedCommandTest.PassWithoutAnUplinkEndsADecommission`
+**Tests.** `ChainPlannerTest.DecommissionExcludesAChainOnlyOnRequest`; `SimulatedCommandTest.PassWithoutAnUplinkEndsADecommission`
 and `PushesResumeIfASatelliteReturnsAfterADiskLossAndADecommission`; `tests/system/test_service_states.py`. The refusal needs a build of 23e9e9e, which the
 suite lacks, so only the tester's script shows it.

@@ -4,7 +4,6 @@ Models that fixed other bugs noticed these.
 
 - If an orbital node's first report of a contact is larger (remove `is_contact_new` in `ground_reporter.cpp`), the history `expired_ordinal_with_undecided_chain`
   reports a visible push as `recovered` in 5 of 250 timings, such as seed 2213734.
-- A push on a new disk whose clock is a day behind, followed by a restart before the first contact, is `recovered` although its stream has no other file. 0.3.0 does the same.
 - By reading: a restated outcome is checked only for its last byte. After an unnoticed restore, another push with that sequence number and name could pass for its file.
 - By reading: after a restart, a pull with an earlier deadline can take the inbox space of an admitted pull that has not begun.
 - By reading: `watch` infers a directory's rename from times. A crashed overwrite within 5 s of the old marker, followed by `mv`, could pass for a copy.

@@ -4,10 +4,15 @@ namespace obt {
 
 void ChainOrder::apply_decision(const ChainDecision& decision) {
   decisions_[decision.chain] = decision;
-  if (decision.verdict == ChainVerdict::kExclude) return;
+  reports_.erase(decision.chain);
+  if (decision.get_verdict() == ChainVerdict::kExclude) return;
   if (!is_decided(decision.previous_head))
     decisions_[decision.previous_head] = {.chain = decision.previous_head, .ordinal = decision.ordinal - 1};
   if (decision.ordinal >= head_.ordinal) head_ = decision;
+}
+
+void ChainOrder::apply_report(const Lineage& lineage) {
+  if (!lineage.empty() && !is_decided(lineage.back().chain)) reports_[lineage.back().chain] = lineage;
 }
 
 void ChainOrder::apply_survey(SurveyOutcome outcome) {
@@ -36,21 +41,26 @@ std::vector<ChainDecision> ChainOrder::list_lost_decisions(const ChainOrder& pre
 std::optional<std::uint64_t> ChainOrder::find_ordinal(const ChainId& chain) const {
   if (chain == kInitialChain) return 0;
   const auto entry = decisions_.find(chain);
-  if (entry == decisions_.end() || entry->second.verdict == ChainVerdict::kExclude) return std::nullopt;
+  if (entry == decisions_.end() || entry->second.get_verdict() == ChainVerdict::kExclude) return std::nullopt;
   return entry->second.ordinal;
 }
 
 std::set<std::uint64_t> ChainOrder::list_ordinals() const {
   std::set<std::uint64_t> ordinals;
   for (const auto& [chain, decision] : decisions_) {
-    if (decision.verdict != ChainVerdict::kExclude) ordinals.insert(decision.ordinal);
+    if (decision.get_verdict() != ChainVerdict::kExclude) ordinals.insert(decision.ordinal);
   }
   return ordinals;
 }
 
+Range ChainOrder::get_conflicting_ordinals(const ChainId& chain) const {
+  const auto entry = decisions_.find(chain);
+  return entry == decisions_.end() ? Range() : entry->second.conflicting_ordinals;
+}
+
 bool ChainOrder::has_verdict(const ChainId& chain, ChainVerdict verdict) const {
   const auto entry = decisions_.find(chain);
-  return entry != decisions_.end() && entry->second.verdict == verdict;
+  return entry != decisions_.end() && entry->second.get_verdict() == verdict;
 }
 
 }  // namespace obt

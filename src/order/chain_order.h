@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "core/interval_set.h"
 #include "manifest/chain.h"
 
 namespace obt {
@@ -20,8 +21,13 @@ struct ChainDecision {
   WallTime start_time;
   std::uint64_t ordinal = 0;  // Its index among the linked and adopted chains.
   ChainId previous_head{};    // Restores that link if the store has lost its record.
+  // If it is not empty, the adoption is conditional: the chain may be older than the chains with these
+  // ordinals, and enters no stream that they have entered. Its `verdict` is kExclude, for release 0.3.0.
+  Range conflicting_ordinals;
 
-  OBT_FIELDS(chain, verdict, start_time, ordinal, previous_head)
+  ChainVerdict get_verdict() const { return conflicting_ordinals.empty() ? verdict : ChainVerdict::kAdopt; }
+  OBT_FIELDS(chain, verdict, start_time, ordinal, previous_head, conflicting_ordinals.begin,
+             conflicting_ordinals.end)
 };
 
 enum class SurveyOutcome {
@@ -34,6 +40,7 @@ enum class SurveyOutcome {
 class ChainOrder {
  public:
   void apply_decision(const ChainDecision& decision);
+  void apply_report(const Lineage& lineage);  // Keeps it until its last chain is decided.
   void apply_survey(SurveyOutcome outcome);
   // A push shows that the disk was lost before `chain` started. No effect if a complete survey covers that.
   void suspect_loss(const ChainId& chain);
@@ -46,8 +53,8 @@ class ChainOrder {
   std::set<std::uint64_t> list_ordinals() const;  // 1 to the head's, unless the log has lost records.
   bool is_decided(const ChainId& chain) const { return chain == kInitialChain || decisions_.contains(chain); }
   bool has_verdict(const ChainId& chain, ChainVerdict verdict) const;
-  // Whether every ground node has reported its chains since the head was linked.
-  bool is_head_surveyed() const { return surveyed_ordinal_ == head_.ordinal; }
+  Range get_conflicting_ordinals(const ChainId& chain) const;
+  const std::map<ChainId, Lineage>& get_reports() const { return reports_; }
   bool is_loss_suspected() const { return suspected_ordinal_.has_value(); }
   // Whether streams must wait for a complete survey before they enter the linked chain.
   bool awaits_survey(const ChainId& chain) const {
@@ -60,9 +67,10 @@ class ChainOrder {
   ChainDecision head_;
   std::uint64_t surveyed_ordinal_ = 0;              // The head's at the last complete survey.
   std::optional<std::uint64_t> suspected_ordinal_;  // The first later one that may follow a disk loss.
+  std::map<ChainId, Lineage> reports_;              // By their last chains.
 
  public:
-  OBT_FIELDS(decisions_, head_, surveyed_ordinal_, suspected_ordinal_)
+  OBT_FIELDS(decisions_, head_, surveyed_ordinal_, suspected_ordinal_, reports_)
 };
 
 }  // namespace obt

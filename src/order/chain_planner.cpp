@@ -5,12 +5,23 @@
 namespace obt {
 namespace {
 
-// An ancestor without a proof may be adopted or excluded, and no stored state can tell which is right. A
-// plausible clock can only veto the adoption. `descendant` is known to come after the head.
+// An ancestor without a proof may be newer or older than the head, and no stored state can tell which. A
+// plausible clock can only make its adoption conditional. `descendant` is known to come after the head.
 bool appears_older_than_head(const ChainHeader& ancestor, const ChainDecision& head,
                              const ChainHeader& descendant) {
   return kEarliestSetClock < ancestor.start_time && ancestor.start_time < head.start_time &&
          head.start_time <= descendant.start_time;
+}
+
+// The ordinals after the last linked chain of `predecessors`.
+Range find_conflicting_ordinals(const ChainOrder& order, const std::set<ChainId>& predecessors,
+                                std::uint64_t head_ordinal) {
+  Range ordinals{1, head_ordinal + 1};
+  for (const ChainId& chain : predecessors) {
+    if (order.has_verdict(chain, ChainVerdict::kLink))
+      ordinals.begin = std::max(ordinals.begin, *order.find_ordinal(chain) + 1);
+  }
+  return ordinals;
 }
 
 }  // namespace
@@ -51,6 +62,25 @@ bool ChainPlanner::add_forgotten_ancestors() {
   while (index > 0 && !order_.is_decided(disk_history_[index - 1].chain)) --index;
   if (index >= closed_chains_.chains.size() || (index == 0 && closed_chains_.is_truncated)) return false;
   return add_lineage(disk_history_, LineageSource::kReport);
+}
+
+bool ChainPlanner::add_logged_reports() {
+  bool has_new_chain = false;
+  for (const auto& [chain, lineage] : order_.get_reports())
+    has_new_chain |= add_lineage(lineage, LineageSource::kReport);
+  return has_new_chain;
+}
+
+Lineage ChainPlanner::find_unlogged_report() const {
+  const auto has_heard_of_chain = [this](const ChainHeader& header) {
+    return !header.after.empty() && !order_.is_decided(header.chain);
+  };
+  const Lineage report(disk_history_.begin() + std::ssize(closed_chains_.chains), disk_history_.end());
+  if (std::ranges::none_of(report, has_heard_of_chain) || order_.is_decided(report.back().chain)) return {};
+  const auto logged = order_.get_reports().find(report.back().chain);
+  if (logged == order_.get_reports().end()) return report;
+  // Another gateway may have logged a later report.
+  return list_named_chains(report).size() > list_named_chains(logged->second).size() ? report : Lineage();
 }
 
 // If older records have expired, the disk's undecided chains before a linked one get the ordinals that no
@@ -106,48 +136,41 @@ bool ChainPlanner::has_sign_of_loss(std::uint64_t head_push_count) const {
          list_undecided_ancestors(order_, *newest).size() + 1 < undecided.size();
 }
 
-std::vector<ChainDecision> ChainPlanner::plan_decisions(
-    const std::optional<NodeDecommission>& decommission) const {
+std::vector<ChainDecision> ChainPlanner::plan_decisions(NodeDecommission decommission) const {
+  const bool is_in_service = decommission == NodeDecommission::kNone;
   if (std::vector<ChainDecision> restored = restore_lost_ordinals(); !restored.empty()) return restored;
   const Statement* newest = find_newest();
-  if (list_undecided(order_).empty() || (newest == nullptr && !decommission)) return {};
+  if (list_undecided(order_).empty() || (newest == nullptr && is_in_service)) return {};
   // The links of its ancestors may be lost too, and only the node's report names those.
-  if (disk_history_.empty() && !decommission &&
+  if (disk_history_.empty() && is_in_service &&
       std::ranges::any_of(list_undecided(order_), &Statement::has_lost_link))
     return {};
   ChainOrder order = order_;
   std::vector<ChainDecision> decisions;
-  const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict) {
-    const std::uint64_t ordinal = verdict == ChainVerdict::kExclude ? 0 : order.get_head().ordinal + 1;
-    decisions.push_back(
-        {statement.header.chain, verdict, statement.header.start_time, ordinal, order.get_head().chain});
-    order.apply_decision(decisions.back());
+  const auto decide_chain = [&](const Statement& statement, ChainVerdict verdict, Range conflicts = {}) {
+    ChainDecision& decision = decisions.emplace_back(ChainDecision{
+        statement.header.chain, verdict, statement.header.start_time, 0, order.get_head().chain, conflicts});
+    if (decision.get_verdict() != ChainVerdict::kExclude) decision.ordinal = order.get_head().ordinal + 1;
+    order.apply_decision(decision);
   };
-  const Statement* first_link = select_next_link(order, newest);
-  const Statement* adopted = select_adoption([&](const Statement& statement) {
-    const ChainId& chain = statement.header.chain;
-    if (first_link == nullptr) return newest == nullptr && decommission->chains_with_files.contains(chain);
-    return first_link->is_after(chain) && list_undecided_ancestors(order, *first_link).empty() &&
-           statement.header.start_time <= first_link->header.start_time;
-  });
-  if (adopted != nullptr) {
-    for (const Statement* ancestor : list_undecided_ancestors(order, *adopted))
-      decide_chain(*ancestor, ChainVerdict::kAdopt);
-    decide_chain(*adopted, ChainVerdict::kAdopt);
-  }
   while (const Statement* next = select_next_link(order, newest)) {
     const Statements ancestors = list_undecided_ancestors(order, *next);
     const auto last_vetoed =
         std::find_if(ancestors.rbegin(), ancestors.rend(), [&](const Statement* ancestor) {
           return appears_older_than_head(ancestor->header, order.get_head(), next->header);
         });
-    for (auto ancestor = ancestors.begin(); ancestor != ancestors.end(); ++ancestor)
-      decide_chain(**ancestor, ancestor < last_vetoed.base() ? ChainVerdict::kExclude : ChainVerdict::kAdopt);
+    const std::uint64_t head_ordinal = order.get_head().ordinal;
+    for (const Statement* ancestor : std::span(ancestors.begin(), last_vetoed.base()))
+      decide_chain(*ancestor, ChainVerdict::kExclude,
+                   find_conflicting_ordinals(order, ancestor->after, head_ordinal));
+    for (const Statement* ancestor : std::span(last_vetoed.base(), ancestors.end()))
+      decide_chain(*ancestor, ChainVerdict::kAdopt);
     decide_chain(*next, ChainVerdict::kLink);
   }
-  if (newest == nullptr && !decommission->may_exclude) return decisions;  // One of the rest may be running.
+  if (newest == nullptr && decommission != NodeDecommission::kForced)
+    return decisions;  // One of the rest may be running.
   // A remaining chain may have had a lost ordinal, which only the node's report can tell.
-  if (disk_history_.empty() && !decommission && order.list_ordinals().size() < order.get_head().ordinal)
+  if (disk_history_.empty() && is_in_service && order.list_ordinals().size() < order.get_head().ordinal)
     return decisions;
   for (const Statement* statement : list_undecided(order)) decide_chain(*statement, ChainVerdict::kExclude);
   return decisions;
@@ -182,26 +205,6 @@ const ChainPlanner::Statement* ChainPlanner::find_newest() const {
       return &entry.second;
   }
   return nullptr;
-}
-
-// A chain that never heard of the head started after it, if the head's complete survey did not find it and
-// the node's clock agrees. Of several, this takes the last.
-const ChainPlanner::Statement* ChainPlanner::select_adoption(
-    const std::function<bool(const Statement&)>& is_eligible) const {
-  const ChainDecision& head = order_.get_head();
-  if (!order_.is_head_surveyed() || head.start_time <= kEarliestSetClock) return nullptr;
-  Statements candidates = list_undecided(order_);
-  std::erase_if(candidates, [&](const Statement* statement) {
-    const auto is_vetoed = [&](const Statement* ancestor) {
-      return appears_older_than_head(ancestor->header, head, statement->header);
-    };
-    return !statement->has_manifest || statement->header.start_time <= head.start_time ||
-           !is_eligible(*statement) ||
-           std::ranges::any_of(list_undecided_ancestors(order_, *statement), is_vetoed);
-  });
-  const auto last = std::ranges::max_element(
-      candidates, {}, [](const Statement* statement) { return statement->header.start_time; });
-  return last == candidates.end() ? nullptr : *last;
 }
 
 // Any chain that passes the guard is safe to link. Of several, this takes the one that excludes least.

@@ -11,10 +11,10 @@ namespace obt {
 // kLinkedManifest: its node had heard that its chain was linked, so it omits the chain's ancestors.
 enum class LineageSource { kReport, kManifest, kLinkedManifest };
 
-// An operator has declared the node gone. Its process may nevertheless run, and return.
-struct NodeDecommission {
-  std::set<ChainId> chains_with_files;  // Undecided chains of which the gateway has a complete push.
-  bool may_exclude = false;             // An operator has released a stream of an undecided chain.
+enum class NodeDecommission {
+  kNone,
+  kDeclared,  // An operator has declared the node gone. Its process may nevertheless run, and return.
+  kForced,    // An operator has also released a stream of an undecided chain.
 };
 
 class ChainPlanner {
@@ -27,16 +27,19 @@ class ChainPlanner {
   // Adds the disk's closed chains if the log has lost every decision from theirs on. The order must be
   // current. Returns whether one was unknown.
   bool add_forgotten_ancestors();
+  bool add_logged_reports();    // Returns whether one names an undecided chain that was unknown.
   void erase_decided_chains();  // Call it when the order has changed.
 
   ChainSummary compose_summary(const Lineage& lineage) const;
+  // The node's last report, if it has heard of a chain that its disk lacked and the log does not show that.
+  // Otherwise empty.
+  Lineage find_unlogged_report() const;
   std::vector<ChainHeader> list_undecided_headers() const;
   // Whether no single disk has both the head, with head_push_count pushes, and every undecided chain.
   bool has_sign_of_loss(std::uint64_t head_push_count = 0) const;
   // Decides every undecided chain, or none: the running process is unknown until a header comes after all the
   // others and the head. For a decommissioned node it decides those that need no report.
-  std::vector<ChainDecision> plan_decisions(
-      const std::optional<NodeDecommission>& decommission = std::nullopt) const;
+  std::vector<ChainDecision> plan_decisions(NodeDecommission decommission = NodeDecommission::kNone) const;
 
  private:
   // The union of what a chain's process has stated.
@@ -56,7 +59,6 @@ class ChainPlanner {
   Statements list_undecided_ancestors(const ChainOrder& order, const Statement& statement) const;
   std::vector<ChainDecision> restore_lost_ordinals() const;
   const Statement* find_newest() const;
-  const Statement* select_adoption(const std::function<bool(const Statement&)>& is_eligible) const;
   const Statement* select_next_link(const ChainOrder& order, const Statement* newest) const;
 
   const ChainOrder& order_;

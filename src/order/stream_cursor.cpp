@@ -29,6 +29,10 @@ bool StreamCursor::has_passed(const ChainOrder& chains, const ChainPosition& oth
   if (other.chain == position.chain) return other.index <= position.index;
   // After a loss of records, the cursor's chain may have been linked after the cursor entered it.
   const std::uint64_t current_ordinal = chains.find_ordinal(position.chain).value_or(ordinal);
+  // A file whose record is lost may be of a conflicting chain.
+  if (const Range conflicts = chains.get_conflicting_ordinals(other.chain);
+      current_ordinal < conflicts.end && (current_ordinal >= conflicts.begin || reserved_count > 0))
+    return true;
   return chains.find_ordinal(other.chain).value_or(current_ordinal) < current_ordinal;
 }
 

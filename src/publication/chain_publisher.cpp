@@ -19,10 +19,12 @@ void ChainPublisher::force_link(const ChainId& chain) {
   request_update_();
 }
 
-std::optional<ChainUpdate> ChainPublisher::propose_update(std::optional<NodeDecommission> decommission) {
+std::optional<ChainUpdate> ChainPublisher::propose_update(bool is_decommissioned) {
   is_survey_outdated_ |= planner_.add_forgotten_ancestors();
+  is_survey_outdated_ |= planner_.add_logged_reports();
   const bool is_forced = forced_chain_ && !chains_.is_decided(*forced_chain_);
-  if (decommission) decommission->may_exclude = is_forced;
+  NodeDecommission decommission = NodeDecommission::kNone;
+  if (is_decommissioned) decommission = is_forced ? NodeDecommission::kForced : NodeDecommission::kDeclared;
   ChainUpdate update{planner_.plan_decisions(decommission)};
   // These decisions restore lost ordinals. Without them, a cursor in such a chain passes its successors.
   const bool restores_ordinal = std::ranges::any_of(update.decisions, [this](const ChainDecision& decision) {
@@ -43,7 +45,11 @@ std::optional<ChainUpdate> ChainPublisher::propose_update(std::optional<NodeDeco
   if (!survey_ || is_survey_outdated_ || (survey_->scope != scope && survey_->have_all_answered != true))
     start_survey(scope);
 
-  if (!survey_->have_all_answered) return std::nullopt;
+  if (!survey_->have_all_answered) {
+    // The survey has no timeout, and the node may lose the proof of its chain's order with another disk.
+    Lineage report = planner_.find_unlogged_report();
+    return report.empty() ? std::nullopt : std::optional(ChainUpdate{.report = std::move(report)});
+  }
   if (*survey_->have_all_answered) {
     update.survey = SurveyOutcome::kComplete;
   } else if (is_loss_suspected) {

@@ -23,7 +23,7 @@ class ChainPublisher {
   // An operator has released a stream of this undecided chain, so its link waits for no silent node.
   void force_link(const ChainId& chain);
   // Starts or cancels the survey. Returns the update that can be logged now, without its chain ends.
-  std::optional<ChainUpdate> propose_update(std::optional<NodeDecommission> decommission);
+  std::optional<ChainUpdate> propose_update(bool is_decommissioned);
   void restart_planning();  // Call it when the log has changed the chains.
   bool has_undecided_chains() const { return !planner_.list_undecided_headers().empty(); }
   bool is_waiting() const { return survey_ != nullptr; }

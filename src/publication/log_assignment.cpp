@@ -15,6 +15,7 @@ void apply_commit(SnapshotRecord& state, const CommitRecord& commit) {
   if (const std::optional<ChainUpdate>& update = commit.chain_update) {
     for (const ChainDecision& decision : update->decisions) state.chains.apply_decision(decision);
     state.chains.apply_survey(update->survey);
+    state.chains.apply_report(update->report);
     for (const auto& [stream, ends] : update->chain_ends) {
       for (const ChainEnd& end : ends) state.streams[stream].cursor.add_chain_end(end);
     }

@@ -256,13 +256,7 @@ std::optional<ChainUpdate> NodePublisher::propose_chain_update() {
       !has_disk_history_ && is_closed() && !context_.client.is_decommissioned(node_.id);
   if (context_.is_recovering || !restatements_.empty() || awaits_history || !list_awaited_gateways().empty())
     return std::nullopt;
-  if (!context_.client.is_decommissioned(node_.id)) return chain_publisher_.propose_update(std::nullopt);
-  NodeDecommission decommission;
-  if (chain_publisher_.has_undecided_chains()) {
-    for (const auto& [name, stream] : streams_)
-      decommission.chains_with_files.merge(stream.list_chains_with_files());
-  }
-  return chain_publisher_.propose_update(std::move(decommission));
+  return chain_publisher_.propose_update(context_.client.is_decommissioned(node_.id));
 }
 
 NodePublisher::CandidatesByStream NodePublisher::advance_streams() {
@@ -411,10 +405,11 @@ void NodePublisher::apply_chain_update(const ChainUpdate& update) {
     node_.chains.apply_decision(decision);
     spdlog::info(
         "event=chain_decided orbital_node={} chain={} ordinal={} is_adopted={} is_survey_complete={}",
-        node_.name, format_hex(decision.chain), decision.ordinal, decision.verdict == ChainVerdict::kAdopt,
-        update.survey == SurveyOutcome::kComplete);
+        node_.name, format_hex(decision.chain), decision.ordinal,
+        decision.get_verdict() == ChainVerdict::kAdopt, update.survey == SurveyOutcome::kComplete);
   }
   node_.chains.apply_survey(update.survey);
+  node_.chains.apply_report(update.report);
   chain_publisher_.restart_planning();
   for (const auto& [name, ends] : update.chain_ends) {
     StreamCursor& cursor = cursors_[name];

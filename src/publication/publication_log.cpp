@@ -88,6 +88,12 @@ void advance_cursor(StreamCursor& cursor, const ChainOrder& chains, const Decisi
     cursor.reserve_sequences(decision.sequence);
   } else if (chains.has_verdict(entry.position.chain, ChainVerdict::kExclude)) {
     cursor.reserve_sequences(decision.sequence);  // A restated outcome must not move the cursor back.
+  } else if (decision.kind == DecisionKind::kRecover &&
+             !chains.get_conflicting_ordinals(entry.position.chain).empty()) {
+    // A gateway of release 0.3.0 recovers every push of a conditional adoption. No successor may wait for it.
+    if (!cursor.has_passed(chains, entry.position) &&
+        cursor.find_obstacle(chains, {.position = {entry.position.chain, 1}}).kind == ObstacleKind::kNone)
+      cursor.move_to(chains, entry, cursor.last_sequence);
   } else if (decision.sequence > cursor.last_sequence - cursor.reserved_count) {
     cursor.move_to(chains, entry, decision.sequence);
   }

@@ -55,8 +55,9 @@ struct ChainUpdate {
   std::vector<ChainDecision> decisions;
   SurveyOutcome survey = SurveyOutcome::kPartial;
   std::map<std::string, std::vector<ChainEnd>> chain_ends;  // By stream.
+  Lineage report;  // While a survey delays the decisions. The other members are then empty.
 
-  OBT_FIELDS(decisions, survey, chain_ends)
+  OBT_FIELDS(decisions, survey, chain_ends, report)
 };
 
 struct StreamSnapshot {

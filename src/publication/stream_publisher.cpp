@@ -67,22 +67,14 @@ std::vector<Manifest> StreamPublisher::list_abandonments() const {
 }
 
 std::vector<ChainEnd> StreamPublisher::list_chain_ends(const ChainUpdate& update) const {
+  if (!update.report.empty()) return {};
   ChainId head = node_.chains.get_head().chain;
   for (const ChainDecision& decision : update.decisions) {
-    if (decision.verdict != ChainVerdict::kExclude) head = decision.chain;
+    if (decision.get_verdict() != ChainVerdict::kExclude) head = decision.chain;
   }
   std::vector<ChainEnd> ends = order_.list_chain_ends();
   std::erase_if(ends, [&](const ChainEnd& end) { return end.position.chain == head; });
   return ends;
-}
-
-std::set<ChainId> StreamPublisher::list_chains_with_files() const {
-  std::set<ChainId> chains;
-  for (const auto& [id, transfer] : transfers_) {
-    if (transfer.manifest.content && is_source_complete(transfer))
-      chains.insert(transfer.manifest.position.chain);
-  }
-  return chains;
 }
 
 void StreamPublisher::add_manifest(const Manifest& manifest) {

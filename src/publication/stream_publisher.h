@@ -40,7 +40,6 @@ class StreamPublisher {
   std::vector<Manifest> list_abandonments() const;  // Those without a sequence number.
   // The last pending push of each chain that precedes the head once `update` is logged.
   std::vector<ChainEnd> list_chain_ends(const ChainUpdate& update) const;
-  std::set<ChainId> list_chains_with_files() const;  // Those of the complete pending pushes.
 
   void add_manifest(const Manifest& manifest);
   void remove_manifest(const TransferId& id);

@@ -48,7 +48,7 @@ Reason explain_final_state(const TransferStatus& status) {
   switch (status.state) {
     case TransferState::kRecovered:
       return {ReasonCode::kOutOfOrder,
-              "the file is intact, but it would be out of order: its stream has continued without it"};
+              "the file is intact, but it could be out of order: its stream may have continued without it"};
     case TransferState::kAbandoned:
       if (status.is_superseded)
         return {ReasonCode::kSuperseded, "superseded by a newer push with --keep-latest"};

@@ -26,13 +26,15 @@ class ChainPlannerTest : public testing::Test {
     return lineage;
   }
 
-  std::vector<std::string> log_decisions(const std::optional<NodeDecommission>& decommission = std::nullopt) {
+  std::vector<std::string> log_decisions(NodeDecommission decommission = NodeDecommission::kNone) {
     constexpr std::array kVerdictNames{"link", "adopt", "exclude"};
     std::vector<std::string> texts;
     for (const ChainDecision& decision : planner.plan_decisions(decommission)) {
       order.apply_decision(decision);
-      texts.push_back(fmt::format("{} {}", kVerdictNames.at(static_cast<std::size_t>(decision.verdict)),
+      texts.push_back(fmt::format("{} {}", kVerdictNames.at(static_cast<std::size_t>(decision.get_verdict())),
                                   decision.chain[0]));
+      if (const Range conflicts = decision.conflicting_ordinals; !conflicts.empty())
+        texts.back() += fmt::format(" unless {}..{}", conflicts.begin, conflicts.end - 1);
     }
     planner.erase_decided_chains();
     return texts;
@@ -104,10 +106,11 @@ TEST_F(ChainPlannerTest, AdoptsAnAncestorThatBootedWithAnUnsetClock) {
   EXPECT_THAT(log_decisions(), ElementsAre("adopt 2", "link 3"));
 }
 
-TEST_F(ChainPlannerTest, ExcludesAncestorsOnADiskThatReturned) {
+TEST_F(ChainPlannerTest, AdoptsAncestorsOnADiskThatReturnedOnlyConditionally) {
   link_first_chain(5);
   exchange_lineage({{.chain = {1}}, make_header(2), make_header(6), make_header(7)});
-  EXPECT_THAT(log_decisions(), ElementsAre("exclude 1", "exclude 2", "adopt 6", "link 7"));
+  EXPECT_THAT(log_decisions(),
+              ElementsAre("adopt 1 unless 1..1", "adopt 2 unless 1..1", "adopt 6", "link 7"));
 }
 
 TEST_F(ChainPlannerTest, ClockThatIsEvidentlyBehindVetoesNoAdoption) {
@@ -135,28 +138,29 @@ TEST_F(ChainPlannerTest, DecommissionExcludesAChainOnlyOnRequest) {
   link_first_chain();
   add_push({make_header(1), make_header(2)});
   add_push({make_header(3)});
-  EXPECT_THAT(log_decisions(NodeDecommission()), ElementsAre("link 2"));
-  EXPECT_THAT(log_decisions(NodeDecommission{.may_exclude = true}), ElementsAre("exclude 3"));
+  EXPECT_THAT(log_decisions(NodeDecommission::kDeclared), ElementsAre("link 2"));
+  EXPECT_THAT(log_decisions(NodeDecommission::kForced), ElementsAre("exclude 3"));
 }
 
-TEST_F(ChainPlannerTest, DecommissionAdoptsAChainWithAFileIfSurveyAndClockShowThatItIsNew) {
+// Chain 7 may be the oldest, with a clock that was ahead, from a station that the survey has skipped.
+TEST_F(ChainPlannerTest, NoClockAdoptsAChainOfALostDisk) {
   link_first_chain(5);
-  add_push({make_header(2)});
-  add_push({make_header(7)});
-  const NodeDecommission decommission{{ChainId{2}, ChainId{7}}};
-  EXPECT_THAT(log_decisions(decommission), IsEmpty());
   order.apply_survey(SurveyOutcome::kComplete);
-  EXPECT_THAT(log_decisions(NodeDecommission{{ChainId{2}}}), IsEmpty());
-  EXPECT_THAT(log_decisions(decommission), ElementsAre("adopt 7"));
+  add_push({make_header(7)});
+  EXPECT_THAT(log_decisions(NodeDecommission::kDeclared), IsEmpty());
+  exchange_lineage({make_header(5), make_header(8)});
+  EXPECT_THAT(log_decisions(), ElementsAre("link 8", "exclude 7"));
 }
 
-TEST_F(ChainPlannerTest, AdoptsAChainBetweenTwoDiskLossesWhoseReportIsLost) {
+TEST_F(ChainPlannerTest, LoggedReportLinksAChainBetweenTwoDiskLosses) {
   link_first_chain(2);
-  order.apply_survey(SurveyOutcome::kComplete);
+  order.apply_report({make_header(3, {ChainId{2}})});
   add_push({make_header(1)});
   add_push({make_header(3)});
+  planner.add_logged_reports();
   exchange_lineage({make_header(4)});
-  EXPECT_THAT(log_decisions(), ElementsAre("adopt 3", "link 4", "exclude 1"));
+  EXPECT_THAT(log_decisions(), ElementsAre("link 3", "link 4", "exclude 1"));
+  EXPECT_THAT(order.get_reports(), IsEmpty());
 }
 
 TEST_F(ChainPlannerTest, LineageShrinksOnceLinkedAndSurvivesAStaleSummary) {

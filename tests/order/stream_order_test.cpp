@@ -98,6 +98,24 @@ TEST_F(StreamOrderTest, SupersedesPushesBehindTheCursorAndInExcludedChains) {
   EXPECT_THAT(publish_all(), ElementsAre(22));
 }
 
+TEST_F(StreamOrderTest, ConditionalAdoptionEntersAStreamWithoutAConflictingPush) {
+  link_chains(2);
+  chains.apply_decision({{3}, ChainVerdict::kExclude, {}, 3, {2}, {2, 3}});
+  add_push(11, 0);
+  add_push(31, 11);
+  EXPECT_THAT(publish_all(), ElementsAre(11, 31));
+  EXPECT_THAT(unproven_numbers, ElementsAre(31));
+}
+
+TEST_F(StreamOrderTest, ConflictingPushSupersedesAConditionalAdoption) {
+  link_chains(2);
+  chains.apply_decision({{3}, ChainVerdict::kExclude, {}, 3, {2}, {2, 3}});
+  add_push(21, 0);
+  add_push(31, 0);
+  EXPECT_THAT(publish_all(), ElementsAre(21));
+  EXPECT_THAT(order.take_superseded_transfers(), ElementsAre(TransferId{31, 0}));
+}
+
 TEST_F(StreamOrderTest, SkippedIndicesConsumeSequenceNumbers) {
   link_chains(1);
   add_push(14, 13);

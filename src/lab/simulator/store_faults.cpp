@@ -27,7 +27,9 @@ LogRecords read_log_records(SimulatedFileSystem& disk, const Path& root) {
 
 bool has_chain_update(const Path& key, const Bytes& record) {
   try {
-    return key.extension() == ".commit" && decode_record<CommitRecord>(key, record).chain_update;
+    if (key.extension() != ".commit") return false;
+    const std::optional<ChainUpdate> update = decode_record<CommitRecord>(key, record).chain_update;
+    return update && update->report.empty();
   } catch (const Error&) {
     return false;  // The fault that has damaged it is its loss.
   }

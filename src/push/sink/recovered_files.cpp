@@ -46,7 +46,7 @@ void RecoveredFiles::report_files(const std::vector<std::string>& keys) {
     context_.problems.report_problem(
         kFileRecovered,
         {.subject = key,
-         .message = store_->format_location(key) + " is intact, but arrived after its stream had continued",
+         .message = store_->format_location(key) + " is intact, but its stream may have continued without it",
          .remedy = "copy it elsewhere if you need it, then delete it"});
   }
 }

@@ -1,0 +1,104 @@
+"""The order of pushes across lost disks, with wrong clocks."""
+
+import pytest
+from archive_cluster import archive_cluster  # noqa: F401
+from lab_support import wait_until
+from mixed_cluster import requires_old_release
+from test_renames import start_old_release
+
+pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
+DAY_S = 86_400
+
+
+@pytest.fixture
+def cluster(archive_cluster):  # noqa: F811
+    return archive_cluster
+
+
+def wait_for_outcome(cluster, push):
+    wait_until(lambda: cluster.get_status(push).get("state") in ("visible", "recovered"))
+    return cluster.get_status(push)["state"]
+
+
+def add_second_station(cluster):
+    """Stops every node."""
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    plan = cluster.directory / "plan.csv"
+    plan.write_text(plan.read_text() + plan.read_text().splitlines()[1].replace("gs-01", "gs-02"))
+
+
+def start_new_disk_with_clock_behind(cluster):
+    cluster.kill_nodes("gs-01")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("sat-01", clock_offset_s=-DAY_S)
+
+
+def test_clock_that_was_behind_affects_only_streams_with_files_of_the_other_disk(cluster):
+    cluster.publish_file("a", "shared")
+    start_new_disk_with_clock_behind(cluster)
+    ambiguous = cluster.submit_file("b", "shared")
+    first = cluster.submit_file("c")
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("sat-01", "gs-01")
+    assert wait_for_outcome(cluster, first) == "visible"
+    assert cluster.publish_file("d")["sequence"] == 2
+    assert wait_for_outcome(cluster, ambiguous) == "recovered"  # An old disk that returns looks the same.
+    assert cluster.publish_file("e", "shared")["sequence"] == 2
+
+
+@requires_old_release
+def test_stream_continues_after_the_old_release_has_recovered_a_conditionally_adopted_push(cluster):
+    cluster.publish_file("a", "other")
+    start_new_disk_with_clock_behind(cluster)
+    push = cluster.submit_file("b")
+    occupant = cluster.store / "objects/sat-01/s/00000001/occupant"
+    occupant.parent.mkdir(parents=True)
+    occupant.touch()
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("sat-01", "gs-01")
+    cluster.publish_file("c", "other")
+    cluster.wipe_node("archive-1")
+    occupant.unlink()
+    start_old_release(cluster, "archive-1")
+    assert wait_for_outcome(cluster, push) == "recovered"
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    assert cluster.publish_file("d")["sequence"] == 1
+
+
+def test_late_file_does_not_become_the_newest_after_a_clock_correction(cluster):
+    add_second_station(cluster)
+    cluster.start_nodes("sat-01")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("sat-01", "gs-01")
+    old = cluster.submit_file("old")
+    wait_until(lambda: cluster.get_status(old, "sat-01")["custody_bytes"])
+    start_new_disk_with_clock_behind(cluster)
+    cluster.start_nodes("gs-02", "archive-1")
+    cluster.run_command("archive-1", "decommission", "gs-01")
+    cluster.publish_file("new")
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("gs-01")
+    wait_until(lambda: cluster.get_status(old).get("stream"))
+    cluster.start_nodes("sat-01")
+    assert wait_for_outcome(cluster, old) == "recovered"
+    assert cluster.list_files() == {1: "new"}
+
+
+def test_file_between_two_disk_losses_keeps_its_order_after_a_gateway_wipe(cluster):
+    cluster.publish_file("a")
+    add_second_station(cluster)
+    cluster.start_nodes("sat-01", "gs-01")
+    start_new_disk_with_clock_behind(cluster)
+    push = cluster.submit_file("b")
+    commits = set(cluster.store.glob("records/sat-01/*.commit"))
+    cluster.start_nodes("gs-01", "archive-1")  # The survey waits for gs-02.
+    wait_until(lambda: cluster.get_status(push, "sat-01")["custody_bytes"])
+    wait_until(lambda: set(cluster.store.glob("records/sat-01/*.commit")) - commits)
+    for node in ("sat-01", "archive-1"):
+        cluster.wipe_node(node)
+    cluster.start_nodes("archive-1", "gs-02", "sat-01")
+    assert wait_for_outcome(cluster, push) == "visible"
+    assert "order_proven" not in cluster.get_status(push)
+    cluster.publish_file("c")
+    assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
