@@ -75,7 +75,7 @@ Lineage ChainPlanner::find_unlogged_report() const {
   const auto has_heard_of_chain = [this](const ChainHeader& header) {
     return !header.after.empty() && !order_.is_decided(header.chain);
   };
-  const Lineage report(disk_history_.begin() + std::ssize(closed_chains_.chains), disk_history_.end());
+  Lineage report(disk_history_.begin() + std::ssize(closed_chains_.chains), disk_history_.end());
   if (std::ranges::none_of(report, has_heard_of_chain) || order_.is_decided(report.back().chain)) return {};
   const auto logged = order_.get_reports().find(report.back().chain);
   if (logged == order_.get_reports().end()) return report;
