@@ -14,7 +14,8 @@ namespace obt {
 //
 // An orbital node admits a deadline behind the station's backlog, and expects nothing to overtake it. A
 // station does not know which deadlines are admitted. So a file counts as due no earlier than the station
-// would forward it in the order of arrival. That order meets all such times, so earliest deadline first does.
+// would forward it behind all files, except those that stay on time behind it. That order meets all such
+// times, so earliest deadline first does.
 class UrgencyTable {
  public:
   using DelayEstimator = std::function<Duration(std::uint64_t backlog_bytes)>;
@@ -42,16 +43,20 @@ class UrgencyTable {
     SendRank own_rank;
     SendRank rank;                        // With what it inherits.
     WallTime deadline = WallTime::max();  // Its key in expiry_times_.
-    WallTime fifo_time;                   // When the order of arrival would make it visible.
+    WallTime fifo_time;                   // When that order would make it visible.
     std::uint64_t backlog_bytes = 0;
 
+    SendRank get_due_rank() const { return {rank.level, std::max(rank.deadline, fifo_time)}; }
     std::uint64_t count_urgent_bytes() const {
       return rank.level < 0 || rank.deadline != WallTime::max() ? backlog_bytes : 0;
     }
   };
   using FileMap = std::map<Position, File>;
 
-  void propagate_rank(FileMap::iterator position, std::vector<TransferId>* advanced_ids = nullptr);
+  // Returns the files whose rank has fallen, each with its previous get_rank().
+  std::vector<std::pair<FileMap::iterator, SendRank>> propagate_rank(FileMap::iterator position);
+  void set_backlog(File& file, const SendRank& rank, std::uint64_t backlog_bytes);
+  WallTime compute_fifo_time(WallTime now, const SendRank& rank) const;
   void expire_deadlines(WallTime now);
 
   DelayEstimator estimate_delay_;
@@ -61,6 +66,7 @@ class UrgencyTable {
   std::unordered_map<TransferId, FileMap::iterator> positions_;
   std::set<std::pair<WallTime, TransferId>> expiry_times_;
   std::uint64_t urgent_bytes_ = 0;
+  std::map<SendRank, std::uint64_t> urgent_bytes_by_rank_;
 };
 
 }  // namespace obt
