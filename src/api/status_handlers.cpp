@@ -55,12 +55,32 @@ void wait_while_connected(const ApiCall& call, const std::function<bool(Duration
   }
 }
 
+// A store that has stopped answering must not hide the status. Throws kUnavailable after the timeout.
+bool is_absent_from_store(const ApiCall& call, const TransferStatus& status) {
+  constexpr Duration kExistenceCheckTimeout = 1500ms;
+  const auto task = std::make_shared<std::packaged_task<bool()>>(
+      [files = call.get_published_files(), file = status]() mutable {
+        files.mark_absent_files({&file, 1});
+        return file.is_deleted;
+      });
+  std::future<bool> is_absent = task->get_future();
+  EventLoop& loop = call.node.get_loop();
+  call.node.run_on_engine([&](Engine&) {
+    loop.submit_work(
+        WorkLane::kRequest, [task] { (*task)(); }, [](const auto&) {});
+  });
+  if (is_absent.wait_for(kExistenceCheckTimeout) != std::future_status::ready)
+    throw Error(ErrorCode::kUnavailable, "no response from the store for {} s",
+                to_seconds(kExistenceCheckTimeout));
+  return is_absent.get();
+}
+
 void mark_vanished_push(const ApiCall& call, TransferStatus& status) {
   if (status.direction != Direction::kPush || get_reported_state(status) != TransferState::kVisible ||
       status.is_deleted || is_supply_stream(status.stream))
     return;
   try {
-    call.get_published_files().mark_absent_files({&status, 1});
+    status.is_deleted = is_absent_from_store(call, status);
     if (status.is_deleted)
       status.reason = {ReasonCode::kObjectMissing, "it was published, but is no longer in the store"};
   } catch (const Error& error) {

@@ -16,6 +16,7 @@ constexpr ProblemKind kStoreForeign{"store_foreign", Severity::kCritical};
 constexpr ProblemKind kStoreRolledBack{"store_rolled_back", Severity::kCritical};
 
 constexpr std::string_view kMemoryRecord = "archive";
+constexpr std::string_view kRecoveriesRecord = "recovered_gateways";
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
 
@@ -27,7 +28,8 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
     : context_(context),
       store_(store),
       registry_(*store.find_log_registry()),
-      memory_(read_node_record<Memory>(context.store, kMemoryRecord)) {
+      memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
+      recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
   Probe probe = create_probe();
   std::optional<Error> probe_error;
@@ -48,6 +50,12 @@ Receipt ArchiveMonitor::get_receipt(const std::string& log_key) const {
   const Receipt start{log_key, {.epoch = get_epoch()}};
   const std::optional<Receipt> receipt = registry_.find_receipt(start.log);
   return receipt && receipt->is_newer_than(start) ? *receipt : start;
+}
+
+// The record outlasts a restart during which that gateway is down.
+void ArchiveMonitor::record_recovery(NodeId gateway, std::uint64_t epoch) {
+  if (std::exchange(recovered_epochs_[gateway], epoch) != epoch && gateway != context_.self)
+    put_node_record(context_.store, kRecoveriesRecord, recovered_epochs_);
 }
 
 void ArchiveMonitor::accept_store(EventLoop::Completion completion) {

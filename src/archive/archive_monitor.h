@@ -31,7 +31,7 @@ class ArchiveMonitor {
   bool has_recovered(NodeId gateway) const {
     return (recovered_epochs_.contains(gateway) ? recovered_epochs_.at(gateway) : 0) >= get_epoch();
   }
-  void record_recovery(NodeId gateway, std::uint64_t epoch) { recovered_epochs_[gateway] = epoch; }
+  void record_recovery(NodeId gateway, std::uint64_t epoch);
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
 

@@ -122,7 +122,8 @@ ExitStatus run_wait(ClientSession& session, const WaitOptions& options) {
   const ExitStatus status = get_exit_status(transfer, ExitStatus::kTimeout);
   if (status == ExitStatus::kTimeout) {
     fmt::print(stderr, "obt: timeout: transfer {} is {}\n", options.id,
-               transfer.is_null() ? "unknown to " + session.node.name : "not final yet");
+               transfer.is_null() ? "unknown to " + session.node.name + ", or that node has not answered"
+                                  : "not final yet");
   }
   return status;
 }

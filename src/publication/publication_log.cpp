@@ -218,7 +218,8 @@ std::map<std::string, std::uint64_t> PublicationLog::list_highest_sequences() co
     for (const std::string& name : std::views::reverse(names)) {
       std::uint32_t sequence = 0;
       std::from_chars(name.data(), name.data() + name.size(), sequence);
-      if (sequence > sequences[stream] && name == fmt::format("{:08}", sequence) &&
+      const std::uint64_t highest_sequence = sequences.contains(stream) ? sequences.at(stream) : 0;
+      if (sequence > highest_sequence && name == fmt::format("{:08}", sequence) &&
           !store_.list_children(fmt::format("{}/{}", stream_key, name)).empty())
         sequences[stream] = sequence;
     }

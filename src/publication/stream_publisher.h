@@ -79,6 +79,7 @@ class StreamPublisher {
     bool has_wasted_writes = false;  // An attempt has failed after writing parts.
     RetryDelay retry_delay;
     std::optional<MonotonicTime> retry_time;
+    std::optional<MonotonicTime> comparison_retry_time;
     std::uint64_t compared_sequence = 0;   // The reserved sequence number whose file it is compared with.
     std::optional<bool> is_reserved_file;  // Unset while the comparison runs.
   };

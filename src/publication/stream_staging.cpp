@@ -95,8 +95,9 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
 // Returns nullopt until the comparison ends. Its callback may outlive this stream.
 std::optional<bool> StreamPublisher::compare_with_reserved_file(Transfer& transfer, std::uint64_t sequence) {
   if (transfer.compared_sequence == sequence) return transfer.is_reserved_file;
-  if (transfer.retry_time > context_.environment.loop.get_time()) {
-    retry_timer_.arm_at(*transfer.retry_time);
+  // The backoff after a failed upload can last minutes, and must not delay an abandonment.
+  if (transfer.comparison_retry_time > context_.environment.loop.get_time()) {
+    retry_timer_.arm_at(*transfer.comparison_retry_time);
     return std::nullopt;
   }
   transfer.compared_sequence = sequence;
@@ -119,6 +120,7 @@ std::optional<bool> StreamPublisher::compare_with_reserved_file(Transfer& transf
         if (error && error->get_code() == ErrorCode::kUnavailable) {
           compared.compared_sequence = 0;
           stream.retry_staging(compared);
+          compared.comparison_retry_time = compared.retry_time;
         } else {
           compared.is_reserved_file = *is_same_file;
         }

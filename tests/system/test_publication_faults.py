@@ -4,6 +4,7 @@ import ctypes
 import json
 import re
 import resource
+import signal
 import subprocess
 import time
 import urllib.request
@@ -20,6 +21,7 @@ from command_support import (
     write_random_file,
 )
 from lab_support import find_free_port, start_obt, wait_until
+from s3_support import FaultyProxy
 from test_store_restore import create_backup, restore_backup, wait_for_state
 
 # ruff: noqa: F811
@@ -243,3 +245,95 @@ def test_inaccessible_inbox_directory_blocks_only_its_stream(cluster, tmp_path, 
     finally:
         directory.chmod(0o700)
     cluster.wait_for_file(pull)
+
+
+@on_directory_store
+@pytest.mark.parametrize("name", [".keep", "00000001"])
+def test_placeholder_of_a_new_node_is_no_rollback(cluster, name):
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.configure_nodes({"sat-01": 1, "sat-02": 2, "gs-01": 11, "archive-1": 21})
+    (cluster.store / "objects/sat-02/s" / name).mkdir(parents=True)
+    cluster.start_nodes(*cluster.nodes)
+    path = write_random_file(cluster.directory / "file")
+    cluster.run_command("sat-02", "push", path, "--stream", "s", "--wait", "--timeout", 30)
+
+
+@on_directory_store
+def test_restart_keeps_the_report_of_a_gateway_that_has_stopped(cluster):
+    cluster.configure_nodes({"sat-01": 1, "sat-02": 2, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    cluster.start_nodes("sat-02", "gs-01", "archive-1", "archive-2")
+    cluster.run_command("archive-1", "archive", "accept")
+    path = write_random_file(cluster.directory / "file")
+    cluster.run_command("sat-02", "push", path, "--stream", "s", "--wait", "--timeout", 60)
+
+    def has_report():
+        problems = str(cluster.run_json("archive-1", "status")["problems"])
+        return "streams_await_report" in problems and "decommission archive-2" not in problems
+
+    wait_until(has_report)
+    cluster.kill_nodes("archive-2")
+    cluster.run_command("sat-02", "push", path, "--stream", "s", "--wait", "--timeout", 60)  # It commits.
+    cluster.kill_nodes("archive-1")
+    cluster.start_nodes("archive-1", "sat-01")
+    cluster.publish_file("a")
+
+
+@on_directory_store
+def test_base_that_cannot_be_copied_does_not_delay_the_others(cluster):
+    sizes = {"large": 20_000_000, "small": 1}
+    transfers = [
+        cluster.wait_for_file(
+            push_path(cluster, write_random_file(cluster.directory / "a", size), stream=stream)
+        )
+        for stream, size in sizes.items()
+    ]
+    cluster.kill_nodes("archive-1", "sat-01")
+    for transfer in transfers:
+        base = cluster.store / f"bases/sat-01/{transfer['stream']}/00000001-{transfer['sha256']}/file"
+        base.parent.mkdir(parents=True)
+        base.hardlink_to(cluster.store / f"objects/sat-01/{transfer['stream']}/00000001/a")
+    cluster.processes["archive-1"] = cluster.start_command(
+        "archive-1",
+        "serve",
+        stdout=None,
+        stderr=subprocess.DEVNULL,
+        restore_signals=False,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (15_000_000, resource.RLIM_INFINITY)),
+    )
+    wait_until(lambda: base.stat().st_nlink == 1)
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_status_of_a_visible_push_does_not_wait_for_a_frozen_store(cluster):
+    transfer = cluster.publish_file("a")
+    wait_for_state(cluster, transfer, "visible")
+    cluster.minio.process.send_signal(signal.SIGSTOP)
+    assert cluster.run_json("archive-1", "wait", transfer["id"], "--timeout", 10)["state"] == "visible"
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_abandonment_does_not_wait_for_the_backoff_of_a_failed_upload(cluster):
+    uploaded_bytes, rejected_ids = {}, set()
+
+    def limit_upload_size(request, body):
+        if "/large?" not in request.path or request.command != "PUT":
+            return None
+        upload_id = re.search("uploadId=([^&]+)", request.path)[1]
+        uploaded_bytes[upload_id] = uploaded_bytes.get(upload_id, 0) + len(body)
+        if uploaded_bytes[upload_id] < 400_000_000:
+            return None
+        rejected_ids.add(upload_id)
+        return request.create_response(400, "<Error><Code>EntityTooLarge</Code></Error>")
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        proxy.intercept_request = limit_upload_size
+        cluster.kill_nodes("archive-1")
+        text = cluster.cluster_file.read_text()
+        cluster.cluster_file.write_text(text.replace(f":{cluster.minio.port}", f":{proxy.server_port}"))
+        cluster.start_nodes("archive-1")
+        large = push_path(cluster, write_random_file(cluster.directory / "large", 450_000_000), stream="s")
+        successor = cluster.submit_file("a")
+        wait_until(lambda: len(rejected_ids) >= 2, timeout_s=180)
+        time.sleep(3)  # The gateway has then begun a backoff of about 30 s.
+        cluster.run_command("archive-1", "abandon", large["id"])
+        cluster.run_command("sat-01", "wait", successor["id"], "--timeout", 15)

@@ -99,7 +99,10 @@ JobAttempt BaseCollector::prepare_listing() {
 
 JobAttempt BaseCollector::prepare_unsharing() {
   if (unsharing_queue_.empty()) return {};
-  const StreamKey stream = *unsharing_queue_.begin();
+  // The streams take turns, because a base may be too large for the free space.
+  const auto next = unsharing_queue_.upper_bound(last_unshared_stream_);
+  const StreamKey stream = last_unshared_stream_ =
+      next == unsharing_queue_.end() ? *unsharing_queue_.begin() : *next;
   return {[this, stream] { BaseStore(store_, "objects/" + stream.first, stream.second).unshare_bases(); },
           [this, stream] {
             unsharing_queue_.erase(stream);

@@ -67,6 +67,7 @@ class BaseCollector {
   std::pair<std::uint64_t, std::uint64_t> catalog_counts_;    // Of deletions and of missing files.
   std::vector<std::string> retirement_names_;
   std::set<StreamKey> unsharing_queue_;
+  StreamKey last_unshared_stream_;
   RetriedJob listing_job_;
   RetriedJob scan_job_;
   RetriedJob removal_job_;
