@@ -5,12 +5,8 @@ Models that fixed other bugs noticed these.
 - If an orbital node's first report of a contact is larger (remove `is_contact_new` in `ground_reporter.cpp`), the history `expired_ordinal_with_undecided_chain`
   reports a visible push as `recovered` in 5 of 250 timings, such as seed 2213734.
 - By reading: a restated outcome is checked only for its last byte. After an unnoticed restore, another push with that sequence number and name could pass for its file.
-- By reading: after a restart, a pull with an earlier deadline can take the inbox space of an admitted pull that has not begun.
 - By reading: `watch` infers a directory's rename from times. A crashed overwrite within 5 s of the old marker, followed by `mv`, could pass for a copy.
 
 A last check of 2,900 recorded submissions under faults, with the `record` tester's checker, left these. None is traced.
 
-- After two wipes and a rollback of its node, one ground request was `abandoned` although the checker found no command that covers it.
-- Seven blocked transfers were `on_track`, and one visible transfer had no SHA-256.
-- After wipes of their node, two pulls had different outcomes on its old and new disks.
 - After a damaged commit and `archive accept`, `verify` exited with 1 in one run. The repetition verified all four files, while `streams_await_report` was still listed.

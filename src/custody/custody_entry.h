@@ -81,6 +81,7 @@ struct CustodyEntry {
   bool is_abandonment_requested = false;
   std::optional<std::int32_t> requested_priority;
   bool is_admitted = false;  // On its orbital node: its deadline was on track in the last schedule.
+  bool has_admitted_reservation = false;  // Of a pull: its storage stays reserved across restarts.
 
   // Not stored.
   bool is_tentative = false;  // Its manifest is not yet durable, so no other node may learn of it.
@@ -113,7 +114,8 @@ struct CustodyEntry {
   IntervalSet get_single_copy_ranges(IntervalSet held_ranges) const;
 
   OBT_FIELDS(id, orbital_node, direction, descriptor, manifest, peers, sections, idempotency_key,
-             submission_index, is_abandonment_requested, requested_priority, payload_tag, is_admitted)
+             submission_index, is_abandonment_requested, requested_priority, payload_tag, is_admitted,
+             has_admitted_reservation)
 };
 
 // Reads a record of the custody table, of any version.

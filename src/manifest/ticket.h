@@ -24,7 +24,7 @@ struct Ticket {
 // others.
 struct AbandonedPrefix {
   TransferId successor_id;
-  std::uint64_t successor_number = 0;      // Its ticket, or 0.
+  std::uint64_t successor_number = 0;      // Above every covered ticket, and at most its own.
   std::optional<TransferId> last_request;  // The last covered pull that the node is known to have signed.
 
   OBT_FIELDS(successor_id, successor_number, last_request)

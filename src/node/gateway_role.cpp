@@ -131,11 +131,10 @@ void GatewayRole::connect_pulls() {
     if (entry != nullptr && entry->direction == Direction::kPull)
       return pulls_.handle_final_notice(origin.node, *entry, notice);
     if (origin.node == notice.orbital_node) pulls_.correct_outcome(notice);
-    // A pull whose status is only mirrored here. A restored store may no longer have its outcome.
     if (const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
         status && status->direction == Direction::kPull && !is_final(status->state) &&
         agent_.context.is_gateway(origin.node) && is_final(notice.state))
-      return statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
+      return pulls_.finalize_mirrored_pull(status->orbital_node, notice);
     log_refresher_.handle_final_notice(origin, notice);
     publication_.handle_final_notice(origin, notice);
   });
@@ -168,9 +167,11 @@ void GatewayRole::abandon_transfer(const Abandonment& request, StatusCallback ca
 
 void GatewayRole::abandon_predecessors(const Abandonment& request, StatusCallback callback,
                                        ErrorCallback error_callback) {
-  executor_.submit_command(
-      {.type = CommandType::kAbandonPredecessors, .id = request.id, .token_name = request.token_name},
-      std::move(callback), std::move(error_callback));
+  executor_.submit_command({.type = CommandType::kAbandonPredecessors,
+                            .id = request.id,
+                            .token_name = request.token_name,
+                            .last_ticket_number = pulls_.find_last_ticket_number(request.id)},
+                           std::move(callback), std::move(error_callback));
 }
 
 void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,

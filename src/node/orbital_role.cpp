@@ -164,10 +164,9 @@ IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) cons
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
   if (!agent_.context.is_gateway(origin.node) || !is_final(notice.state)) return;
   refusals_.acknowledge_refusal(notice.id);
-  // The log abandons the pulls of a decommissioned node without knowing whether they had ended here.
   if (const CustodyEntry* entry = agent_.ledger.find_entry(notice.id);
       entry != nullptr && entry->direction == Direction::kPull && entry->is_closed() &&
-      notice.state == TransferState::kAbandoned && entry->manifest->state != notice.state) {
+      overrides_outcome(entry->manifest->state, notice.state)) {
     return agent_.ledger.commit_changes(
         [this, gateway = origin.node, id = notice.id] { statuses_.send_final_notice(gateway, id); });
   }
@@ -186,6 +185,12 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
   }
   if (entry->direction == Direction::kPull && !entry->is_closed())
     return inbox_.adopt_outcome(*entry, notice.state);
+  if (auto status = catalog_.find_status(notice.id); entry->direction == Direction::kPull && status &&
+                                                     is_final(status->state) &&
+                                                     overrides_outcome(notice.state, status->state)) {
+    status->reason = explain_lost_outcome(notice.state);
+    catalog_.amend_status(*std::move(status));
+  }
   agent_.ledger.release_entry(*entry);
 }
 

@@ -123,6 +123,21 @@ inline DigestPrefix get_digest_prefix(const Sha256Digest& digest) {
   return {digest[0], digest[1], digest[2], digest[3]};
 }
 
+// Whether the outcome that a pull's node reports replaces another one in the log. They can differ after a
+// decommission or a disk loss.
+inline bool overrides_outcome(TransferState reported_state, TransferState logged_state) {
+  using enum TransferState;
+  return (logged_state == kAbandoned && reported_state == kRefused) ||
+         ((logged_state == kAbandoned || logged_state == kRefused) && reported_state == kVisible);
+}
+
+inline Reason explain_lost_outcome(TransferState logged_state) {
+  return {
+      ReasonCode::kLostWithDisk,
+      fmt::format("it ended as {} before this node's disk was restored; pull it again if it is still needed",
+                  to_string(logged_state))};
+}
+
 // Whether the orbital node still waits for the turn of this request. One without a ticket is from release
 // 0.2.0 or earlier, whose nodes ordered their pulls themselves.
 inline bool awaits_ticket(const Manifest& request) { return request.ticket && request.ticket->number == 0; }

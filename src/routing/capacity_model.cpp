@@ -111,8 +111,9 @@ void CapacityModel::observe_custody(WallTime now, NodeId station, std::uint64_t 
 }
 
 bool CapacityModel::StationHistory::rejects_data(Direction direction) const {
-  return no_storage_since_time && (direction == Direction::kPush || load->lacks_pull_storage) &&
-         load_time - *no_storage_since_time >= kMinimumRejectionDuration;
+  if (!load || (direction == Direction::kPull && !load->lacks_pull_storage)) return false;
+  return load->is_draining ||
+         (no_storage_since_time && load_time - *no_storage_since_time >= kMinimumRejectionDuration);
 }
 
 std::vector<NodeId> CapacityModel::list_obstructed_stations(Direction direction) const {

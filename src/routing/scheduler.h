@@ -61,6 +61,7 @@ struct StationLoad {
   std::optional<BitRate> replication_rate;  // Then to other stations, measured under backlog.
   bool cannot_publish = false;              // Of the gateway that it reaches.
   bool lacks_pull_storage = false;
+  bool is_draining = false;
 };
 
 // Pure computation on the values passed in.

@@ -34,9 +34,10 @@ struct LoggedCommand {
   std::uint64_t nonce = 0;  // Set by CommandLog, which recognizes it after an append whose reply was lost.
   std::string token_name;
   NodeId node = kNoNode;  // Without it, as from release 0.3.0, `service` applies to any id of node_name.
+  std::optional<std::uint64_t> last_ticket_number;  // When the predecessors of a pull were abandoned.
 
   OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name, node,
-             kRetiredField<WallTime>)
+             kRetiredField<WallTime>, last_ticket_number)
 };
 
 struct CommandRecord {

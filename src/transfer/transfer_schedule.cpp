@@ -79,7 +79,7 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
     scheduler_->observe_station(context_.get_wall_time(), station,
                                 {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes,
                                  status.backhaul, needs_eviction ? status.replication_rate : std::nullopt,
-                                 status.cannot_publish, status.lacks_pull_storage});
+                                 status.cannot_publish, status.lacks_pull_storage, status.is_draining});
     if (obstructed_stations != scheduler_->list_obstructed_stations(Direction::kPush))
       schedule_update(scale_interval(0s));
     // Each moment of sending to a saturated backhaul adds many times as long to the delivery.

@@ -80,6 +80,17 @@ TEST_P(SimulatedDeadlineTest, PullDoesNotTakeTheStorageOfAnAdmittedPull) {
   EXPECT_EQ(report.rows[2].state, RowState::kRefused);
 }
 
+TEST_P(SimulatedDeadlineTest, AdmittedPullKeepsItsStorageAcrossARestart) {
+  scenario.nodes[kSatellite - 1].storage_bytes = 4'000'000;
+  add_pass(kStation, 1s, 6s);
+  add_pass(kStation, 15s, 50s);
+  add_transfer(Direction::kPull, "first", 1'500'000, 2s, 25s, kRefuse);
+  add_transfer(Direction::kPull, "admitted", 1'000'000, 3s, 45s, kRefuse);
+  add_transfer(Direction::kPull, "queued", 1'000'000, 4s, 35s);
+  scenario.events = {{9s, EventAction::kKill, kSatellite, 1s}};
+  EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
+}
+
 TEST_P(SimulatedDeadlineTest, ArchiveOutageSuspendsAdmission) {
   add_pass(kStation, 1s, 15s);
   add_pass(kStation, 25s, 35s);
@@ -108,6 +119,14 @@ TEST_P(SimulatedDeadlineTest, DrainedStationAddsNoCapacity) {
   EXPECT_EQ(report.rows[0].state, RowState::kRefused);
   EXPECT_THAT(report.rows[0].reason, HasSubstr("gs-1"));
   EXPECT_LE(report.rows[1].visible_time.value(), 35s);
+}
+
+TEST_P(SimulatedDeadlineTest, DrainingStationWithABacklogAddsNoCapacity) {
+  add_pass_with_slow_backhaul();
+  add_transfer(Direction::kPush, "backlog", 2'000'000, 0s);
+  simulation_case.station_drain = {kStation, 5s, 58s};
+  add_transfer(Direction::kPush, "refused", 100'000, 7s, 50s, kRefuse);
+  EXPECT_EQ(run_fleet().rows[1].state, RowState::kRefused);
 }
 
 TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {

@@ -96,6 +96,88 @@ TEST_P(SimulatedPullCommandTest, NoPredecessorIsPublishedAfterItsAbandonmentOnTh
   }
 }
 
+// The restored disk has the abandoned successor without its ticket, so the later pull is before it in the
+// queue.
+TEST_P(SimulatedPullCommandTest, AbandoningPredecessorsSparesALaterPullOnARestoredDisk) {
+  add_pull(0s, 4'000'000, kArchive);
+  add_pull(4s, 4'000'000);
+  add_pull(20s, 200'000, kArchive);
+  add_pass(kStation, 8s, 10s);
+  add_pass(kStation, 17s, 19s);
+  scenario.contacts.back().uplink = {};
+  add_pass(kOtherStation, 30s, 45s);
+  scenario.events = {{15s, kAbandon, kSatellite}, {22s, kRollback, kSatellite, 1s, 6s}};
+  scenario.events.front().transfer_index = 1;
+  simulation_case.stream_releases = {{kArchive, 14s, 1}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[0].state, RowState::kAbandoned);
+  EXPECT_EQ(report.rows[2].state, RowState::kVisible);
+}
+
+// The first request is lost with its station, so the second has no position.
+TEST_P(SimulatedPullCommandTest, RestartedGatewayDoesNotAbandonAGroundRequestThatFollowsTheCommand) {
+  add_pull(0s, 1000);
+  add_pull(6s, 1000);
+  add_pull(25s, 200'000, kArchive);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kOtherStation, 8s, 10s);
+  for (ScenarioContact& contact : scenario.contacts) contact.uplink = {};
+  add_pass(kOtherStation, 40s, 55s);
+  scenario.events = {{0s, kPartition, kStation, 45s}, {22s, kAbandon, kArchive}, {30s, kKill, kArchive, 1s}};
+  scenario.events[1].transfer_index = 1;
+  simulation_case.stream_releases = {{kArchive, 20s, 1}};
+  EXPECT_EQ(run_fleet().rows[2].state, RowState::kVisible);
+}
+
+TEST_P(SimulatedPullCommandTest, RestoredNodeNamesTheOutcomeThatItsLostDiskReported) {
+  add_pull(0s, 1000);
+  add_pass(kStation, 3s, 6s);
+  add_pass(kStation, 20s, 25s);
+  scenario.events = {{10s, kRollback, kSatellite, 1s, 2s}, {15s, kAbandon, kSatellite}};
+  std::vector<Reason> reasons;
+  for (const NodeId node : {kSatellite, kArchive})
+    actions.emplace_back(24s, node, [&](Engine& engine) { reasons.push_back(get_status(engine, 0).reason); });
+  run_fleet();
+  EXPECT_THAT(reasons.at(0).text, HasSubstr("it ended as visible"));
+  for (const Reason& reason : reasons) EXPECT_EQ(reason.code, ReasonCode::kLostWithDisk);
+}
+
+// A wrong clock causes the refusal. The new disk gets the offer that has waited at a station which is cut
+// off.
+TEST_P(SimulatedPullCommandTest, PublicationOnANewDiskOverridesARefusalOnTheLostOne) {
+  add_pull(1s, 0, kArchive);
+  scenario.transfers[0].deadline = 60s;
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
+  add_pass(kStation, 5s, 8s);
+  add_pass(kOtherStation, 20s, 40s);
+  scenario.events = {{.time = 2s, .action = kClockSkew, .target = kSatellite, .clock_offset = 100s},
+                     {.time = 11s, .action = kClockSkew, .target = kSatellite},
+                     {12s, kWipe, kSatellite, 1s},
+                     {19'900ms, kPartition, kOtherStation, 4s}};
+  std::vector<TransferState> states;
+  for (const auto& [time, node] :
+       {std::pair(10s, kArchive), std::pair(39s, kSatellite), std::pair(39s, kArchive)})
+    actions.emplace_back(time, node, [&](Engine& engine) { states.push_back(get_status(engine, 0).state); });
+  run_fleet();
+  EXPECT_THAT(states, testing::ElementsAre(TransferState::kRefused, TransferState::kVisible,
+                                           TransferState::kVisible));
+}
+
+// archive-2 has mirrored the pull before its shard existed, and hears of the outcome before it reads the log.
+TEST_P(SimulatedPullCommandTest, GatewayThatOnlyMirroredAPullListsItsDigest) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(6s, 1000);
+  add_pass(kStation, 5s, 45s);
+  simulation_case.shard_puts = {{15s, 0}};
+  simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, kOtherArchive, 1s, 29s}};
+  scenario.events = {{12s, kPartition, kOtherArchive, 12s}};
+  TransferStatus status;
+  actions.emplace_back(44s, kOtherArchive, [&](Engine& engine) { status = get_status(engine, 0); });
+  run_fleet();
+  EXPECT_EQ(status.state, TransferState::kVisible);
+  EXPECT_TRUE(status.content);
+}
+
 TEST_P(SimulatedPullCommandTest, PredecessorsOfAnAbandonedPushCanBeAbandoned) {
   add_push(1000);
   add_push(1000);

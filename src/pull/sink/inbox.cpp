@@ -102,22 +102,31 @@ void Inbox::apply_abandonment(CustodyEntry& entry, const std::optional<Abandoned
   if (prefix) abandon_prefix(std::string(entry.manifest->stream), *prefix, token_name);
 }
 
+// After a disk loss, the queue can have pulls that have ended in the log. Later pulls overtake those, so a
+// position in the queue does not show what the command covers.
 void Inbox::abandon_prefix(const std::string& stream, const AbandonedPrefix& prefix,
                            const std::string& token_name) {
-  if (const CustodyEntry* successor = find_open_pull(prefix.successor_id, stream))
-    return abandon_predecessors(*successor, token_name);
-  if (CustodyEntry* last = prefix.last_request ? find_open_pull(*prefix.last_request, stream) : nullptr) {
-    abandon_predecessors(*last, token_name);
-    abandon_open_pull(*last, token_name);
+  // A pull that has had its turn after the successor may have a lower number from an earlier epoch.
+  const CustodyEntry* successor = find_open_pull(prefix.successor_id, stream);
+  const std::uint64_t end_number = has_outcome(prefix.successor_id) ? 0 : prefix.successor_number;
+  CustodyEntry* pull = successor != nullptr && !awaits_ticket(*successor->manifest)
+                           ? ledger_.find_entry(successor->id)
+                           : queue_.find_last_pull(stream);
+  std::uint64_t end_index = 0;  // The pulls with a lower submission_index were here before a covered request.
+  bool precedes_ordered_pull = false;
+  std::vector<CustodyEntry*> covered_pulls;
+  for (; pull != nullptr; pull = queue_.find_predecessor(*pull)) {
+    const std::optional<std::uint64_t> number = find_ticket_number(*pull);
+    const bool is_local_request = pull->manifest->ticket.value_or(Ticket{}).previous_request.has_value();
+    const bool is_last_request = pull->id == prefix.last_request;
+    if (pull != successor && (is_last_request || precedes_ordered_pull || (number && *number < end_number) ||
+                              (pull->submission_index < end_index && (is_local_request || !number))))
+      covered_pulls.push_back(pull);
+    precedes_ordered_pull |= is_last_request && !awaits_ticket(*pull->manifest);
+    if (is_local_request && (pull == successor || is_last_request))
+      end_index = std::max(end_index, pull->submission_index);
   }
-  if (has_outcome(prefix.successor_id)) return;
-  // No later pull has had its turn before a successor that this node has yet to adopt.
-  std::vector<CustodyEntry*> pulls;
-  for (CustodyEntry* pull = queue_.find_last_ordered(stream); pull != nullptr;
-       pull = queue_.find_predecessor(*pull)) {
-    if (pull->manifest->ticket.value_or(Ticket{}).number < prefix.successor_number) pulls.push_back(pull);
-  }
-  for (CustodyEntry* pull : pulls) abandon_open_pull(*pull, token_name);
+  for (CustodyEntry* covered_pull : covered_pulls) abandon_open_pull(*covered_pull, token_name);
 }
 
 CustodyEntry* Inbox::find_open_pull(const TransferId& id, const std::string& stream) {
@@ -187,12 +196,7 @@ void Inbox::adopt_outcome(CustodyEntry& entry, TransferState state) {
       !awaits_ticket(*entry.manifest) &&
       (ledger_.has_whole_payload(entry) || copied_ids_.contains(entry.id) || !publisher_->has_read_logs());
   if (may_be_published) return;
-  const Reason reason{
-      ReasonCode::kLostWithDisk,
-      fmt::format("it ended as {} before this node's disk was restored; pull it again if it is "
-                  "still needed",
-                  to_string(state))};
-  refuse_pull(entry, reason);
+  refuse_pull(entry, explain_lost_outcome(state));
   advance_stream(entry.manifest->stream);
 }
 
@@ -320,7 +324,7 @@ void Inbox::update_pull(CustodyEntry& entry) {
   const std::optional<Reason> failure = find_failure(entry);
   const bool is_active = !failure && !entry.is_abandonment_requested;
   queue_.update_pull(
-      entry, {.needs_reply = lacks_ticket(entry) || (is_active && entry.find_content() == nullptr),
+      entry, {.needs_reply = !find_ticket_number(entry) || (is_active && entry.find_content() == nullptr),
               .can_receive = is_active && request.content.has_value(),
               .has_reply = entry.find_content() != nullptr || replies_.find_reply(entry.id) != nullptr,
               .refetch_nonce = verification_failures_.get(entry.id).refetch_nonce});
@@ -379,16 +383,17 @@ bool Inbox::is_next_request(const CustodyEntry& entry) const {
 }
 
 bool Inbox::is_proven_predecessor(const CustodyEntry& earlier, const CustodyEntry& entry) const {
-  if (!awaits_ticket(*earlier.manifest)) return true;
-  const TicketQueue& tickets = tickets_.get_queue(entry.manifest->stream);
-  if (tickets.contains(earlier.id) && tickets.contains(entry.id))
-    return tickets.get_number(earlier.id) < tickets.get_number(entry.id);
+  if (!awaits_ticket(*entry.manifest)) return true;
+  const std::optional<std::uint64_t> earlier_number = find_ticket_number(earlier);
+  if (const auto number = find_ticket_number(entry); number && earlier_number) return earlier_number < number;
   // An offered pull joins the end of the queue whatever its ticket is, and names no previous request.
-  return entry.manifest->ticket->previous_request.has_value();
+  return !awaits_ticket(*earlier.manifest) || entry.manifest->ticket->previous_request.has_value();
 }
 
-bool Inbox::lacks_ticket(const CustodyEntry& entry) const {
-  return awaits_ticket(*entry.manifest) && !tickets_.get_queue(entry.manifest->stream).contains(entry.id);
+std::optional<std::uint64_t> Inbox::find_ticket_number(const CustodyEntry& entry) const {
+  if (!awaits_ticket(*entry.manifest)) return entry.manifest->ticket.value_or(Ticket{}).number;
+  const TicketQueue& tickets = tickets_.get_queue(entry.manifest->stream);
+  return tickets.contains(entry.id) ? std::optional(tickets.get_number(entry.id)) : std::nullopt;
 }
 
 void Inbox::handle_outcome(const PublicationOutcome& outcome) {

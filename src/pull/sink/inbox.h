@@ -80,7 +80,7 @@ class Inbox final : private PublisherClient {
   void refuse_pull(CustodyEntry& entry, const Reason& reason);
   void close_pull(CustodyEntry& entry, TransferState state, std::uint64_t sequence);
   void update_pull(CustodyEntry& entry);
-  bool lacks_ticket(const CustodyEntry& entry) const;
+  std::optional<std::uint64_t> find_ticket_number(const CustodyEntry& entry) const;
 
   struct VerificationFailure {
     IntervalSet ranges;  // Of the last failure.

@@ -82,11 +82,14 @@ std::uint64_t InboxSpace::count_missing_disk_bytes(const CustodyEntry& entry,
                              obtainable_bytes);
 }
 
+bool InboxSpace::had_reservation(const CustodyEntry& entry) const {
+  return entry.has_admitted_reservation || !ledger_.get_held_ranges(entry).empty();
+}
+
 bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes) {
   const std::uint64_t reserved_bytes = reservations_.get_bytes(entry.id);
   if (size_bytes <= reserved_bytes) return true;
-  // A pull that has data had its reservation before a restart.
-  const bool is_resumed = reserved_bytes == 0 && !ledger_.get_held_ranges(entry).empty();
+  const bool is_resumed = reserved_bytes == 0 && had_reservation(entry);
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
   if (!is_resumed && (extra_bytes > get_unreserved_bytes() || count_missing_disk_bytes(entry) > 0 ||
                       !storage_.evict_until_free(extra_bytes)))

@@ -29,6 +29,7 @@ class InboxSpace {
 
   // Returns whether the pull has, or now gets, a reservation of size_bytes.
   bool reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes);
+  bool had_reservation(const CustodyEntry& entry) const;  // Before a restart.
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
   // What a pull could reserve after reservations or bases of cancelled_bytes were removed.

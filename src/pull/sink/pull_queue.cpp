@@ -49,6 +49,10 @@ CustodyEntry* PullQueue::find_successor(const CustodyEntry& entry) const {
   return find_after(pulls_.at(entry.id)->first);
 }
 
+CustodyEntry* PullQueue::find_last_pull(const std::string& stream) const {
+  return find_before({.stream = stream, .awaits_ticket = true, .submission_index = UINT64_MAX});
+}
+
 CustodyEntry* PullQueue::find_last_ordered(const std::string& stream) const {
   return find_before({.stream = stream, .awaits_ticket = true});
 }

@@ -32,6 +32,7 @@ class PullQueue {
 
   CustodyEntry* find_predecessor(const CustodyEntry& entry) const;
   CustodyEntry* find_successor(const CustodyEntry& entry) const;
+  CustodyEntry* find_last_pull(const std::string& stream) const;
   CustodyEntry* find_last_ordered(const std::string& stream) const;
   CustodyEntry* find_first_unordered(const std::string& stream) const;
   const PullNeeds& get_needs(const TransferId& id) const { return pulls_.at(id)->second.needs; }

@@ -35,6 +35,11 @@ PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& sta
     select_pulls(/*lookahead_bytes=*/0);
     return explain_storage_wait(entry);
   };
+  for (const auto& [id, entry] : ledger_.get_entries()) {
+    if (entry.direction == Direction::kPull && !entry.is_closed() && entry.manifest->content &&
+        space_.had_reservation(entry))
+      space_.reserve_file(entry, get_storage_bytes(entry));
+  }
 }
 
 // A long queue reserves nothing beyond lookahead_bytes, which leaves the storage to pushes and urgent pulls.
@@ -65,6 +70,7 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
           lookahead_bytes, request.content->payload_bytes - schedule_.count_crossed_bytes(*entry));
       selected.push_back(entry);
     }
+    save_reservation(*entry);
   }
   set_unreserved_ids(std::move(unreserved_ids));
   return selected;
@@ -150,6 +156,12 @@ bool PullReserver::reclaim_storage(const CustodyEntry& entry) {
 void PullReserver::cancel_reservation(CustodyEntry& entry) {
   space_.cancel_reservation(entry.id);
   ledger_.release_payload(entry);
+  save_reservation(entry);
+}
+
+void PullReserver::save_reservation(CustodyEntry& entry) {
+  const bool is_kept = entry.is_admitted && space_.is_reserved(entry.id);
+  if (std::exchange(entry.has_admitted_reservation, is_kept) != is_kept) ledger_.save_entry(entry);
 }
 
 void PullReserver::set_unreserved_ids(std::map<std::string, TransferId> ids) {

@@ -23,6 +23,7 @@ class PullReserver {
   bool is_unreserved(const CustodyEntry& entry) const;
   bool reclaim_storage(const CustodyEntry& entry);
   void cancel_reservation(CustodyEntry& entry);
+  void save_reservation(CustodyEntry& entry);
   void set_unreserved_ids(std::map<std::string, TransferId> ids);
   void update_blocked_statuses();
 

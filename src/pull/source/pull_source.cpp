@@ -100,11 +100,19 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
   const std::optional<Ticket> ticket = find_ticket(entry);
   // A request that its node has lost gets no position after the tickets of a later disk.
   const bool is_lost_request = !ticket && sources_.get_knowledge(entry.id).is_orphaned;
-  const std::vector<TransferId> ids =
+  std::vector<TransferId> ids =
       is_lost_request ? book.list_request_chain(entry.manifest->ticket.value_or(Ticket{}).previous_request)
                       : book.list_predecessors(entry.id);
-  AbandonedPrefix prefix{entry.id, ticket ? ticket->number : 0};
+  // Ground requests overtake an abandoned request without a ticket, and a restart applies the command again.
+  const auto& limit = commands_.find_command(entry.id, CommandType::kAbandonPredecessors)->last_ticket_number;
+  const auto get_number = [&](const TransferId& id) {
+    return book.find_ticket(id).value_or(Ticket{}).number;
+  };
+  if (limit && (entry.is_abandonment_requested || entry.is_closed()))
+    std::erase_if(ids, [&](const TransferId& id) { return get_number(id) > *limit; });
+  AbandonedPrefix prefix{entry.id};
   for (const TransferId& id : ids) {
+    prefix.successor_number = std::max(prefix.successor_number, get_number(id) + 1);
     if (ledger_.find_entry(id)->manifest->signer == entry.orbital_node) prefix.last_request = id;
   }
   for (const TransferId& id : ids) {
@@ -116,6 +124,13 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
   }
   if (!ticket) node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
   resume_requests(entry.orbital_node);
+}
+
+std::optional<std::uint64_t> PullSource::find_last_ticket_number(const TransferId& id) const {
+  const std::optional<TransferStatus> status = catalog_.find_status(id);
+  if (!status || status->direction != Direction::kPull || !may_serve_pulls(status->orbital_node))
+    return std::nullopt;
+  return nodes_.at(status->orbital_node).issuer.get_last_number();
 }
 
 void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
@@ -149,11 +164,19 @@ void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, c
         .issuer.add_outcome(*entry.manifest, notice.state, notice.sequence, notice.time);
 }
 
+// The notice lacks the content and the reason, so it counts only if a restored store has lost the outcome.
+void PullSource::finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice) {
+  get_node(orbital_node).issuer.call_after_read(notice.id, [this, notice] {
+    const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
+    if (status && ledger_.find_entry(notice.id) == nullptr)
+      statuses_.finalize_status(*status, notice.state, notice.sequence, notice.time);
+  });
+}
+
 void PullSource::correct_outcome(const FinalNotice& notice) {
   const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
   if (!status || status->direction != Direction::kPull || status->orbital_node != notice.orbital_node ||
-      status->state != TransferState::kAbandoned ||
-      (notice.state != TransferState::kVisible && notice.state != TransferState::kRefused))
+      !overrides_outcome(notice.state, status->state))
     return;
   const Manifest request{.id = status->id,
                          .orbital_node = status->orbital_node,
@@ -281,8 +304,7 @@ void PullSource::handle_outcome(const PullOutcome& outcome) {
   const Manifest& request = outcome.request;
   TransferStatus status = describe_manifest(request);
   if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
-      known && known->state == TransferState::kAbandoned && request.state != known->state &&
-      !outcome.refusal_reason) {
+      known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
     status.idempotency_key = known->idempotency_key;
     status.sequence = request.sequence;
     status.state = request.state;

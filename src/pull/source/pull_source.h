@@ -26,10 +26,12 @@ class PullSource final : private TicketListener {
   std::optional<AbandonedPrefix> find_abandoned_prefix(const TransferId& id) const {
     return abandoned_prefixes_.get(id);
   }
+  std::optional<std::uint64_t> find_last_ticket_number(const TransferId& id) const;  // Of the pull's node.
   void handle_decommission_change() { decommission_scan_.start(); }
   void handle_report(NodeId orbital_node, const BootId& boot_id);
   void handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice);
-  void correct_outcome(const FinalNotice& notice);  // From the node of a pull that the log has abandoned.
+  void finalize_mirrored_pull(NodeId orbital_node, const FinalNotice& notice);  // From another gateway.
+  void correct_outcome(const FinalNotice& notice);  // From the node of a pull that has ended in the log.
   void read_logs();
   void finalize_content(const CustodyEntry& entry) {
     get_node(entry.orbital_node).issuer.finalize_content(entry.id);

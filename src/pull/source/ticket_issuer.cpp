@@ -86,10 +86,6 @@ void TicketIssuer::add_request(const CustodyEntry& entry) {
 void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time) {
   OBT_CHECK(is_final(state));
   const TransferId id = request.id;
-  // The outcome can overtake the revision of the request that has the content.
-  if (const CustodyEntry* entry = ledger_.find_entry(id);
-      entry != nullptr && entry->manifest && !request.content)
-    request.content = describe_ticket(id).content;
   outcomes_.try_emplace(id, create_outcome(std::move(request), state, sequence, time));
   follower_.schedule_proposal();
 }
@@ -119,6 +115,11 @@ void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_numb
   follower_.schedule_proposal();
 }
 
+void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> callback) {
+  next_read_callbacks_[id] = std::move(callback);
+  follower_.schedule_read();
+}
+
 void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t last_number) {
   passed_numbers_[stream] = std::max(passed_numbers_[stream], last_number);
 }
@@ -129,6 +130,7 @@ std::uint64_t TicketIssuer::get_epoch_base() const {
 
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
+  current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
   PullRecord record;
   propose_renumbering(record);
   if (record.empty()) {
@@ -143,8 +145,7 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
   for (IssuedTicket& ticket : record.tickets) {
     if (ticket.number == 0) ticket.number = ++number;
   }
-  std::ranges::copy(outcomes_ | std::views::values | std::views::take(kBatchSize),
-                    std::back_inserter(record.outcomes));
+  propose_outcomes(record);
   for (const auto& [id, is_lost] : presence_changes_ | std::views::take(kBatchSize))
     (is_lost ? record.lost_ids : record.found_ids).push_back(id);
   propose_contents(record);
@@ -182,6 +183,16 @@ std::optional<TransferId> TicketIssuer::find_unticketed_pull(const std::string& 
       return id;
   }
   return std::nullopt;
+}
+
+// An outcome can overtake the revision of the request that has the content, and the record that has it.
+void TicketIssuer::propose_outcomes(PullRecord& record) const {
+  for (const auto& [id, outcome] : outcomes_ | std::views::take(kBatchSize)) {
+    Manifest& request = record.outcomes.emplace_back(outcome).request;
+    if (const CustodyEntry* entry = ledger_.find_entry(id);
+        entry != nullptr && entry->manifest && !request.content)
+      request.content = describe_ticket(id).content;
+  }
 }
 
 // The append fails if another gateway has logged a content first, so each pull gets only one.
@@ -287,7 +298,11 @@ void TicketIssuer::complete_record(PullRecord& record) const {
 void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
   context_.problems.clear_problem(kPullLogUnavailable, context_.get_name(orbital_node_));
   ground_requests_.record_store_result(std::nullopt);
-  if (segment.is_at_end) ground_requests_.record_log_end();
+  if (segment.is_at_end) {
+    ground_requests_.record_log_end();
+    for (auto& [id, callback] : std::exchange(current_read_callbacks_, {}))
+      context_.loop.schedule_callback(context_.get_time(), std::move(callback));
+  }
   if (segment.is_restarted) {
     for (const CustodyEntry* entry : ledger_.list_entries(orbital_node_)) {
       if (book_.find_ticket(entry->id)) mark_passed_tickets(entry->manifest->stream, get_epoch_base());

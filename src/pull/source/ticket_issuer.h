@@ -50,7 +50,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
   bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
   // The node has passed last_number without this pull. If the pull is pending, the store has lost tickets.
   void renumber_stream(const TransferId& id, std::uint64_t last_number);
+  // Calls back after a new read has reached the log's end. It replaces a waiting callback for `id`.
+  void call_after_read(const TransferId& id, std::function<void()> callback);
 
+  std::uint64_t get_last_number() const { return last_number_; }
   const TicketBook& get_book() const { return book_; }
   LogFollower<PullRecord>& get_follower() { return follower_; }
   const LogFollower<PullRecord>& get_follower() const { return follower_; }
@@ -71,6 +74,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_renumbering(PullRecord& record);
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
+  void propose_outcomes(PullRecord& record) const;
   void propose_contents(PullRecord& record);
   std::optional<TransferId> find_unticketed_pull(const std::string& stream, const PullRecord& record) const;
   CustodyEntry* ensure_entry(const IssuedTicket& ticket);
@@ -92,6 +96,8 @@ class TicketIssuer final : private LogClient<PullRecord> {
   TicketBook book_;
   std::uint64_t last_number_ = 0;
   LogFollower<PullRecord> follower_;
+  std::map<TransferId, std::function<void()>> next_read_callbacks_;
+  std::map<TransferId, std::function<void()>> current_read_callbacks_;
 
   // What this gateway has yet to get into the log.
   GroundRequests ground_requests_;
