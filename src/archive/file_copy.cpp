@@ -9,18 +9,20 @@ constexpr int kDirectoryDepth = 3;  // NODE/STREAM/SEQUENCE, or NODE/STREAM/ID.
 
 bool is_recovered_key(const std::string& key) { return key.starts_with(kRecoveredKey); }
 
+Path get_stream_key(const Path& key) { return key.parent_path().parent_path(); }
+
 // Whether `keys` has a file of the same stream with a higher sequence number.
 bool has_successor(const auto& keys, const std::string& key) {
   const auto next = std::ranges::upper_bound(keys, key);
-  return next != keys.end() && !is_recovered_key(key) &&
-         Path(*next).parent_path().parent_path() == Path(key).parent_path().parent_path();
+  return next != keys.end() && !is_recovered_key(key) && get_stream_key(*next) == get_stream_key(key);
 }
 
-// A series is the files of one stream whose names differ only in digits.
-std::string get_series_key(const Path& key) {
-  std::string name = key.filename();
-  std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
-  return key.parent_path().parent_path() / name;
+// Whether the keys have consecutive sequence numbers in one stream.
+bool are_adjacent(const Path& key, const Path& next_key) {
+  const auto get_sequence = [](const Path& path) {
+    return std::strtoull(path.parent_path().filename().c_str(), nullptr, 10);
+  };
+  return get_stream_key(key) == get_stream_key(next_key) && get_sequence(key) + 1 == get_sequence(next_key);
 }
 
 }  // namespace
@@ -46,27 +48,45 @@ const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
 // On a full destination, deleted files yield their space to new ones.
 void ArchiveFileCopy::copy_files(const KeyList& keys, const LogContents& logs) {
   visit_in_parallel(keys, kObjectThreadCount, [&](const std::string& key) { copy_file(key, logs); });
-  for (const std::string& key : keys) {
-    const auto error = errors_.find(key);
-    if (error == errors_.end() || error->second.get_code() != ErrorCode::kStorageExhausted) continue;
-    remove_superseded_files();
-    errors_.erase(error);
-    copy_file(key, logs);
-    if (errors_.contains(key)) return;
+  const auto lacks_space = [&](const std::string& key) {
+    return errors_.contains(key) && errors_.at(key).get_code() == ErrorCode::kStorageExhausted;
+  };
+  for (bool is_first_retry = true; std::ranges::any_of(keys, lacks_space); is_first_retry = false) {
+    if (!remove_superseded_files(logs) && !is_first_retry) return;
+    std::set<Path> blocked_streams;
+    for (const std::string& key : keys) {
+      if (!lacks_space(key) || blocked_streams.contains(get_stream_key(key))) continue;
+      errors_.erase(key);
+      copy_file(key, logs);
+      if (lacks_space(key)) blocked_streams.insert(get_stream_key(key));
+    }
   }
 }
 
-// The destination keeps the newest file that it has of each series.
-void ArchiveFileCopy::remove_superseded_files() {
+// Names do not show which files form a checkpoint. But if the source keeps N files of a stream, a checkpoint
+// has at most N, so any 2N - 1 consecutive files include a whole one. Returns whether it has removed a file.
+bool ArchiveFileCopy::remove_superseded_files(const LogContents& logs) {
   const std::set<std::string> removable_keys = list_removable_keys();
+  const std::set<std::string> unsafe_keys = list_unsafe_keys(logs);
+  std::map<Path, std::size_t> live_counts;
+  for (const std::string& key : intact_keys_) ++live_counts[get_stream_key(key)];
+  for (const auto& [key, error] : errors_) ++live_counts[get_stream_key(key)];
   KeyList stored_keys;
   std::ranges::set_union(removable_keys, intact_keys_, std::back_inserter(stored_keys));
-  std::map<std::string, std::string> newest_keys;
-  for (const std::string& key : stored_keys) newest_keys[get_series_key(key)] = key;
-  for (const std::string& key : removable_keys) {
-    if (!is_recovered_key(key) && newest_keys.at(get_series_key(key)) != key)
+  std::set<Path> covered_streams;  // Their later files include a whole checkpoint.
+  std::size_t run_length = 0;
+  Path next_key;
+  for (const std::string& key : std::views::reverse(stored_keys)) {
+    const Path stream_key = get_stream_key(key);
+    if (removable_keys.contains(key) && (!unsafe_keys.contains(key) || covered_streams.contains(stream_key)))
       copier_.run_job(key, [&] { copier_.remove_file(key); });
+    const bool stays = !removable_keys.contains(key) || unsafe_keys.contains(key);
+    run_length = !stays ? 0 : are_adjacent(key, next_key) ? run_length + 1 : 1;
+    next_key = key;
+    if (stays && logs.errors.empty() && run_length + 1 >= 2 * live_counts[stream_key])
+      covered_streams.insert(stream_key);
   }
+  return list_removable_keys() != removable_keys;
 }
 
 // A restored store may have given a deleted file's key to another transfer.
@@ -143,16 +163,23 @@ std::set<std::string> ArchiveFileCopy::list_removable_keys() const {
 
 std::uint64_t ArchiveFileCopy::find_unsafe_deletion(const LogContents& logs) const {
   std::uint64_t index = UINT64_MAX;
-  if (errors_.empty() && logs.errors.empty()) return index;
+  for (const std::string& key : list_unsafe_keys(logs)) index = std::min(index, deletions_.at(key).index);
+  return index;
+}
+
+// The deleted files of the destination that have a successor which is not copied.
+std::set<std::string> ArchiveFileCopy::list_unsafe_keys(const LogContents& logs) const {
+  std::set<std::string> keys;
+  if (errors_.empty() && logs.errors.empty()) return keys;
   const auto error_keys = std::views::keys(errors_);
   const KeyList failed_keys(error_keys.begin(), error_keys.end());
   const KeyList intact_keys(intact_keys_.begin(), intact_keys_.end());
   for (const std::string& key : list_removable_keys()) {
     // A lost record may have named a successor.
     if (has_successor(failed_keys, key) || (!has_successor(intact_keys, key) && !logs.errors.empty()))
-      index = std::min(index, deletions_.at(key).index);
+      keys.insert(key);
   }
-  return index;
+  return keys;
 }
 
 void ArchiveFileCopy::remove_deleted_files(std::uint64_t end_deletion_index) {

@@ -32,10 +32,11 @@ class ArchiveFileCopy {
 
   void index_deletions(const LogContents& logs);
   void copy_files(const KeyList& keys, const LogContents& logs);
-  void remove_superseded_files();
+  bool remove_superseded_files(const LogContents& logs);
   void copy_file(const std::string& key, const LogContents& logs);
   void copy_unlogged_file(const std::string& key);
   std::set<std::string> list_removable_keys() const;
+  std::set<std::string> list_unsafe_keys(const LogContents& logs) const;
 
   StoreCopier& copier_;
   std::mutex mutex_;

@@ -391,6 +391,29 @@ def test_full_backup_disk_keeps_the_only_model(mount_disk, cluster, backup, tmp_
         assert "model.pt" in list_names(backup)
 
 
+def test_full_backup_disk_keeps_all_ranks_of_a_checkpoint(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 10)
+    for size_mebibytes, expected_status in [(3, 0), (8, 1), (8, 1)]:
+        for name, size_bytes in [("rank0.pt", 3 * 2**20), ("rank1.pt", size_mebibytes * 2**20)]:
+            push_path(cluster, write_random_file(tmp_path / name, size_bytes), "--wait")
+        cluster.run_command("archive-1", "prune", "--keep", 2)
+        copy_archive(cluster, backup, expected_status=expected_status)
+        assert len(list(backup.glob("objects/*/*/0000000[12]/*"))) == 2
+
+
+def test_deleted_stream_makes_room_on_a_full_backup_disk(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 10)
+    path = write_random_file(tmp_path / "model.pt", 4 * 2**20)
+    finished_run = push_path(cluster, path, "--wait", stream="finished")
+    push_path(cluster, path, "--wait")
+    copy_archive(cluster, backup)
+    push_path(cluster, write_random_file(tmp_path / "next.pt", 4 * 2**20), "--wait")
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    cluster.run_command("archive-1", "rm", finished_run["id"])
+    copy_archive(cluster, backup)
+    assert list_names(backup) == ["next.pt"]
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
 def test_root_does_not_restore_into_the_store_of_another_user(cluster, backup):
     copy_archive(cluster, backup)
