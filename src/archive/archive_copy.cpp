@@ -80,7 +80,7 @@ void copy_files(StoreCopier& copier, LogCopy& logs, ArchiveFileCopy& files) {
 void copy_identity(StoreCopier& copier, const ArchiveIds& ids) {
   ObjectStore& destination = copier.get_destination();
   if (copier.is_destination_full() && !has_any_id(destination, ids)) return;
-  for (const std::uint64_t id : ids) destination.create_record(format_id_copy_key(id), encode_record(id));
+  for (const std::uint64_t id : ids) create_id_copy(destination, id);
   if (copier.read_intact_record(copier.get_source(), kIdentityKey)) copier.copy_record(kIdentityKey);
   destination.remove_record(kFirstCopyKey);
 }

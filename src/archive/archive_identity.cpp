@@ -9,13 +9,6 @@
 namespace obt {
 namespace {
 
-struct IdentityRecord {
-  ArchiveIds ids;
-  std::uint64_t generation = 0;  // Gateways of earlier releases require it to be nonzero.
-
-  OBT_FIELDS(ids, generation)
-};
-
 std::vector<std::uint64_t> list_numbers(ObjectStore& store, const char* key, int base) {
   std::vector<std::uint64_t> numbers;
   for (const std::string_view name : store.list_children(key)) {
@@ -29,11 +22,9 @@ std::string format_epoch_key(std::uint64_t number) { return fmt::format("{}/{}",
 
 }  // namespace
 
-std::string format_id_copy_key(std::uint64_t id) { return fmt::format("{}/{:016x}", kIdCopiesKey, id); }
-
 ArchiveIds read_archive_ids(ObjectStore& store) {
   try {
-    if (auto record = load_record<IdentityRecord>(store, kIdentityKey)) return std::move(record->ids);
+    if (auto record = load_record<IdentityRecord>(store, kIdentityKey)) return record->get_ids();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kMalformedData && error.get_code() != ErrorCode::kIo) throw;
     if (error.get_code() == ErrorCode::kIo && store.list_children(kIdCopiesKey).empty()) throw;
@@ -62,7 +53,7 @@ std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_syste
     ids = read_archive_ids(*store);
   }
   const std::uint64_t id = config.id.value_or(ids.at(0));
-  store->create_record(format_id_copy_key(id), encode_record(id));
+  create_id_copy(*store, id);
   return id;
 }
 

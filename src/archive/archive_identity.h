@@ -3,19 +3,13 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "object_store/identity_record.h"
 #include "object_store/record_log.h"
 
 namespace obt {
 
-inline constexpr const char* kIdentityKey = "identity/archive";
-// The name of its child is a second copy of the id, in case the identity record is lost or unreadable.
-inline constexpr const char* kIdCopiesKey = "identity/ids";
 inline constexpr const char* kEpochsKey = "identity/epochs";
 
-// Random. An archive has one; earlier releases added those of the archives that it replaced.
-using ArchiveIds = std::vector<std::uint64_t>;
-
-std::string format_id_copy_key(std::uint64_t id);
 ArchiveIds read_archive_ids(ObjectStore& store);  // Empty if the store is not formatted.
 // Gives the store an identity unless it has one, and returns it. Refuses if config.id names another.
 std::uint64_t format_archive(const ArchiveConfig& config, FileSystem& file_system, RandomSource& random);

@@ -1,5 +1,6 @@
 #include "shards/legacy_shards.h"
 
+#include "object_store/identity_record.h"
 #include "shards/shard_index.h"
 
 namespace obt {
@@ -67,6 +68,7 @@ void update_outdated_gateways(ObjectStore& store, const GatewayNames& cluster_ga
 
 void exclude_outdated_gateways(ObjectStore& store) {
   if (store.read_record(kFormatNameKey)) return;
+  upgrade_identity_record(store);
   for (const char* key : {kFormatCommitKey, kFormatNameKey})
     store.create_record(key, as_bytes(kFormatRecord));
 }

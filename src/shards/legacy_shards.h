@@ -14,8 +14,7 @@ void add_outdated_gateway(ObjectStore& store, const std::string& gateway);
 // Forgets the outdated gateways that are not in cluster_gateways. In a store with only legacy names, as after
 // a restore, it adds those of which the store knows nothing.
 void update_outdated_gateways(ObjectStore& store, const GatewayNames& cluster_gateways);
-// Makes the listings, the collector and the backups of release 0.3.0 fail, which would omit or delete
-// versions.
+// Makes the gateways and the backups of release 0.3.0 refuse the store. They would omit or delete versions.
 void exclude_outdated_gateways(ObjectStore& store);
 
 std::vector<std::string> list_legacy_names(ObjectStore& store);  // Their hashes, sorted.

@@ -123,9 +123,10 @@ def test_copy_of_the_release_refuses_an_upgraded_store(cluster, tmp_path):
     upgrade_gateways(cluster)
     put_shard(cluster, "a", node="archive-1")
     put_shard(cluster, "a", node="archive-2")
+    cluster.run_tool("archive", "copy", tmp_path / "backup", expected_status=1)
     assert (
         "format version 3"
-        in cluster.run_tool("archive", "copy", tmp_path / "backup", expected_status=1).stderr
+        in cluster.run_tool("archive", "copy", tmp_path / "empty", expected_status=1).stderr
     )
     assert read_tree(tmp_path / "backup/shards") == expected_tree
 
@@ -137,8 +138,6 @@ def test_new_client_puts_no_unchanged_file_again(cluster, tmp_path):
     assert "0 stored" in cluster.run_command(*arguments, binary=OBT).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="a 0.3.0 gateway is not refused after the layout has changed")
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_downgraded_gateway_confirms_no_put_that_is_lost(cluster, tmp_path):
     upgrade_gateways(cluster)
     for node in GATEWAYS:
@@ -149,3 +148,8 @@ def test_downgraded_gateway_confirms_no_put_that_is_lost(cluster, tmp_path):
     path = write_random_file(tmp_path / "a")
     result = cluster.run_command("archive-2", "put", path, "a", expected_status=None)
     assert result.returncode != 0 or read_shards(cluster) == {"a": path.read_bytes()}
+    assert "store_foreign" in cluster.list_problem_kinds("archive-2")
+    cluster.start_nodes("sat-01")
+    cluster.publish_file("pushed")
+    upgrade_gateways(cluster)
+    assert {"a": put_shard(cluster, "a", node="archive-2")} == read_shards(cluster)
