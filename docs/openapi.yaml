@@ -442,6 +442,7 @@ components:
         sha256: {type: string, nullable: true, description: Null until the content is known.}
         state: {type: string, enum: [queued, active, failed, visible, refused, abandoned, recovered]}
         reason: {type: string}
+        reason_code: {type: string, nullable: true, description: "The kind of `reason`, for programs."}
         is_directory: {type: boolean}
         payload_bytes: {type: integer, format: int64, nullable: true, description: The size after compression.}
         compression_ratio: {type: number, description: "`size_bytes` over `payload_bytes`, once both are known."}

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "api/handlers.h"
+#include "core/deferred_error.h"
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
 #include "publication/payload_file.h"
@@ -261,10 +262,11 @@ HttpResponse prune_files(const ApiCall& call) {
   std::vector<TransferStatus> listed_files;
   std::uint64_t file_count = 0;
   std::uint64_t size_bytes = 0;
+  DeferredError deletion_error;
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     call.node.get_catalog().check_rebuild_count(rebuild_count);
-    if (!is_dry_run) published_files.delete_files(files);
+    if (!is_dry_run) deletion_error.run_step([&] { published_files.delete_files(files); });
     for (TransferStatus& file : files) {
       file.is_deleted = !is_dry_run;
       size_bytes += file.content->size_bytes;
@@ -277,6 +279,7 @@ HttpResponse prune_files(const ApiCall& call) {
     published_files.visit_reappeared_files(query, delete_batch);
     published_files.visit_expired_files(query, rule, delete_batch);
   }
+  deletion_error.throw_if_set();
   call.node.get_catalog().check_rebuild_count(rebuild_count);
   JsonWriter document;
   if (rule.published_before) document.add_field("published_before", rule.published_before);

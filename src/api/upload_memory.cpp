@@ -4,6 +4,7 @@
 #include <list>
 
 #include "api/upload_queue.h"
+#include "core/rounding.h"
 
 namespace obt {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::uint64_t kMaximumBufferedBytes = 23 * kMebibyte;
 constexpr std::uint64_t kOverheadBytes = kMebibyte;
 constexpr std::size_t kIncrementBytes = kMebibyte;  // Of the reservation for a body of unknown size.
+constexpr std::size_t kProgressBytes =
+    128 * kKibibyte;  // An upload stalls while it has not sent this much more.
 constexpr std::uint64_t kBudgetBytes = 576 * kMebibyte;
 constexpr std::uint64_t kGuaranteedClassBytes = 48 * kMebibyte;  // So that no size class excludes another.
 
@@ -35,12 +38,12 @@ UploadMemory::~UploadMemory() {
 }
 
 std::size_t UploadMemory::read_body(const ByteSource& body, MutableByteView bytes) {
-  if (request_.body_bytes || received_bytes_ >= kMaximumBufferedBytes) return read_cancellably(body, bytes);
   for (std::size_t offset = 0;;) {
-    const MutableByteView part = bytes.subspan(offset, std::min(kIncrementBytes, bytes.size() - offset));
-    std::unique_lock lock(budget_mutex);
-    reserve_memory(lock, received_bytes_ + part.size());
-    lock.unlock();
+    const MutableByteView part = bytes.subspan(offset, std::min(kProgressBytes, bytes.size() - offset));
+    if (!request_.body_bytes) {
+      std::unique_lock lock(budget_mutex);
+      reserve_memory(lock, round_up_to_multiple(received_bytes_ + part.size(), kIncrementBytes));
+    }
     const std::size_t count = read_cancellably(body, part);
     received_bytes_ += count;
     offset += count;

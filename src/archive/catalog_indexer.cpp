@@ -122,6 +122,11 @@ CatalogIndexer::CatalogIndexer(EventLoop& loop, ProblemRegistry& problems, Catal
       gateway_name_(std::move(gateway_name)),
       index_job_(loop, problems, create_retry_options(kPublicationLogsKey, "index the publication logs"),
                  [this] { return prepare_indexing(); }),
+      removal_job_(loop, problems,
+                   {.subject = "removals",
+                    .action = "remove deleted files",
+                    .maximum_retry_delay = kFileCheckInterval},
+                   std::bind_front(&CatalogIndexer::prepare_removal, this)),
       check_job_(loop, problems, create_retry_options(kDeletionLogKey, "check deleted and missing files"),
                  [this] { return prepare_file_check(); }) {
   index_job_.schedule_attempt();
@@ -151,7 +156,7 @@ JobAttempt CatalogIndexer::prepare_indexing() {
       });
     }
     if (catalog_.read_position(kCompletionSource) != 0) return;
-    files_.finish_deletions();
+    files_.apply_new_deletions();
     catalog_.check_rebuild_count(rebuild_count);
     catalog_.apply_change({.positions = {{kCompletionSource, 1}}});
   };
@@ -159,6 +164,7 @@ JobAttempt CatalogIndexer::prepare_indexing() {
             indexed_rebuild_count_ = rebuild_count;
             index_job_.schedule_attempt(kIndexInterval);
             check_job_.schedule_attempt(kFileCheckInterval);
+            removal_job_.schedule_attempt();
             catalog_.load_statuses(*pending_ids, [] {});  // The publisher has skipped their batches.
             const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
             callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
@@ -172,12 +178,18 @@ void CatalogIndexer::handle_tick() {
   if (catalog_.get_missing_count() != checked_missing_count_) check_job_.schedule_attempt();
 }
 
+// It is a job of its own, because a store may deny some removals for good.
+JobAttempt CatalogIndexer::prepare_removal() {
+  return {[this] { files_.finish_deletions(); },
+          [this] { removal_job_.schedule_attempt(kFileCheckInterval); }};
+}
+
 JobAttempt CatalogIndexer::prepare_file_check() {
   checked_missing_count_ = catalog_.get_missing_count();
   const auto files = std::make_shared<std::vector<TransferStatus>>();
   const auto query = std::make_shared<CatalogQuery>(missing_query_);
   return {[this, files, query, now = loop_.get_time()] {
-            files_.finish_deletions();
+            files_.apply_new_deletions();
             if (catalog_.get_missing_count() == 0) return query->before.reset();
             // A file that returns during index_log() is missing only in the database, and is amended again.
             *files = read_next_statuses(catalog_, *query);

@@ -28,6 +28,7 @@ class CatalogIndexer {
 
  private:
   JobAttempt prepare_indexing();
+  JobAttempt prepare_removal();
   JobAttempt prepare_file_check();
   void handle_tick();
   void check_returned_files(std::span<TransferStatus> files, MonotonicTime now);  // Blocks.
@@ -49,6 +50,7 @@ class CatalogIndexer {
   std::uint64_t checked_missing_count_ = 0;
   std::map<TransferId, MonotonicTime> rehashing_times_;  // Only for check_returned_files().
   RetriedJob index_job_;
+  RetriedJob removal_job_;
   RetriedJob check_job_;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};
 };

@@ -1,5 +1,6 @@
 #include "archive/log_recovery.h"
 
+#include "core/deferred_error.h"
 #include "publication/node_publisher.h"
 #include "status/status_text.h"
 #include "store/node_records.h"
@@ -69,7 +70,8 @@ JobAttempt LogRecovery::prepare_comparison() {
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
     differences->lost_outcomes.try_emplace(context_.get_name(node));
   return {[this, differences] {
-            files_.finish_deletions();
+            files_.apply_new_deletions();
+            DeferredError().run_step([this] { files_.finish_deletions(); });  // CatalogIndexer retries.
             for (const CatalogStream& stream : catalog_.list_streams({.direction = Direction::kPush}))
               differences->lost_outcomes.try_emplace(stream.node_name);
             for (const auto& entry : differences->lost_outcomes) compare_log(entry.first, *differences);

@@ -5,6 +5,7 @@
 #include "archive/catalog_indexer.h"
 #include "archive/deletion_record.h"
 #include "archive/restore_claims.h"
+#include "core/deferred_error.h"
 #include "manifest/base_file.h"
 #include "publication/publication_log.h"
 #include "status/status_text.h"
@@ -69,16 +70,25 @@ bool has_last_byte(ObjectStore& store, const TransferStatus& file) {
   }
 }
 
+// An object whose removal is denied does not keep the others.
 void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
+  DeferredError error;
   std::vector<BlockingJob> jobs;
   jobs.reserve(keys.size());
-  for (const std::string& key : keys) jobs.emplace_back([&] { store.remove_object(key); });
+  for (const std::string& key : keys)
+    jobs.emplace_back([&] { error.run_step([&] { store.remove_object(key); }); });
   store.run_jobs(jobs);
+  error.throw_if_set();
   spdlog::info("event=files_deleted count={} first={}", keys.size(), keys.empty() ? "" : keys.front());
 }
 
 void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord record) {
-  remove_objects(store, record.keys);
+  try {
+    remove_objects(store, record.keys);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}; the deletion is recorded, and the removal will be retried",
+                error.what());
+  }
   record.is_finished = true;
   try {
     store.replace_record(key, encode_record(record));
@@ -395,14 +405,16 @@ LogPosition PublishedFiles::apply_new_deletions() const {
 
 void PublishedFiles::finish_deletions() const {
   const std::uint64_t record_count = apply_new_deletions().next_index;
+  DeferredError error;
   for (std::uint64_t index = catalog_.read_position(kFinishedSource); index < record_count; ++index) {
     const std::string key = deletions_->format_key(index);
     if (const std::optional<Bytes> bytes = deletions_->read_record(index)) {
       const auto record = decode_record<DeletionRecord>(key, *bytes);
-      if (!record.is_finished) finish_deletion(*store_, key, record);
+      if (!record.is_finished) error.run_step([&] { finish_deletion(*store_, key, record); });
     }
-    catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
+    if (!error.is_set()) catalog_.apply_change({.positions = {{kFinishedSource, index + 1}}});
   }
+  error.throw_if_set();
 }
 
 }  // namespace obt

@@ -85,7 +85,7 @@ bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const Shar
 
 void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
   const std::string history_key = join_key(kShardDeletionsKey, name);
-  if (store.read_record(history_key)) return;
+  if (load_intact_record<Retirement>(store, history_key)) return;
   std::vector<BlockingJob> jobs;
   jobs.reserve(deletion.entries.size());
   for (const ShardEntry& entry : deletion.entries) {

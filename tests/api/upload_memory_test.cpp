@@ -33,6 +33,23 @@ TEST(UploadMemoryTest, BoundsUploadsAndCancelsAStalledOneForAnother) {
   EXPECT_NO_THROW(UploadMemory(request, /*size_class=*/0, /*stall_timeout=*/10ms));
 }
 
+TEST(UploadMemoryTest, LongReadWithProgressIsNoStall) {
+  bool is_connected = false;
+  HttpRequest request{.is_connected = [&] { return std::exchange(is_connected, false); },
+                      .close_input = [] { ADD_FAILURE() << "the upload was cancelled"; }};
+  request.body_bytes = 100 * kMebibyte;
+  std::list<UploadMemory> uploads;
+  for (int count = 0; count < 24; ++count) uploads.emplace_back(request, /*size_class=*/0);
+  const ByteSource slow_body = [&](MutableByteView bytes) {
+    std::this_thread::sleep_for(bytes.size() * 1us);
+    is_connected = true;  // For one check by the waiting upload.
+    EXPECT_THROW(UploadMemory(request, /*size_class=*/0, /*stall_timeout=*/5s), Error);
+    return bytes.size();
+  };
+  Bytes buffer(5 * kMebibyte);
+  EXPECT_EQ(uploads.front().read_body(slow_body, buffer), buffer.size());
+}
+
 TEST(UploadMemoryTest, ChargesUnknownSizesAsTheyArriveWithoutDeadlock) {
   const HttpRequest request{.is_connected = [] { return false; }};  // So any wait throws.
   const ByteSource body = [](MutableByteView bytes) { return bytes.size(); };

@@ -36,6 +36,13 @@ def restart_with_failable_writes(cluster, node):
     wait_until(lambda: cluster.is_serving(node))
 
 
+def restart_behind_proxy(cluster, proxy):
+    cluster.kill_nodes("archive-1")
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace(f":{cluster.minio.port}", f":{proxy.server_port}"))
+    cluster.start_nodes("archive-1")
+
+
 def drop_permission_override():
     """Makes permissions apply to a child of root. For another user, prctl() fails and they apply anyway."""
     capbset_drop, dac_override, dac_read_search = 24, 1, 2
@@ -327,13 +334,35 @@ def test_abandonment_does_not_wait_for_the_backoff_of_a_failed_upload(cluster):
 
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
         proxy.intercept_request = limit_upload_size
-        cluster.kill_nodes("archive-1")
-        text = cluster.cluster_file.read_text()
-        cluster.cluster_file.write_text(text.replace(f":{cluster.minio.port}", f":{proxy.server_port}"))
-        cluster.start_nodes("archive-1")
+        restart_behind_proxy(cluster, proxy)
         large = push_path(cluster, write_random_file(cluster.directory / "large", 450_000_000), stream="s")
         successor = cluster.submit_file("a")
         wait_until(lambda: len(rejected_ids) >= 2, timeout_s=180)
         time.sleep(3)  # The gateway has then begun a backoff of about 30 s.
         cluster.run_command("archive-1", "abandon", large["id"])
         cluster.run_command("sat-01", "wait", successor["id"], "--timeout", 15)
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_denied_removal_concerns_only_its_file(cluster):
+    def is_denied(request):
+        return (
+            request.command == "DELETE"
+            and "/sat-01/locked/" in request.path
+            and "uploadId" not in request.path
+        )
+
+    locked = cluster.publish_file("a", stream="locked")
+    for name in "bc":
+        cluster.publish_file(name)
+    with FaultyProxy(cluster.minio.port, [None], is_denied=is_denied) as proxy:
+        restart_behind_proxy(cluster, proxy)
+        cluster.run_command("archive-1", "rm", locked["id"], expected_status=1)
+        cluster.wipe_node("archive-1")
+        cluster.start_nodes("archive-1")
+        assert cluster.list_files() == {1: "b", 2: "c"}
+        cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=1)
+        assert not (cluster.store / "objects/sat-01/s/00000001/b").exists()
+        wait_until(lambda: "store_request_failed" in cluster.list_problem_kinds())
+        proxy.is_denied = lambda request: False
+        wait_until(lambda: not (cluster.store / "objects/sat-01/locked/00000001/a").exists())

@@ -180,3 +180,29 @@ def test_denied_completion_blocks_only_its_stream(proxy, cluster, tmp_path):
     assert len(set(paths)) == 1  # It is not uploaded again meanwhile.
     proxy.intercept_request = lambda request, body: None
     cluster.run_command("sat-01", "wait", transfer["id"], "--timeout", 60)
+
+
+def test_empty_page_does_not_confirm_a_removal(minio, proxy, cluster, tmp_path):
+    publish_file(cluster, tmp_path)
+    paths = answer_requests(
+        proxy,
+        lambda request: (
+            request.command == "DELETE" and "/objects/" in request.path and "uploadId" not in request.path
+        ),
+        200,
+        "",
+    )
+    cluster.run_command("archive-1", "rm", "sat-01/checkpoints/latest")
+    assert paths and not list(minio.directory.glob("data/*/fleet/objects/*/*/*/model"))
+
+
+def test_page_does_not_confirm_the_deletion_of_a_shard(proxy, cluster, tmp_path):
+    def send_page(request, body):
+        if request.command == "GET" and "/shards/deletions/" in request.path:
+            return 200, [("ETag", '"0"'), ("Content-Length", 2)], b"OK"
+        return None
+
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
+    proxy.intercept_request = send_page
+    cluster.run_command("archive-1", "rm", "shards/shard")
+    assert cluster.run_json("archive-1", "shards")["shards"] == []

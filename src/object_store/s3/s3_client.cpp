@@ -48,7 +48,7 @@ void set_method_options(CURL* handle, const S3Request& request) {
 
 // A proxy may answer with a page of its own and the status 200. The callers of other requests parse a result.
 bool is_object_response(const S3Request& request, const S3Response& response) {
-  if (request.method == "DELETE") return response.body.empty();
+  if (request.method == "DELETE") return response.status == 204;
   if (request.key.empty() || (request.method == "GET" && request.query.contains("uploadId"))) return true;
   return response.headers.contains("etag") && (request.method != "PUT" || response.body.empty());
 }
@@ -63,8 +63,9 @@ void parse_response(CURL* handle, const S3Request& request, S3Response& response
   if (has_success_status && request.method != "POST" && !request.headers.contains(kCopySourceHeader)) {
     if (is_object_response(request, response)) return;
     response.error_code = "InternalError";
-    response.error_message = fmt::format(
-        "HTTP {} has an unexpected body or no ETag, so it is not from the S3 service", response.status);
+    response.error_message =
+        fmt::format("HTTP {} has an unexpected status or body, or no ETag, so it is not from the S3 service",
+                    response.status);
     return;
   }
   pugi::xml_document document;
