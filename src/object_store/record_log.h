@@ -73,6 +73,7 @@ class RecordLog {
   // The log as it is now, for a new epoch. should_read_records: damaged records count as lost too.
   AcceptedLog survey_records(bool should_read_records) const;
 
+  ObjectStore& get_store() const { return store_; }
   const std::string& get_key() const { return key_; }
   std::string format_key(std::uint64_t index) const;
   std::string format_key(std::uint64_t index, std::string_view suffix) const;

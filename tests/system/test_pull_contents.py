@@ -158,6 +158,34 @@ def test_lost_pull_fails_wait_is_requested_again_and_returns_with_its_disk(fleet
     fleet.run_command("archive-1", "wait", pull["id"])
 
 
+def test_search_for_lost_pulls_outlasts_its_gateway(fleet):
+    def pull_data_set():
+        arguments = ("set/", "--stream", "s", "--to", "sat-01", "--wait")
+        return fleet.run_json("archive-1", "pull", *arguments)["transfers"][0]
+
+    fleet.start_nodes(*fleet.nodes)
+    for index in range(10):
+        put_shard(fleet, b"content", f"set/{index}")
+    oldest_pull = pull_data_set()
+    records = {path: path.read_bytes() for path in fleet.store.glob("pulls/sat-01/*")}
+    newest_pull = [pull_data_set() for _ in range(3)][-1]
+    for path in records:
+        path.unlink()
+        os.mkfifo(path)  # The search blocks here.
+    fleet.wipe_node("sat-01")
+    fleet.start_nodes("sat-01")
+    wait_until(lambda: fleet.get_status(newest_pull)["reason_code"] == "lost_with_disk")
+    for _ in range(7):
+        pull_data_set()
+    assert fleet.get_status(oldest_pull)["reason_code"] != "lost_with_disk"
+    fleet.kill_nodes("archive-1")
+    for path, record in records.items():
+        path.unlink()
+        path.write_bytes(record)
+    fleet.start_nodes("archive-1")
+    wait_until(lambda: fleet.get_status(oldest_pull)["reason_code"] == "lost_with_disk")
+
+
 def test_lost_pulls_are_found_while_a_station_is_silent(fleet):
     fleet.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
     fleet.start_nodes(*fleet.nodes)

@@ -17,7 +17,8 @@ void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
 
 // A search starts where the log ended when it became due, so that later pulls cannot hide the lost ones.
 void InboxLossDetector::check_inbox(const SearchKey& key, std::uint64_t end_index) {
-  if (std::exchange(key_, key) != key) start_indices_.push_back(end_index);
+  log_end_index_ = end_index;
+  if (std::exchange(key_, key) != key) searches_.push_back({end_index});
   continue_search();
 }
 
@@ -35,6 +36,7 @@ std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& an
     const bool is_lost = std::ranges::count(answer.unknown_ids, id) > 0;
     if (is_lost != listed_lost_ids.contains(id)) changes[id] = is_lost;
   }
+  searches_.front().has_changes |= !changes.empty();
   if (answer.unknown_ids.empty() && changes.empty())
     queried_batch_.position = {.is_at_end = !queried_batch_.is_from_log};
   read_earlier_outcomes();
@@ -43,24 +45,56 @@ std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& an
 
 void InboxLossDetector::read_earlier_outcomes() {
   if (queried_batch_.position.is_at_end) {
-    if (start_indices_.empty()) return;
-    queried_batch_ = {.position = {start_indices_.front()}};
-    start_indices_.pop_front();
+    if (searches_.empty()) return;
+    if (std::exchange(has_search_started_, true)) return finish_search();
+    queried_batch_ = {.position = {std::min(searches_.front().start_index, log_end_index_)}};
   }
   is_reading_ = true;
   const auto batch = std::make_shared<OutcomeBatch>(OutcomeBatch{queried_batch_.position});
   loop_.submit_work(
       WorkLane::kRequest,
-      [this, batch] {
+      [this, batch, search = searches_.front(), marker_key = format_marker_key()] {
+        if (search.has_changes && !search.has_marker)
+          log_.get_store().create_record(marker_key, wrap_record({}));
         read_log_batch(*batch);
         if (!batch->is_from_log) read_catalog_batch(*batch);
       },
       [this, batch](const std::optional<Error>& error) {
         is_reading_ = false;
         if (error) return;
+        searches_.front().has_marker |= searches_.front().has_changes;
         queried_batch_ = std::move(*batch);
         continue_search();
       });
+}
+
+// The changes of a search may not be logged yet, so its marker stays for the next one to find.
+void InboxLossDetector::finish_search() {
+  is_reading_ = true;
+  const auto marker_names = std::make_shared<std::vector<std::string>>();
+  loop_.submit_work(
+      WorkLane::kRequest,
+      [this, marker_names, search = searches_.front(), marker_key = format_marker_key()] {
+        if (!search.is_repetition) *marker_names = log_.get_store().list_children(markers_key_);
+        if (search.is_repetition && !search.has_changes) log_.get_store().remove_record(marker_key);
+      },
+      [this, marker_names](const std::optional<Error>& error) {
+        is_reading_ = false;
+        if (error) return;
+        const Search search = searches_.front();
+        searches_.pop_front();
+        has_search_started_ = false;
+        for (const std::string& name : *marker_names) {
+          const std::uint64_t index = std::strtoull(name.c_str(), nullptr, 10);
+          if (index != search.start_index || !search.has_marker)
+            searches_.push_back({.start_index = index, .is_repetition = true, .has_marker = true});
+        }
+        continue_search();
+      });
+}
+
+std::string InboxLossDetector::format_marker_key() const {
+  return fmt::format("{}/{}", markers_key_, searches_.front().start_index);
 }
 
 void InboxLossDetector::read_log_batch(OutcomeBatch& batch) const {

@@ -1,6 +1,9 @@
 // Finds the visible pulls that an orbital node has lost with its disk. After each boot it asks the node about
 // the latest ones, and goes back through the log until the node knows all of a batch. It then does the same
 // with the catalog, which keeps the outcomes that a restored store has lost.
+//
+// A search that finds a change leaves a marker in the store. After a restart, any gateway repeats that
+// search, which newer pulls would otherwise hide. A repetition without a change removes the marker.
 #pragma once
 
 #include <deque>
@@ -37,6 +40,12 @@ class InboxLossDetector {
     std::optional<TransferId> catalog_end_id;
     bool is_at_end = false;
   };
+  struct Search {
+    std::uint64_t start_index = 0;
+    bool is_repetition = false;
+    bool has_changes = false;
+    bool has_marker = false;
+  };
   struct OutcomeBatch {
     SearchPosition position;  // After the batch.
     std::vector<TransferId> visible_ids;
@@ -48,6 +57,8 @@ class InboxLossDetector {
 
   void continue_search();
   void read_earlier_outcomes();
+  void finish_search();
+  std::string format_marker_key() const;
   // Both run on a worker thread.
   void read_log_batch(OutcomeBatch& batch) const;
   void read_catalog_batch(OutcomeBatch& batch) const;
@@ -59,7 +70,10 @@ class InboxLossDetector {
   NodeId orbital_node_;
   std::string node_name_;
   SearchKey key_{};
-  std::deque<std::uint64_t> start_indices_;  // Of the searches that have yet to start.
+  const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
+  std::deque<Search> searches_;  // The first one runs.
+  std::uint64_t log_end_index_ = 0;
+  bool has_search_started_ = false;
   OutcomeBatch queried_batch_{.position = {.is_at_end = true}};
   bool is_reading_ = false;
 };

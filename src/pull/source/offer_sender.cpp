@@ -11,7 +11,7 @@ constexpr Duration kRepeatInterval = 2s;
 constexpr Duration kWindowTime = 250ms;
 constexpr std::uint64_t kMinimumWindowBytes = kKibibyte;
 constexpr std::uint64_t kMaximumWindowBytes = 32 * kKibibyte;
-constexpr std::int64_t kAbandonmentRank = INT64_MIN;
+constexpr SendRank kAbandonmentRank{INT64_MIN};
 
 }  // namespace
 
@@ -31,10 +31,28 @@ OfferSender::OfferSender(NodeContext& context, PeerTable& peers, MessageRouter& 
 
 void OfferSender::add_offer(const CustodyEntry& entry, std::uint64_t ticket_number) {
   const std::int64_t priority = entry.requested_priority.value_or(entry.manifest->priority);
-  const OfferKey key(entry.is_abandonment_requested ? kAbandonmentRank : -priority, ticket_number, entry.id);
-  std::set<OfferKey>& unknown_pulls = nodes_[entry.orbital_node].unknown_pulls;
-  unknown_pulls.erase(std::exchange(keys_[entry.id], key));
-  unknown_pulls.insert(key);
+  NodeOffers& offers = nodes_[entry.orbital_node];
+  const std::string& stream = entry.manifest->stream;
+  const auto set_rank = [&](const auto& ticket, const SendRank& rank) {
+    const OfferKey key(rank, std::get<1>(ticket), std::get<TransferId>(ticket));
+    offers.unknown_pulls.erase(std::exchange(keys_[std::get<TransferId>(key)], key));
+    offers.unknown_pulls.insert(key);
+  };
+  const auto get_rank = [&](const auto& ticket) {
+    return std::get<SendRank>(keys_.at(std::get<TransferId>(ticket)));
+  };
+  if (keys_.contains(entry.id)) offers.tickets.erase({stream, std::get<1>(keys_.at(entry.id)), entry.id});
+  auto ticket = offers.tickets.emplace(stream, ticket_number, entry.id).first;
+  SendRank rank{-priority, entry.manifest->deadline.value_or(WallTime::max())};
+  if (const auto next = std::next(ticket);
+      next != offers.tickets.end() && std::get<0>(*next) == stream && get_rank(*next) != kAbandonmentRank)
+    rank = std::min(rank, get_rank(*next));
+  set_rank(*ticket, entry.is_abandonment_requested ? kAbandonmentRank : rank);
+  while (!entry.is_abandonment_requested && ticket != offers.tickets.begin()) {
+    --ticket;
+    if (std::get<0>(*ticket) != stream || get_rank(*ticket) <= rank) break;
+    set_rank(*ticket, rank);
+  }
   schedule_offers(entry.orbital_node);
 }
 
@@ -43,6 +61,7 @@ void OfferSender::remove_offer(const CustodyEntry& entry) {
   if (!key) return;
   NodeOffers& offers = nodes_.at(entry.orbital_node);
   offers.unknown_pulls.erase(key.mapped());
+  offers.tickets.erase({entry.manifest->stream, std::get<1>(key.mapped()), entry.id});
   offers.in_flight.erase(entry.id);
   schedule_offers(entry.orbital_node);
 }

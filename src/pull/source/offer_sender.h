@@ -2,6 +2,7 @@
 #pragma once
 
 #include "custody/entry_table.h"
+#include "manifest/send_rank.h"
 #include "messaging/mailbox_poster.h"
 #include "pull/messages.h"
 
@@ -16,7 +17,7 @@ class OfferSender {
               Describer describer, NodePredicate may_offer);
 
   // The pull is offered until remove_offer() or its release: abandonments and higher priorities first, then
-  // in ticket order.
+  // by deadline and by ticket. A pull takes the rank of its successors.
   void add_offer(const CustodyEntry& entry, std::uint64_t ticket_number);
   void remove_offer(const CustodyEntry& entry);
   // Offers a pull that the node knows once, if the node is in contact and the uplink's share allows it.
@@ -26,13 +27,14 @@ class OfferSender {
   ObserverList<NodeId, const PullOfferList&> sent_observers;  // Offers went to a node in contact.
 
  private:
-  using OfferKey = std::tuple<std::int64_t, std::uint64_t, TransferId>;  // Negated priority, ticket and id.
+  using OfferKey = std::tuple<SendRank, std::uint64_t, TransferId>;  // With the ticket number.
   struct SentOffer {
     MonotonicTime time;
     std::uint64_t size_bytes = 0;
   };
   struct NodeOffers {
     std::set<OfferKey> unknown_pulls;
+    std::set<std::tuple<std::string, std::uint64_t, TransferId>> tickets;  // The same, by stream.
     std::set<TransferId> updated_ids;
     std::map<TransferId, SentOffer> in_flight;
   };
