@@ -31,7 +31,12 @@ std::uint64_t submit_plan(NodeRuntime& node, const SharedPlan& plan) {
 
 HttpResponse abandon_transfer(const ApiCall& call) {
   const bool targets_predecessors = get_boolean_parameter(call.query, "predecessors");
-  if (call.get_transfer().is_missing && !targets_predecessors) return delete_file(call);
+  if (call.get_transfer().is_missing && !targets_predecessors) {
+    call.check_gateway_releases();
+    // A file that has returned meanwhile must not be deleted.
+    if (const TransferStatus file = call.get_transfer(); file.is_missing)
+      return delete_published_file(call, file);
+  }
   const TransferId id = call.get_transfer().id;
   const Abandonment request(id, call.token.name);
   auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {

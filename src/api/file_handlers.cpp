@@ -226,7 +226,10 @@ HttpResponse verify_content(const ApiCall& call) {
 
 HttpResponse delete_file(const ApiCall& call) {
   call.check_gateway_releases();
-  const TransferStatus file = get_published_transfer(call);
+  return delete_published_file(call, get_published_transfer(call));
+}
+
+HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file) {
   call.node.get_catalog().wait_until_durable();
   const bool has_reappeared =
       (file.is_deleted || file.is_missing) && file.direction == Direction::kPush &&
@@ -266,7 +269,7 @@ HttpResponse prune_files(const ApiCall& call) {
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     call.node.get_catalog().check_rebuild_count(rebuild_count);
-    if (!is_dry_run) deletion_error.run_step([&] { published_files.delete_files(files); });
+    if (!is_dry_run) deletion_error.run_step([&] { published_files.delete_unpulled_files(files); });
     for (TransferStatus& file : files) {
       file.is_deleted = !is_dry_run;
       size_bytes += file.content->size_bytes;

@@ -95,6 +95,8 @@ HttpResponse list_files(const ApiCall& call);
 HttpResponse download_content(const ApiCall& call);
 HttpResponse verify_content(const ApiCall& call);
 HttpResponse delete_file(const ApiCall& call);
+// The part of that which follows check_gateway_releases().
+HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& file);
 HttpResponse prune_files(const ApiCall& call);
 HttpResponse accept_store(const ApiCall& call);
 

@@ -384,6 +384,20 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   }
 }
 
+void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) const {
+  while (!files.empty()) {
+    try {
+      return delete_files(files);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kAlreadyExists) throw;
+      const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+      if (std::erase_if(files, [&](const TransferStatus& file) { return is_pulled(file, pulled_files); }) ==
+          0)
+        throw;
+    }
+  }
+}
+
 LogPosition PublishedFiles::apply_new_deletions() const {
   LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
                        .epoch = catalog_.read_position(kEpochSource)};

@@ -53,6 +53,7 @@ class PublishedFiles {
 
   // Throws kAlreadyExists if a pending pull reads one of them.
   void delete_files(std::span<const TransferStatus> files) const;
+  void delete_unpulled_files(std::vector<TransferStatus>& files) const;  // Erases those from `files` instead.
   // Archive only. On return, each deletion is either in the catalog, or will see the existing restore claims.
   void fence_deletions() const;
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.

@@ -89,6 +89,15 @@ TEST_F(DirectoryStoreTest, ReadsBackAFileOfOneWrite) {
   EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
 }
 
+TEST_F(DirectoryStoreTest, ConcurrentRemovalsOfOneObjectSucceed) {
+  for (auto* hook : {&file_system.after_listing, &file_system.before_rename}) {
+    publish_directory(kKey);
+    *hook = [this](const Path&) { disk.remove_path((Path("/store") / kKey).parent_path()); };
+    EXPECT_NO_THROW(store->remove_object(kKey));
+    *hook = [](const Path&) {};
+  }
+}
+
 TEST_F(DirectoryStoreTest, DetectsAnyChangeToAnUnpackedDirectory) {
   for (const auto& apply_change : list_changes()) {
     const auto writer = write_directory(kKey);

@@ -78,6 +78,22 @@ TEST_F(RestoreClaimsTest, AcceptedRestoreBlocksDeletionUntilItIsFinal) {
   EXPECT_TRUE(store->list_children("restores").empty());
 }
 
+TEST_F(RestoreClaimsTest, PruneSkipsAFileThatIsClaimedAfterItsSelection) {
+  std::vector files{file, file};
+  files.back().id = {3, 3};
+  files.back().sequence = 2;
+  files.back().content->sha256 = {8};
+  store->create_record(format_file_key(files.back()), as_bytes("other content"));
+  create_restore_claim(*store, claim);
+  restoring.files.fence_deletions();
+  ASSERT_TRUE(append_ticket());
+
+  deleting.files.delete_unpulled_files(files);
+  EXPECT_TRUE(has_file());
+  ASSERT_EQ(files.size(), 1);
+  EXPECT_FALSE(store->read_record(format_file_key(files.front())));
+}
+
 TEST_F(RestoreClaimsTest, DeletionPreventsTheTicketOfAnInterruptedRestore) {
   create_restore_claim(*store, claim);
   restoring.files.fence_deletions();

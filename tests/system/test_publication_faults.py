@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
@@ -366,3 +367,28 @@ def test_denied_removal_concerns_only_its_file(cluster):
         wait_until(lambda: "store_request_failed" in cluster.list_problem_kinds())
         proxy.is_denied = lambda request: False
         wait_until(lambda: not (cluster.store / "objects/sat-01/locked/00000001/a").exists())
+
+
+@on_directory_store
+def test_abandonment_never_deletes_a_file_that_has_returned(cluster):
+    """Nothing can pause a request between its two reads of the status, so many are always under way."""
+
+    def abandon_until_visible(transfer):
+        connection = open_connection(cluster, "archive-1")
+        target = f"/v1/transfers/{transfer['id']}/abandon"
+        while b"has returned" in send_request(connection, "POST", target, headers=headers)[1]:
+            pass
+
+    cluster.publish_file("first")
+    create_backup(cluster)
+    transfers = [cluster.publish_file(name) for name in "abc"]
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    headers = get_token_header(cluster, "archive-1")
+    for transfer in transfers:
+        wait_for_state(cluster, transfer, "failed")
+        path = cluster.store / f"objects/sat-01/s/{transfer['sequence']:08}" / transfer["name"]
+        copy_path(cluster.directory / transfer["name"], path)
+        with ThreadPoolExecutor(32) as executor:
+            list(executor.map(abandon_until_visible, [transfer] * 32))
+        assert cluster.get_status(transfer)["state"] == "visible" and path.exists()

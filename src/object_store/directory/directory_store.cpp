@@ -178,12 +178,16 @@ class DirectoryStore final : public ObjectStore {
         path = path.parent_path();
       return layouts_.remove_layouts(key);
     }
-    while (path != get_object_directory(key) && file_system_.list_directory(path.parent_path()).size() == 1)
-      path = path.parent_path();
     try {
+      while (path != get_object_directory(key) &&
+             file_system_.list_directory(path.parent_path()) == std::vector{path.filename().string()})
+        path = path.parent_path();
       ensure_directory(get_path(kStagingKey));
       remove_atomically(path);
     } catch (const Error& error) {
+      // Any gateway may finish the same deletion concurrently.
+      if (error.get_code() == ErrorCode::kNotFound && !file_system_.get_status(get_path(key)))
+        return remove_object(key);
       if (error.get_code() != ErrorCode::kStorageExhausted) throw;
       file_system_.remove_path(path);  // A full file system has no block for the rename's directory entry.
     }
