@@ -11,9 +11,10 @@ namespace obt {
 
 class KnownNodes {
  public:
-  // Reads DATA_DIRECTORY/known_nodes, and adds the nodes of `cluster` to it. Blocks.
+  // Reads DATA_DIRECTORY/known_nodes. Blocks.
   KnownNodes(FileSystem& file_system, const ClusterConfig& cluster, const NodeConfig& self);
 
+  void store_nodes(const ClusterConfig& cluster, const KeySet& keys) const;  // Adds them to the file. Blocks.
   ClusterConfig add_removed_nodes(ClusterConfig cluster) const;
   // A removed node's keys are retired: they verify the manifests that ground nodes relay, and open no link.
   KeySet retire_removed_keys(KeySet keys) const;
@@ -32,6 +33,9 @@ class KnownNodes {
     OBT_FIELDS(nodes)
   };
 
+  FileSystem& file_system_;
+  Path path_;  // Empty on an orbital node.
+  Record stored_;
   std::map<NodeId, Node> removed_nodes_;
 };
 

@@ -34,8 +34,10 @@ FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig&
 KeySet load_keys_and_removed_nodes(FileSystem& file_system, ClusterConfig& cluster, const NodeConfig& self) {
   sync_key_files(file_system, cluster, self);
   const KnownNodes known_nodes(file_system, cluster, self);
+  KeySet keys = load_key_set(cluster, self);
+  known_nodes.store_nodes(cluster, keys);
   cluster = known_nodes.add_removed_nodes(std::move(cluster));
-  return known_nodes.retire_removed_keys(load_key_set(cluster, self));
+  return known_nodes.retire_removed_keys(std::move(keys));
 }
 
 void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& updated) {
@@ -51,13 +53,19 @@ void check_nodes_retained(const ClusterConfig& current, const ClusterConfig& upd
 // `obt keygen` lists every node, also an excluded one. So a peer that the file lacks keeps its keys.
 void reload_keys(NodeKeyRing& ring, KeySet keys, const ClusterConfig& cluster, const NodeConfig& self) {
   std::map<NodeId, std::vector<PublicKey>> retained_keys;
+  decltype(retained_keys) retired_keys;
   for (const NodeConfig& node : cluster.nodes) {
-    if (keys.list_public_keys(node.id).empty() && !ring.list_public_keys(node.id).empty())
-      retained_keys[node.id] = ring.list_public_keys(node.id);
+    if (!keys.list_public_keys(node.id).empty() || ring.list_public_keys(node.id).empty()) continue;
+    retained_keys[node.id] = ring.list_public_keys(node.id);
+    retired_keys[node.id] = ring.list_retired_keys(node.id);
   }
-  keys.list_public_keys = [retained_keys, list_keys = keys.list_public_keys](NodeId node) {
-    return retained_keys.contains(node) ? retained_keys.at(node) : list_keys(node);
+  const auto override_keys = [](auto& list_keys, const auto& overrides) {
+    list_keys = [overrides, list_keys](NodeId node) {
+      return overrides.contains(node) ? overrides.at(node) : list_keys(node);
+    };
   };
+  override_keys(keys.list_public_keys, retained_keys);
+  override_keys(keys.list_retired_keys, retired_keys);
   ring.replace_keys(std::move(keys));
   if (retained_keys.empty()) return;
   throw Error(ErrorCode::kInvalidArgument,

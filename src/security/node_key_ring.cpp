@@ -110,6 +110,11 @@ std::vector<PublicKey> NodeKeyRing::list_public_keys(NodeId node) const {
   return keys_.list_public_keys(node);
 }
 
+std::vector<PublicKey> NodeKeyRing::list_retired_keys(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  return keys_.list_retired_keys(node);
+}
+
 KeySet create_seeded_key_set(NodeId self, std::uint64_t seed, int rotation_step) {
   using Seeds = std::vector<std::uint64_t>;
   const std::array<Seeds, 4> accepted_seeds{{{seed}, {seed, ~seed}, {~seed, seed}, {~seed}}};

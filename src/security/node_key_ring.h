@@ -48,6 +48,7 @@ class NodeKeyRing final : public KeyRing {
   std::vector<KeyId> list_accepted_key_ids() const override;
   KeyId get_public_keys_id() const override;
   std::vector<PublicKey> list_public_keys(NodeId node) const;
+  std::vector<PublicKey> list_retired_keys(NodeId node) const;
   Signature sign_message(ByteView message) const override;
   bool verify_signature(NodeId signer, ByteView message, const Signature& signature) const override;
   bool verify_retired_signature(NodeId signer, ByteView message, const Signature& signature) const override;

@@ -99,7 +99,6 @@ def test_transfers_are_not_stranded_once_their_node_is_back(cluster):
     wait_until(lambda: "transfers_stranded" not in cluster.list_problem_kinds("gs-01"))
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway's reload of the cluster file also loads the keys")
 def test_gateway_reloads_the_cluster_file_despite_a_rejected_key_file(cluster):
     add_node(cluster, "gs-02", 12, "station")
     (cluster.directory / "keys/archive-1/secret_keys").chmod(0o644)
