@@ -8,10 +8,9 @@ had no record of the others. A restart repaired it.
 **Cause.** A gateway follows only the logs of the names in its cluster file, and indexes the others at its start and hourly. The other gateway went on
 publishing in the former name's log.
 
-**Fix.** A gateway indexes all logs when it reads that a node's log has moved. The departure is logged first, so the former log is complete by then.
-Before that move, which takes a restart of the publishing gateway and a contact of the node, the listing can still lag by up to an hour.
+**Fix.** A gateway indexes such a log when another gateway's notice of an outcome names it, and when it reads that the node's log has moved. A notice can be
+lost, so a listing also looks for new records in every log of the store.
 
-**Cost.** One listing of the logs, and a read of each, whenever a renamed node's log decides a chain.
+**Cost.** With several gateways, a listing that names no configured node takes one more store request, and one for each former name.
 
-**Test.** `test_gateway_that_restarts_first_lists_later_files_of_the_former_name` in `tests/system/test_renames.py`. Its case `during_rename` shows the
-remaining lag, and is expected to fail.
+**Test.** `test_gateway_that_restarts_first_lists_later_files_of_the_former_name` in `tests/system/test_renames.py`.

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "api/handlers.h"
+#include "archive/catalog_indexer.h"
 #include "core/deferred_error.h"
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
@@ -91,6 +92,13 @@ void read_other_gateways_records(const ApiCall& call, const CatalogQuery& query)
   std::map<std::string, std::uint64_t> log_ends;
   call.node.run_on_engine([&](Engine& engine) { log_ends = engine.list_log_ends(); });
   const std::shared_ptr<ObjectStore> store = call.node.open_file_store();
+  // During a rolling rename, another gateway publishes under a name that this one lacks.
+  if (!log_ends.contains(query.node_name)) {
+    for (const std::string& name : store->list_children(kPublicationLogsKey)) {
+      if (!log_ends.contains(name) && is_log_key(format_log_key(Direction::kPush, name)))
+        log_ends[name] = read_indexed_end(call.node.get_catalog(), *store, name);
+    }
+  }
   std::mutex mutex;
   std::vector<std::string> outdated_names;
   std::vector<BlockingJob> jobs;

@@ -21,10 +21,6 @@ std::string format_log_source(const std::string& node_name, std::uint64_t epoch)
   return epoch == 0 ? "log/" + node_name : fmt::format("log/{}/{}", node_name, epoch);
 }
 
-std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name) {
-  return catalog.read_position(format_log_source(node_name, store.find_log_registry()->get_epoch()->number));
-}
-
 // The log does not record that a missing file has returned, so an older record of its loss must not replace
 // the stored status.
 void keep_returned_files(ObjectStore& store, std::vector<CatalogRow>& rows) {
@@ -59,6 +55,10 @@ RetryOptions create_retry_options(std::string subject, std::string action) {
 }
 
 }  // namespace
+
+std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name) {
+  return catalog.read_position(format_log_source(node_name, store.find_log_registry()->get_epoch()->number));
+}
 
 void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
                const Catalog::Visitor& visitor) {
@@ -165,10 +165,13 @@ JobAttempt CatalogIndexer::prepare_indexing() {
             index_job_.schedule_attempt(kIndexInterval);
             check_job_.schedule_attempt(kFileCheckInterval);
             removal_job_.schedule_attempt();
-            catalog_.load_statuses(*pending_ids, [] {});  // The publisher has skipped their batches.
             const std::vector callbacks(callbacks_.begin(), callbacks_.begin() + callback_count);
             callbacks_.erase(callbacks_.begin(), callbacks_.begin() + callback_count);
-            for (const auto& callback : callbacks) callback();
+            const auto run_callbacks = [callbacks] {
+              for (const auto& callback : callbacks) callback();
+            };
+            // No publisher has reported these outcomes.
+            pending_ids->empty() ? run_callbacks() : catalog_.load_statuses(*pending_ids, run_callbacks);
           }};
 }
 

@@ -13,6 +13,7 @@ namespace obt {
 void index_log(Catalog& catalog, ObjectStore& store, const std::string& node_name, Range indices,
                const Catalog::Visitor& visitor);
 void index_new_records(Catalog& catalog, ObjectStore& store, const std::string& node_name);  // Blocks.
+std::uint64_t read_indexed_end(const Catalog& catalog, ObjectStore& store, const std::string& node_name);
 
 class CatalogIndexer {
  public:

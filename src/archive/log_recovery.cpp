@@ -1,6 +1,7 @@
 #include "archive/log_recovery.h"
 
 #include "core/deferred_error.h"
+#include "publication/log_assignment.h"
 #include "publication/node_publisher.h"
 #include "status/status_text.h"
 #include "store/node_records.h"
@@ -72,9 +73,18 @@ JobAttempt LogRecovery::prepare_comparison() {
   return {[this, differences] {
             files_.apply_new_deletions();
             DeferredError().run_step([this] { files_.finish_deletions(); });  // CatalogIndexer retries.
-            for (const CatalogStream& stream : catalog_.list_streams({.direction = Direction::kPush}))
-              differences->lost_outcomes.try_emplace(stream.node_name);
+            std::vector<std::string> former_names;
+            for (const CatalogStream& stream : catalog_.list_streams({.direction = Direction::kPush})) {
+              if (differences->lost_outcomes.try_emplace(stream.node_name).second)
+                former_names.push_back(stream.node_name);
+            }
             for (const auto& entry : differences->lost_outcomes) compare_log(entry.first, *differences);
+            for (const std::string& name : former_names) {
+              std::vector<PublicationOutcome>& outcomes = differences->lost_outcomes.at(name);
+              // The catalog compares names case-insensitively.
+              std::erase_if(outcomes, [&](const auto& outcome) { return outcome.node_name != name; });
+              restate_former_outcomes(*store_, name, context_.self, outcomes);
+            }
           },
           [this, differences, epoch = monitor_.get_epoch()] {
             if (epoch == monitor_.get_epoch()) resolve_differences(std::move(*differences), epoch);
@@ -124,7 +134,7 @@ void LogRecovery::resolve_differences(Differences differences, std::uint64_t epo
     publisher_.get_node(node).restate_outcomes(
         std::exchange(differences.lost_outcomes[context_.get_name(node)], {}), finish_step);
   }
-  // Nothing is appended to the log of a node that has left the cluster.
+  // No publisher reports the outcomes of a former name.
   for (const auto& [node_name, outcomes] : differences.lost_outcomes) {
     for (const PublicationOutcome& outcome : outcomes) catalog_.amend_status(describe_outcome(outcome));
   }

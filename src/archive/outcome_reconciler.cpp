@@ -1,5 +1,6 @@
 #include "archive/outcome_reconciler.h"
 
+#include "publication/log_assignment.h"
 #include "publication/node_publisher.h"
 #include "status/status_text.h"
 #include "store/node_records.h"
@@ -38,7 +39,7 @@ OutcomeReconciler::OutcomeReconciler(NodeContext& context, MessageRouter& router
       recovery_(recovery),
       indexer_(indexer),
       catalog_(catalog),
-      files_(catalog, std::move(store)),
+      store_(std::move(store)),
       publisher_(publisher) {
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
     nodes_[node].progress =
@@ -115,7 +116,9 @@ void OutcomeReconciler::handle_list(const MessageOrigin& origin, const OutcomeLi
   for (TransferStatus& status : list.statuses) {
     validate_outcome(status);
     status.orbital_node = node;
-    status.node_name = context_.get_name(node);
+    // Any other name may be a former one of the node, which assign_former_names() checks.
+    if (std::ranges::count(context_.cluster.nodes, status.node_name, &NodeConfig::name) > 0)
+      status.node_name = context_.get_name(node);
     status.is_deleted = false;
   }
   state.nonce.reset();
@@ -177,6 +180,7 @@ void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
            (pending &&
             (pending->orbital_node != status.orbital_node || pending->direction != status.direction));
   });
+  assign_former_names(comparison, lost_statuses, former_names);
   if (!lost_statuses.empty()) comparison.restatements = create_restatements(files_, std::move(lost_statuses));
   std::erase_if(comparison.restatements, [&](const PublicationOutcome& outcome) {
     return outcome.is_missing && abandoned_ids.contains(outcome.manifest.id);
@@ -187,6 +191,32 @@ void OutcomeReconciler::find_lost_outcomes(Comparison& comparison) const {
     } else if (outcome.is_missing) {
       comparison.notice.missing_ids.push_back(outcome.manifest.id);
     }
+  }
+}
+
+// Restates each file that was published under a former name in that name's log, and adds it to former_names.
+// Every status then has the current name.
+void OutcomeReconciler::assign_former_names(const Comparison& comparison,
+                                            std::span<TransferStatus> lost_statuses,
+                                            std::map<TransferId, std::string>& former_names) const {
+  std::map<std::string, std::vector<TransferStatus>> former_statuses;
+  std::map<std::string, bool> is_former_name{{comparison.node_name, false}};
+  for (TransferStatus& status : lost_statuses) {
+    const TransferStatus reported = status;
+    status.node_name = comparison.node_name;
+    if (former_names.contains(status.id) || status.state != TransferState::kVisible) continue;
+    if (!is_former_name.contains(reported.node_name))
+      is_former_name[reported.node_name] = has_log_had_node(*store_, reported.node_name, comparison.node);
+    // During a rolling rename, the gateway may have had the new name before the node.
+    if (!is_former_name.at(reported.node_name) ||
+        store_->find_absent_objects({format_file_key(status)}).empty())
+      continue;
+    former_names[status.id] = reported.node_name;
+    former_statuses[reported.node_name].push_back(reported);
+  }
+  for (auto& [name, statuses] : former_statuses) {
+    restate_former_outcomes(*store_, name, context_.self, create_restatements(files_, std::move(statuses)));
+    index_new_records(catalog_, *store_, name);
   }
 }
 

@@ -51,6 +51,8 @@ class OutcomeReconciler {
   void start_comparison(NodeId node, const OutcomeList& list);
   // These run on a worker thread.
   void find_lost_outcomes(Comparison& comparison) const;
+  void assign_former_names(const Comparison& comparison, std::span<TransferStatus> lost_statuses,
+                           std::map<TransferId, std::string>& former_names) const;
   void compose_notice(Comparison& comparison) const;
   void compare_deletions(Comparison& comparison) const;
 
@@ -64,7 +66,8 @@ class OutcomeReconciler {
   const LogRecovery& recovery_;
   CatalogIndexer& indexer_;
   Catalog& catalog_;
-  const PublishedFiles files_;
+  const std::shared_ptr<ObjectStore> store_;
+  const PublishedFiles files_{catalog_, store_};
   Publisher& publisher_;
   std::map<NodeId, NodeState> nodes_;
   Timer problem_timer_{context_.loop, [this] { report_closed_logs(); }};

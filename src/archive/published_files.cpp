@@ -97,16 +97,31 @@ void finish_deletion(ObjectStore& store, const std::string& key, DeletionRecord 
   }
 }
 
-// The highest sequence number that a known push of the path's stream can get.
-std::uint64_t compute_sequence_limit(const Catalog& catalog, const RestorePath& path) {
-  const CatalogPage page = catalog.list_statuses({.node_name = path.node_name,
-                                                  .direction = Direction::kPush,
-                                                  .stream = path.stream,
-                                                  .limit = kMaximumBatchSize});
+// Whether a known push of pending_push's stream can get `sequence`. The numbers continue those of both the
+// node's name and its id.
+bool can_reach_sequence(const Catalog& catalog, const TransferStatus& pending_push, std::uint64_t sequence) {
   std::uint64_t last_sequence = 0;
-  for (const TransferStatus& push : page.statuses) last_sequence = std::max(last_sequence, push.sequence);
-  if (last_sequence == 0 && page.statuses.size() == kMaximumBatchSize) return UINT64_MAX;
-  return last_sequence + std::ranges::count(page.statuses, std::uint64_t{0}, &TransferStatus::sequence);
+  std::uint64_t unnumbered_count = 0;
+  const auto add_pushes = [&](const std::string& node_name) {
+    CatalogPage page = catalog.list_statuses({.node_name = node_name,
+                                              .direction = Direction::kPush,
+                                              .stream = pending_push.stream,
+                                              .limit = kMaximumBatchSize});
+    std::erase_if(page.statuses, [&](const TransferStatus& push) {
+      return node_name != pending_push.node_name && push.orbital_node != pending_push.orbital_node;
+    });
+    for (const TransferStatus& push : page.statuses) last_sequence = std::max(last_sequence, push.sequence);
+    const std::uint64_t count =
+        std::ranges::count(page.statuses, std::uint64_t{0}, &TransferStatus::sequence);
+    unnumbered_count += count;
+    return count == kMaximumBatchSize || sequence <= last_sequence + unnumbered_count;
+  };
+  return add_pushes(pending_push.node_name) ||
+         std::ranges::any_of(
+             catalog.list_streams({.direction = Direction::kPush, .stream = pending_push.stream}),
+             [&](const CatalogStream& stream) {
+               return stream.node_name != pending_push.node_name && add_pushes(stream.node_name);
+             });
 }
 
 }  // namespace
@@ -255,7 +270,7 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
   };
   // The pending pushes are read first, so that one which is published meanwhile is found either way.
   auto pending_push = find_match(0, {TransferState::kQueued, TransferState::kActive});
-  if (pending_push && path.sequence && *path.sequence > compute_sequence_limit(catalog_, path))
+  if (pending_push && path.sequence && !can_reach_sequence(catalog_, *pending_push, *path.sequence))
     pending_push.reset();
   std::optional<TransferStatus> file =
       path.sequence ? find_match(*path.sequence, {})

@@ -147,7 +147,7 @@ class NodeEngine final : public Engine {
     return get_publication().get_publisher().list_log_ends();
   }
   void refresh_catalog(const std::string& node_name, std::function<void()> callback) override {
-    get_publication().refresh_catalog(agent_.context.cluster.get_node(node_name).id, std::move(callback));
+    get_publication().refresh_catalog(node_name, std::move(callback));
   }
   void commit_changes(std::function<void()> callback) override {
     agent_.ledger.commit_changes(std::move(callback));

@@ -162,4 +162,37 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
   return {};
 }
 
+bool has_log_had_node(ObjectStore& store, const std::string& name, NodeId node) {
+  if (std::ranges::count(store.list_children(kPublicationLogsKey), name) == 0) return false;
+  const LogAssignment assignment = read_log_state(store, name).assignment;
+  return assignment.node == node || assignment.former_nodes.contains(node);
+}
+
+void restate_former_outcomes(ObjectStore& store, const std::string& name, NodeId author,
+                             std::span<const PublicationOutcome> outcomes) {
+  const PublicationLog log(store, name, author);
+  while (!outcomes.empty()) {
+    const SnapshotRecord state = read_log_state(store, name);
+    IntentRecord intent{.author = author};
+    for (const PublicationOutcome& outcome :
+         outcomes.first(std::min(outcomes.size(), kMaximumBatchRestatements)))
+      intent.proposals.push_back({to_decision(outcome)});
+    // Unless the batch repeats a departure, its decisions would imply that the node has returned.
+    for (const auto& [node, former] : state.assignment.former_nodes) {
+      if (state.assignment.node == kNoNode && !former.next_name.empty())
+        intent.assignment = {.node = node, .next_name = former.next_name};
+    }
+    std::vector<CommitRecord> commits;
+    if (log.read_batches(state.position, Takeover::kAnyBatch).end == state.position)
+      commits = log.append_batch(state.position, intent).records;
+    if (commits.empty() || !std::ranges::is_permutation(
+                               commits.front().decisions, intent.proposals, {},
+                               [](const Decision& decision) { return decision.manifest.id; },
+                               [](const Proposal& proposal) { return proposal.decision.manifest.id; }))
+      throw Error(ErrorCode::kUnavailable, "another gateway has appended to {}",
+                  store.format_location(log.get_key()));
+    outcomes = outcomes.subspan(intent.proposals.size());
+  }
+}
+
 }  // namespace obt

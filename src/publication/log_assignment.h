@@ -33,4 +33,10 @@ struct AssignmentResult {
 // not assigned to the node. Blocks and throws Error.
 AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request);
 
+// These two block and throw Error.
+bool has_log_had_node(ObjectStore& store, const std::string& name, NodeId node);
+// For a name that no node has now. It throws kUnavailable if another gateway appends to that log meanwhile.
+void restate_former_outcomes(ObjectStore& store, const std::string& name, NodeId author,
+                             std::span<const PublicationOutcome> outcomes);
+
 }  // namespace obt

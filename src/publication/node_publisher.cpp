@@ -20,7 +20,6 @@ constexpr Duration kOpenBatchPollInterval = 50ms;
 constexpr std::size_t kMinimumRemoteBatchDepth = 8;
 constexpr std::size_t kMaximumActiveStreams = 256;
 constexpr std::size_t kMaximumDequeuedStreams = 256;  // In one callback.
-constexpr std::size_t kMaximumBatchRestatements = 1024;
 constexpr std::uint64_t kInboxTrimBatchCount = 16;
 
 // A file can outlive its record and every disk that knew of it. Its sequence number must not be used again.

@@ -15,6 +15,7 @@
 namespace obt {
 
 inline constexpr std::uint64_t kSnapshotInterval = 256;
+inline constexpr std::size_t kMaximumBatchRestatements = 1024;
 inline constexpr std::string_view kIntentSuffix = ".intent";
 
 enum class DecisionKind {

@@ -34,6 +34,17 @@ std::string find_inbox_log_name(ObjectStore& store, const std::map<std::string, 
   return node_name;
 }
 
+// Release 0.3.0 started another log after each rename, which numbered the pulls from 1 again.
+void merge_inbox_sequences(std::map<std::string, SnapshotRecord>& states, const std::string& log_name) {
+  SnapshotRecord& current = states[log_name];
+  for (const SnapshotRecord& state : std::views::values(states)) {
+    for (const auto& [name, stream] : state.streams) {
+      std::uint64_t& last_sequence = current.streams[name].cursor.last_sequence;
+      last_sequence = std::max(last_sequence, stream.cursor.last_sequence);
+    }
+  }
+}
+
 }  // namespace
 
 Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& client,
@@ -46,7 +57,10 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
   for (const NodeId id :
        archive_store ? environment.cluster.list_nodes(Role::kOrbital) : std::vector{environment.self}) {
     NodeConfig config = environment.cluster.get_node(id);
-    if (context_->is_inbox) config.name = find_inbox_log_name(*object_store_, states, config.name);
+    if (context_->is_inbox) {
+      config.name = find_inbox_log_name(*object_store_, states, config.name);
+      merge_inbox_sequences(states, config.name);
+    }
     nodes_[id] = std::make_unique<NodePublisher>(*context_, config, states[config.name]);
     ++unread_log_count_;
     // Cleanup waits for the logs, because an interrupted batch needs the objects that it names.

@@ -194,16 +194,7 @@ def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
 
 
 @on_directory_store
-@pytest.mark.parametrize(
-    "phase",
-    [
-        pytest.param(
-            "during_rename",
-            marks=pytest.mark.xfail(strict=True, reason="the former log is indexed only after its move"),
-        ),
-        "after_rename",
-    ],
-)
+@pytest.mark.parametrize("phase", ["status_during_rename", "listing_during_rename", "after_rename"])
 def test_gateway_that_restarts_first_lists_later_files_of_the_former_name(cluster, phase):
     cluster.configure_nodes({"sat-01": 1, "archive-2": 22} | GROUND_IDS)
     cluster.start_nodes(*cluster.nodes)
@@ -218,8 +209,11 @@ def test_gateway_that_restarts_first_lists_later_files_of_the_former_name(cluste
     cluster.cluster_file.write_text(old_text)  # For the commands that address sat-01.
     wait_until(lambda: cluster.list_files(node=standby) == {1: "a"})
     second = cluster.publish_file("b")
-    if phase == "during_rename":
-        assert cluster.get_status(second, standby).get("state") == "visible"
+    if phase == "status_during_rename":
+        wait_until(lambda: cluster.get_status(second, standby).get("state") == "visible")
+    if phase == "listing_during_rename":
+        assert cluster.list_files("sat-01/s/latest", node=standby) == {2: "b"}
+        assert cluster.list_files(node=standby) == {1: "a", 2: "b"}
     cluster.kill_nodes("sat-01", "gs-01", owner)
     cluster.cluster_file.write_text(new_text)
     cluster.start_nodes(owner, "gs-01")
@@ -245,7 +239,6 @@ def test_renamed_node_of_the_old_release_continues_its_pull_sequence(cluster):
 
 
 @on_directory_store
-@pytest.mark.xfail(strict=True, reason="the sequence limit of a restore omits the pushes of the former name")
 def test_restore_waits_for_the_first_push_after_a_rename(cluster):
     publish_file(cluster, "sat-01", "a")
     rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
@@ -260,3 +253,69 @@ def test_restore_waits_for_the_first_push_after_a_rename(cluster):
     )
     assert cluster.get_status(push)["state"] != "visible"
     assert result.returncode == 0, result.stderr
+    cluster.run_command(
+        "archive-1", "pull", "objects/sat-09/s/3", "--to", "sat-09", "--stream", "r", expected_status=1
+    )
+
+
+@requires_old_release
+@on_directory_store
+def test_upgrade_continues_the_pull_sequence_from_before_a_rename(cluster):
+    cluster.wipe_node("sat-01")
+    start_old_release(cluster, "sat-01")
+    assert [pull_shard(cluster, "sat-01") for _ in range(2)] == [1, 2]
+    remove_path(cluster.get_data_directory("sat-01") / "inbox/s/00000001")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*GROUND_IDS)
+    start_old_release(cluster, "sat-09")
+    pull_shard(cluster, "sat-09")
+    cluster.kill_nodes("sat-09")
+    cluster.start_nodes("sat-09")
+    assert pull_shard(cluster, "sat-09") == 3
+
+
+def publish_file_after_backup(cluster):
+    cluster.publish_file("a")
+    cluster.run_tool("archive", "copy", cluster.directory / "backup")
+    return wait_for_transfer(cluster, "sat-01", cluster.submit_file("b"))
+
+
+def restore_backup(cluster, lost_push, is_gateway_wiped=False):
+    (cluster.wipe_node if is_gateway_wiped else cluster.kill_nodes)("archive-1")
+    remove_path(cluster.store)
+    cluster.run_tool("archive", "copy", cluster.store, "--from", cluster.directory / "backup")
+    cluster.start_nodes("archive-1")
+    cluster.accept_rollback()
+    wait_until(lambda: cluster.get_status(lost_push).get("state") == "failed")
+
+
+@on_directory_store
+@pytest.mark.parametrize("other_ids", [{"sat-09": 1}, {"sat-02": 2}], ids=["renamed", "removed"])
+def test_replacement_reuses_no_number_that_a_restore_has_lost(cluster, other_ids):
+    lost_push = publish_file_after_backup(cluster)
+    rename_nodes(cluster, {"sat-01": "sat-09"}, other_ids)
+    cluster.start_nodes(*cluster.nodes)
+    restore_backup(cluster, lost_push)
+    publish_file(cluster, *other_ids, "other")
+    cluster.run_command("archive-1", "events")  # The end of the gateway's recovery is then durable.
+    rename_nodes(cluster, {}, other_ids | {"sat-01": 3})
+    cluster.start_nodes(*cluster.nodes)
+    assert publish_file(cluster, "sat-01", "c") == 3
+
+
+@on_directory_store
+@with_gateway_disks
+def test_file_that_a_restore_has_lost_keeps_its_former_name(cluster, is_gateway_wiped):
+    lost_push = publish_file_after_backup(cluster)
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    restore_backup(cluster, lost_push, is_gateway_wiped)
+    wait_until(lambda: "file_missing" in cluster.list_problem_kinds())
+    cluster.run_command("archive-1", "ls", "sat-01/s/latest", expected_status=1)
+    assert publish_file(cluster, "sat-09", "c") == 3
+    copy_path(cluster.directory / "b", cluster.store / "objects/sat-01/s/00000002/b")
+    for _ in range(2):
+        wait_until(lambda: cluster.get_status(lost_push).get("state") == "visible")
+        assert cluster.list_files("sat-01/s/latest") == {2: "b"}
+        cluster.wipe_node("archive-1")
+        cluster.start_nodes("archive-1")

@@ -72,10 +72,10 @@ std::vector<NodeId> PublicationDriver::list_unrecovered_gateways() const {
 }
 
 // The publisher may skip old batches, which the indexer then reads.
-void PublicationDriver::refresh_catalog(NodeId orbital_node, std::function<void()> callback) {
-  publisher_->get_node(orbital_node).refresh_outcomes([this, callback = std::move(callback)] {
-    indexer_.index_logs(callback);
-  });
+void PublicationDriver::refresh_catalog(const std::string& node_name, std::function<void()> callback) {
+  if (!publisher_->list_log_ends().contains(node_name)) return indexer_.index_logs(std::move(callback));
+  publisher_->get_node(context_.cluster.get_node(node_name).id)
+      .refresh_outcomes([this, callback = std::move(callback)] { indexer_.index_logs(callback); });
 }
 
 void PublicationDriver::abandon_predecessors(CustodyEntry& entry) {
@@ -197,9 +197,14 @@ void PublicationDriver::supply_failed_pushes(const CustodyEntry& source) {
   }
 }
 
-// The publication log lacks the abandonment of a push that had neither manifest nor successor.
 void PublicationDriver::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {
-  if (!context_.is_gateway(origin.node) || notice.state != TransferState::kAbandoned) return;
+  if (!context_.is_gateway(origin.node)) return;
+  // During a rolling rename, the sender has another name for the node.
+  if (notice.receipt && notice.receipt->log.starts_with(kPublicationLogsKey) &&
+      notice.receipt->log != format_log_key(Direction::kPush, context_.get_name(notice.orbital_node)))
+    refresh_catalog(Path(notice.receipt->log).filename(), [] {});
+  // The publication log lacks the abandonment of a push that had neither manifest nor successor.
+  if (notice.state != TransferState::kAbandoned) return;
   const std::optional<TransferStatus> status = catalog_.find_status(notice.id);
   CustodyEntry* entry = ledger_.find_entry(notice.id);
   if (status && status->name.empty() && (entry == nullptr || !entry->manifest)) {

@@ -27,7 +27,7 @@ class PublicationDriver final : private PublisherClient {
   bool may_release_pushes() const {
     return monitor_.get_failed_receipts().empty() && recovery_.is_finished();
   }
-  void refresh_catalog(NodeId orbital_node, std::function<void()> callback);  // See Engine.
+  void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);
