@@ -222,7 +222,9 @@ void PlanDistributor::offer_plan(NodeId peer, const PeerStatus& status) {
                                 : status.plan_signature_id &&
                                       status.plan_signature_id != context_.plan_signature_ids[context_.self];
   const Offer offer{revision_, status.plan_version, status.plan_signature_id};
-  if ((!lacks_plan && !lacks_signatures) || std::exchange(last_offers_[peer], offer) == offer) return;
+  if (!lacks_plan && !lacks_signatures) return;
+  const auto [last_offer, is_first] = last_offers_.try_emplace(peer, offer);
+  if (!is_first && std::exchange(last_offer->second, offer) == offer) return;
   const auto send_document = [this, peer](const Buffer& document) {
     if (peers_.is_open(peer)) flows_.get_flow(peer).send_document({DocumentType::kPlan, document});
   };

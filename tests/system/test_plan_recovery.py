@@ -130,6 +130,35 @@ def test_load_wins_although_only_the_orbital_node_knows_the_last_version(cluster
     wait_until(lambda: ",104," in cluster.run_command("sat-01", "plan", "show", "--csv").stdout, 30)
 
 
+def test_restarted_station_offers_the_plan_to_a_node_without_one(cluster):
+    cluster.kill_nodes("sat-01")
+    version = load_plan(cluster, 101)
+    wait_for_version(cluster, version, "gs-01")
+    cluster.run_command("gs-01", "drain", "--cancel")  # Commits the plan.
+    cluster.kill_nodes("gs-01")
+    cluster.start_nodes("gs-01", "sat-01")
+    wait_for_version(cluster, version, "sat-01")
+
+
+def test_higher_version_on_an_old_station_disk_is_reported_and_a_load_replaces_it(cluster, tmp_path):
+    cluster.kill_nodes("sat-01")
+    load_plan(cluster, 101)
+    old_version = load_plan(cluster, 102)
+    wait_for_version(cluster, old_version, "gs-01")
+    cluster.run_command("gs-01", "drain", "--cancel")  # Commits the plan.
+    cluster.kill_nodes("gs-01")
+    cluster.get_data_directory("gs-01").rename(tmp_path / "old_disk")
+    cluster.wipe_node("archive-1")
+    shutil.rmtree(cluster.store / "plans")
+    cluster.start_nodes(*cluster.nodes)
+    wait_for_version(cluster, load_plan(cluster, 103), "sat-01")
+    cluster.wipe_node("gs-01")
+    (tmp_path / "old_disk").rename(cluster.get_data_directory("gs-01"))
+    cluster.start_nodes("gs-01")
+    wait_until(lambda: "plan_missing" in cluster.list_problem_kinds())
+    wait_for_version(cluster, load_plan(cluster, 103), "sat-01", "gs-01")
+
+
 def test_plan_can_be_shown_after_a_node_is_removed(cluster):
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
     cluster.start_nodes("archive-1")
