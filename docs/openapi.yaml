@@ -328,6 +328,11 @@ paths:
         "200": {description: "`node` and `decommissioned`", content: {application/json: {}}}
         default: *error
   /v1/drain:
+    get:
+      summary: The progress of a station's drain.
+      responses:
+        "200": {description: As for POST., content: {application/json: {}}}
+        default: *error
     post:
       summary: Make a station hand over its data and take no new custody.
       parameters: [{name: cancel, in: query, schema: {type: boolean, default: false}}]

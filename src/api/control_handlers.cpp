@@ -96,17 +96,21 @@ HttpResponse decommission_node(const ApiCall& call) {
   return make_json_response({{"node", call.get_name_lookup()(node)}, {"decommissioned", true}});
 }
 
+HttpResponse show_drain(const ApiCall& call) {
+  const auto state = call.node.call_engine<DrainState>([&](Engine& engine, const auto& callback) {
+    engine.commit_changes(std::bind_front(callback, engine.get_drain_state()));
+  });
+  Json document{{"node", call.node.get_self().name},
+                {"draining", state.is_draining},
+                {"remaining_bytes", state.remaining_bytes}};
+  if (state.is_pending) document["pending"] = true;
+  return make_json_response(document);
+}
+
 HttpResponse set_draining(const ApiCall& call) {
   const bool is_draining = !get_boolean_parameter(call.query, "cancel");
-  const bool is_pending = call.node.call_engine<bool>([&](Engine& engine, const auto& callback) {
-    engine.commit_changes(std::bind_front(callback, engine.set_draining(is_draining)));
-  });
-  std::uint64_t remaining_bytes = 0;
-  call.node.run_on_engine([&](Engine& engine) { remaining_bytes = engine.count_handover_bytes(); });
-  Json document{
-      {"node", call.node.get_self().name}, {"draining", is_draining}, {"remaining_bytes", remaining_bytes}};
-  if (is_pending) document["pending"] = true;
-  return make_json_response(document);
+  call.node.run_on_engine([&](Engine& engine) { engine.set_draining(is_draining); });
+  return show_drain(call);
 }
 
 }  // namespace obt

@@ -84,6 +84,7 @@ HttpResponse set_priority(const ApiCall& call);
 HttpResponse load_plan(const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);
 HttpResponse decommission_node(const ApiCall& call);
+HttpResponse show_drain(const ApiCall& call);
 HttpResponse set_draining(const ApiCall& call);
 HttpResponse set_inhibited(const ApiCall& call);
 

@@ -52,6 +52,7 @@ const Route kRoutes[] = {
     {"GET", "/v1/plan", show_plan},
     {"POST", "/v1/plan", load_plan, {"allow_empty"}},
     {"POST", "/v1/decommission", decommission_node, {"node"}},
+    {"GET", "/v1/drain", show_drain, {}},
     {"POST", "/v1/drain", set_draining, {"cancel"}},
     {"GET", "/v1/tokens", list_tokens},
     {"POST", "/v1/tokens", create_token, {"name", "role", "stream_prefixes"}},

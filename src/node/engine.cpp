@@ -155,6 +155,10 @@ class NodeEngine final : public Engine {
   std::uint64_t count_handover_bytes() override {
     return get_role<StationRole>("drain", "a station").count_handover_bytes();
   }
+  DrainState get_drain_state() override {
+    const auto& station = get_role<StationRole>("drain", "a station");
+    return {station.is_draining(), station.is_drain_pending(), station.count_handover_bytes()};
+  }
   bool set_draining(bool is_draining) override {
     return get_role<StationRole>("drain", "a station").set_draining(is_draining);
   }

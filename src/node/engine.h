@@ -35,6 +35,12 @@ struct EngineEnvironment {
 
 inline constexpr std::size_t kMaximumProblemExampleCount = 50;
 
+struct DrainState {
+  bool is_draining = false;
+  bool is_pending = false;  // The gateways have yet to record that the station is drained.
+  std::uint64_t remaining_bytes = 0;
+};
+
 struct NodeSnapshot {
   WallTime time;
   SharedPlan plan;
@@ -99,6 +105,7 @@ class Engine {
   // Stations only: a draining station takes no new custody and hands over what it holds.
   // Returns whether the gateways have yet to record that it is drained.
   virtual bool set_draining(bool is_draining) = 0;
+  virtual DrainState get_drain_state() = 0;
   virtual std::uint64_t count_handover_bytes() = 0;  // What a station must pass on before it may stop.
   virtual void commit_changes(std::function<void()> callback) = 0;  // Calls back when they are durable.
   // Stops or resumes all transmissions on space links at once, and calls back when that is durable.

@@ -19,6 +19,8 @@ class StationRole final : public NodeRole {
   explicit StationRole(const RoleServices& services);
 
   bool set_draining(bool is_draining);  // See Engine.
+  bool is_draining() const { return forwarder_.is_draining(); }
+  bool is_drain_pending() const { return drain_.is_drain_pending(); }
   std::uint64_t count_handover_bytes() const { return forwarder_.count_handover_bytes(); }
   std::vector<NodeSummary> list_summaries() const override;
   PassLoad get_pass_load(NodeId orbital_node) const override;

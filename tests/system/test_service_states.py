@@ -1,9 +1,13 @@
 """Decommissions and drains across changes of disks, names and limits."""
 
+import subprocess
+
 import pytest
 from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F401
 from command_support import push_path, write_random_file
 from lab_support import wait_until
+from mixed_cluster import requires_old_release
+from test_renames import start_old_release
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
@@ -95,3 +99,27 @@ def test_earlier_pass_does_not_end_a_decommission_under_clock_skew(cluster):
     cluster.run_command("gs-01", "drain", "--timeout", 60)  # Logged after any command that the pass caused.
     states = {node["name"]: node["state"] for node in cluster.run_json("archive-1", "status")["nodes"]}
     assert states["sat-01"] == "out_of_service"
+
+
+def start_waiting_drain(cluster):
+    cluster.kill_nodes("archive-1", "sat-01")
+    process = cluster.start_command("gs-01", "drain", "--timeout", 60, stderr=subprocess.PIPE)
+    assert "Waiting" in process.stderr.readline()
+    return process
+
+
+def test_waiting_drain_does_not_undo_its_cancellation(cluster):
+    with start_waiting_drain(cluster) as process:
+        cluster.run_command("gs-01", "drain", "--cancel")
+        cluster.start_nodes("archive-1", "sat-01")
+        assert process.wait() == 1 and "cancelled" in process.stderr.read()
+    cluster.publish_file("a")
+
+
+@requires_old_release
+def test_drain_waits_for_a_station_of_the_old_release(cluster):
+    cluster.wipe_node("gs-01")
+    start_old_release(cluster, "gs-01")
+    with start_waiting_drain(cluster) as process:
+        cluster.start_nodes("archive-1")
+        assert process.wait() == 0
