@@ -9,7 +9,10 @@ A limit of 23e9e9e that c35ca20 removed from the manual without a fix. The `jour
 
 **Fix.** The node also remembers each older chain that has a pending push. The list counts as truncated only if it lacks such a chain.
 
+The `outcomes` tester, a model, then showed the same for a push whose predecessor had been published more than 16 restarts earlier. The restated outcome moved the
+cursor into a chain without a link, which counted as the head. So the node keeps the chain of each stream's last visible push too.
+
 **Cost.** 16 bytes in each chain report for each such chain. The list ends at 1,024 chains, so pushes that are pending from more processes than that can
 still be `recovered` after these losses.
 
-**Test.** The history `pending_pushes_outlast_many_restarts`.
+**Tests.** The histories `pending_pushes_outlast_many_restarts` and `predecessor_published_many_restarts_ago`.

@@ -117,10 +117,11 @@ struct PeerStatus {
   std::map<NodeId, DecommissionNotice> decommissions;  // From a gateway to a station, by orbital node.
   // From a station to a gateway: the nonce of each of its `decommissions` whose node was heard afterwards.
   std::map<NodeId, std::uint64_t> returned_nodes;
+  std::vector<NodeId> unreachable_stations;  // From a gateway. A station repeats those of `gateway` to orbit.
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
-             is_draining, lacks_pull_storage, decommissions, returned_nodes)
+             is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations)
 };
 
 struct StatusRequest {

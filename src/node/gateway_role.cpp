@@ -183,6 +183,8 @@ void GatewayRole::set_priority(const TransferId& id, std::int32_t priority, Stat
 void GatewayRole::complete_status(NodeId peer, PeerStatus& status) const {
   if (!agent_.context.is_station(peer)) return;
   status.service = command_log_.get_service(agent_.context.get_name(peer), peer);
+  std::ranges::copy(eta_corrector_.get_unreachable_stations(),
+                    std::back_inserter(status.unreachable_stations));
   status.decommissions = decommissions_.list_notices();
 }
 

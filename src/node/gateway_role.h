@@ -145,7 +145,10 @@ class GatewayRole final : public TransferEndpoint {
   CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
   CommandDispatcher commands_;
   FleetMirror mirror_;
-  EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] { statuses_.schedule_updates(); }};
+  EtaCorrector eta_corrector_{agent_.context, agent_.peers, [this] {
+                                statuses_.schedule_updates();
+                                agent_.signals.broadcast_status();
+                              }};
   LedgerScan owner_scan_{agent_.context.loop, agent_.ledger,
                          std::bind_front(&GatewayRole::offer_to_owner, this)};
 };

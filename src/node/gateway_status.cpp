@@ -36,7 +36,7 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
   } else {
     pulls_.describe_pull(entry, status);
   }
-  eta_corrector_.correct_status(status);
+  eta_corrector_.correct_status(status, sources_.find_summary(entry.orbital_node));
   const bool needs_store =
       entry.direction == Direction::kPull || (entry.manifest && agent_.ledger.has_whole_payload(entry));
   if (archive_monitor_.get_obstacle() && needs_store && status.state != TransferState::kFailed) {

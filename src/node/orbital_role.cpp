@@ -138,6 +138,8 @@ std::vector<NodeSummary> OrbitalRole::list_summaries() const {
   NodeSummary summary = storage_monitor_.summarize_node();
   summary.push_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPush);
   summary.pull_backlog_bytes = schedule_.get_backlog_bytes(Direction::kPull);
+  summary.omitted_push_stations = schedule_.list_rejecting_stations(Direction::kPush);
+  summary.omitted_pull_stations = schedule_.list_rejecting_stations(Direction::kPull);
   return {summary};
 }
 
@@ -181,7 +183,10 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
     if (status.abandoned_by.empty()) status.abandoned_by = notice.abandoned_by;
     statuses_.finalize_status(std::move(status), notice.state, notice.sequence, notice.time);
     push_failures_.erase(notice.id);
-    if (notice.state == TransferState::kVisible) bases_.mark_visible(notice.id, notice.sequence);
+    if (notice.state == TransferState::kVisible) {
+      chain_.record_publication(*entry->manifest);
+      bases_.mark_visible(notice.id, notice.sequence);
+    }
   }
   if (entry->direction == Direction::kPull && !entry->is_closed())
     return inbox_.adopt_outcome(*entry, notice.state);

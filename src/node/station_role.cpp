@@ -105,6 +105,9 @@ void StationRole::complete_status(NodeId peer, PeerStatus& status) const {
   }
   const bool has_gateway = status.gateway != kNoNode;
   if (agent_.context.is_orbital(peer)) status.cannot_publish = !agent_.peers.can_publish(status.gateway);
+  if (const PeerStatus* gateway = agent_.peers.find_status(status.gateway);
+      gateway != nullptr && agent_.context.is_orbital(peer))
+    status.unreachable_stations = gateway->unreachable_stations;
   const std::uint64_t backlog_bytes =
       has_gateway ? forwarder_.get_backlog_bytes() : replicator_.get_unreplicated_bytes();
   status.backlog_units = backlog_bytes / kLoadUnitBytes;

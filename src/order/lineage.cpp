@@ -13,14 +13,21 @@ bool contains_chain(const std::vector<ChainId>& chains, const ChainId& chain) {
 }  // namespace
 
 void ClosedChains::add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage,
-                                      std::set<ChainId> pending_chains) {
+                                      std::set<ChainId> pending_chains,
+                                      const std::set<ChainId>& visible_chains) {
   for (const ChainHeader& header : previous_lineage) {
     if (std::ranges::count(lineage, header.chain, &ChainHeader::chain) == 0) chains.push_back(header.chain);
   }
   if (chains.size() <= kRecentClosedChainCount) return;
-  const auto first_recent = chains.end() - kRecentClosedChainCount;
-  const auto is_finished = [&](const ChainId& chain) { return !pending_chains.contains(chain); };
-  chains.erase(std::remove_if(chains.begin(), first_recent, is_finished), first_recent);
+  const auto erase_finished_chains = [&](const std::set<ChainId>& retained_chains) {
+    const auto first_recent = chains.end() - kRecentClosedChainCount;
+    const auto is_finished = [&](const ChainId& chain) {
+      return !pending_chains.contains(chain) && !retained_chains.contains(chain);
+    };
+    chains.erase(std::remove_if(chains.begin(), first_recent, is_finished), first_recent);
+  };
+  erase_finished_chains(visible_chains);
+  if (chains.size() > kMaximumClosedChainCount) erase_finished_chains({});
   if (chains.size() > kMaximumClosedChainCount)
     chains.erase(chains.begin(), chains.end() - kMaximumClosedChainCount);
   for (const ChainId& chain : chains) pending_chains.erase(chain);

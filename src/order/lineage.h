@@ -16,14 +16,15 @@ struct ChainSummary {
   OBT_FIELDS(head, decided, undecided)
 };
 
-// Of the chains that a disk's lineage has dropped because they were decided, the last ones and those with
-// pending pushes. They order the chains again if the store loses those decisions.
+// Of the chains that a disk's lineage has dropped because they were decided, the last ones, those with
+// pending pushes, and those with a stream's last visible push. They order the chains again if the store loses
+// those decisions.
 struct ClosedChains {
   std::vector<ChainId> chains;  // Oldest first.
   bool is_truncated = false;    // It lacks a chain that has a pending push.
 
   void add_dropped_chains(const Lineage& previous_lineage, const Lineage& lineage,
-                          std::set<ChainId> pending_chains);
+                          std::set<ChainId> pending_chains, const std::set<ChainId>& visible_chains);
   OBT_FIELDS(chains, is_truncated)
 };
 

@@ -42,6 +42,8 @@ double estimate_rate_ratio(double measured_ratio, Duration contact_age, Estimate
   return estimate == Estimate::kExpected ? ratio : std::min(ratio, std::max(1.0, ratio / kMaximumProbeRatio));
 }
 
+bool has_archive_outage(const StationLoad& load) { return load.backhaul == BitRate{} || load.cannot_publish; }
+
 void add_contact(ContactGraph& graph, const GraphContact& contact) {
   if (contact.rate >= 1 && contact.end > contact.start) graph.contacts.push_back(contact);
 }
@@ -91,10 +93,13 @@ void CapacityModel::observe_station(WallTime now, NodeId station, const StationL
   history.backlog_end_time = now;
   observe_custody(now, station, load.backlog_bytes);
 
-  const bool lacks_archive = load.backhaul == BitRate{} || load.cannot_publish;
-  // The end of an outage outdates what stations reported during it. Their next passes may be a day away.
-  if (std::exchange(history.lacks_archive, lacks_archive) && !lacks_archive) {
-    for (auto& [other_station, other] : stations_) other.lacks_archive &= other.is_open;
+  const bool lacks_archive = history.lacks_archive = has_archive_outage(load);
+  // A working gateway knows whether the other stations' outages have ended. Their next passes may be a day
+  // away.
+  for (auto& [other_station, other] : stations_) {
+    if (!lacks_archive && !other.is_open && other.load)
+      other.lacks_archive =
+          has_archive_outage(*other.load) && std::ranges::count(load.unreachable_stations, other_station) > 0;
   }
   if (load.free_bytes >= kMaximumSegmentBytes || load.backlog_bytes > 0 || lacks_archive) {
     history.no_storage_since_time.reset();
@@ -121,6 +126,12 @@ std::vector<NodeId> CapacityModel::list_obstructed_stations(Direction direction)
   for (const auto& [station, history] : stations_) {
     if (history.lacks_archive || history.rejects_data(direction)) stations.push_back(station);
   }
+  return stations;
+}
+
+std::vector<NodeId> CapacityModel::list_rejecting_stations(Direction direction) const {
+  std::vector<NodeId> stations = list_obstructed_stations(direction);
+  std::erase_if(stations, [&](NodeId station) { return !get_history(station).rejects_data(direction); });
   return stations;
 }
 

@@ -41,6 +41,7 @@ class CapacityModel {
   ContactGraph build_graph(Direction direction, Estimate estimate) const;
   // The conservative graph without the obstructed stations, and with the backlog that is not yet reported.
   ContactGraph build_admission_graph(Direction direction) const;
+  std::vector<NodeId> list_rejecting_stations(Direction direction) const;   // See Scheduler.
   std::vector<NodeId> list_obstructed_stations(Direction direction) const;  // See Scheduler.
   StationEstimate estimate_station(NodeId station) const;
 

@@ -142,6 +142,9 @@ class ContactGraphScheduler final : public Scheduler {
   void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes) override {
     model_.observe_custody(now, station, size_bytes);
   }
+  std::vector<NodeId> list_rejecting_stations(Direction direction) const override {
+    return model_.list_rejecting_stations(direction);
+  }
   std::vector<NodeId> list_obstructed_stations(Direction direction) const override {
     return model_.list_obstructed_stations(direction);
   }

@@ -62,6 +62,7 @@ struct StationLoad {
   bool cannot_publish = false;              // Of the gateway that it reaches.
   bool lacks_pull_storage = false;
   bool is_draining = false;
+  std::vector<NodeId> unreachable_stations;  // According to that gateway.
 };
 
 // Pure computation on the values passed in.
@@ -77,6 +78,8 @@ class Scheduler {
   virtual void observe_custody(WallTime now, NodeId station, std::uint64_t size_bytes) = 0;
   // The stations on which no admission counts, because they last reported that they cannot deliver.
   virtual std::vector<NodeId> list_obstructed_stations(Direction direction) const = 0;
+  // Those of them that no ETA counts on either.
+  virtual std::vector<NodeId> list_rejecting_stations(Direction direction) const = 0;
   // The time that `station` needs to forward its backlog and size_bytes more.
   virtual Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const = 0;
   // `demands` are in submission order, which is stream order. A demand that is not yet admitted is

@@ -30,14 +30,21 @@ void EtaCorrector::update_stations() {
 }
 
 // The new ETA is the time at which the other stations have had the capacity that all had by the old one.
-void EtaCorrector::correct_status(TransferStatus& status) const {
+void EtaCorrector::correct_status(TransferStatus& status, const NodeSummary* summary) const {
   if (unreachable_stations_.empty() || !status.eta || !status.content ||
       status.custody_bytes >= status.content->payload_bytes)
     return;
   const WallTime now = context_.get_wall_time();
   const auto rate = status.direction == Direction::kPush ? &Contact::downlink : &Contact::uplink;
-  const std::vector<Pass> passes =
+  std::vector<Pass> passes =
       list_upcoming_passes(*context_.plan, status.orbital_node, now, kExaminedPassCount);
+  if (summary != nullptr) {
+    const std::vector<NodeId>& omitted_stations = status.direction == Direction::kPush
+                                                      ? summary->omitted_push_stations
+                                                      : summary->omitted_pull_stations;
+    std::erase_if(passes,
+                  [&](const Pass& pass) { return std::ranges::count(omitted_stations, pass.station) > 0; });
+  }
   double lost_bytes = 0;
   for (const Pass& pass : passes) {
     if (unreachable_stations_.contains(pass.station))

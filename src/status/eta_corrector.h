@@ -3,6 +3,7 @@
 #pragma once
 
 #include "messaging/peer_table.h"
+#include "status/fleet_records.h"
 #include "status/transfer_status.h"
 
 namespace obt {
@@ -11,7 +12,9 @@ class EtaCorrector {
  public:
   EtaCorrector(const NodeContext& context, PeerTable& peers, std::function<void()> handle_change);
 
-  void correct_status(TransferStatus& status) const;
+  // `summary` is the last one of the transfer's orbital node, or null.
+  void correct_status(TransferStatus& status, const NodeSummary* summary) const;
+  const std::set<NodeId>& get_unreachable_stations() const { return unreachable_stations_; }
 
  private:
   void update_stations();

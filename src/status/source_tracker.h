@@ -34,6 +34,7 @@ class SourceTracker {
   const BootId& get_boot_id(NodeId orbital_node) const { return sources_.at(orbital_node).boot_id; }
   bool is_in_contact(NodeId orbital_node) const { return contact_expiries_.contains(orbital_node); }
   std::vector<NodeSummary> list_summaries() const { return summaries_.list_summaries(); }
+  const NodeSummary* find_summary(NodeId node) const { return summaries_.find_summary(node); }
   bool has_reported_version(NodeId node) const { return summaries_.has_reported_version(node); }
 
   ObserverList<const NodeSummary&> summary_observers;  // An orbital node has reported it.

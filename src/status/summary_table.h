@@ -15,6 +15,9 @@ class SummaryTable {
 
   void put_summary(const NodeSummary& summary);  // As its node has just sent it.
   std::vector<NodeSummary> list_summaries() const;
+  const NodeSummary* find_summary(NodeId node) const {
+    return entries_.contains(node) ? &entries_.at(node).summary : nullptr;
+  }
   bool has_reported_version(NodeId node) const {  // The releases before 0.3.0 report none.
     return entries_.contains(node) && !entries_.at(node).summary.version.empty();
   }

@@ -76,10 +76,11 @@ TransferSchedule::TransferSchedule(NodeContext& context, LinkLayer& link, PeerTa
     // The time to a second copy is worth idle link time only to a node that will soon have to evict.
     const bool needs_eviction = storage.get_used_bytes() > storage.get_free_bytes();
     const std::vector<NodeId> obstructed_stations = scheduler_->list_obstructed_stations(Direction::kPush);
-    scheduler_->observe_station(context_.get_wall_time(), station,
-                                {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes,
-                                 status.backhaul, needs_eviction ? status.replication_rate : std::nullopt,
-                                 status.cannot_publish, status.lacks_pull_storage, status.is_draining});
+    scheduler_->observe_station(
+        context_.get_wall_time(), station,
+        {status.backlog_units * kLoadUnitBytes, status.free_units * kLoadUnitBytes, status.backhaul,
+         needs_eviction ? status.replication_rate : std::nullopt, status.cannot_publish,
+         status.lacks_pull_storage, status.is_draining, status.unreachable_stations});
     if (obstructed_stations != scheduler_->list_obstructed_stations(Direction::kPush))
       schedule_update(scale_interval(0s));
     // Each moment of sending to a saturated backhaul adds many times as long to the delivery.

@@ -29,6 +29,9 @@ class TransferSchedule {
   Duration estimate_forwarding_time(NodeId station, std::uint64_t size_bytes) const {
     return scheduler_->estimate_forwarding_time(station, size_bytes);
   }
+  std::vector<NodeId> list_rejecting_stations(Direction direction) const {
+    return scheduler_->list_rejecting_stations(direction);
+  }
   std::uint64_t get_backlog_bytes(Direction direction) const;
   std::uint64_t count_crossed_bytes(const CustodyEntry& entry) const;
 

@@ -91,6 +91,29 @@ TEST_P(SimulatedDeadlineTest, AdmittedPullKeepsItsStorageAcrossARestart) {
   EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
 }
 
+TEST_P(SimulatedDeadlineTest, AnotherStationTellsWhetherAnOutageHasEnded) {
+  add_pass(kStation, 1s, 20s);
+  add_pass(kOtherStation, 40s, 45s);
+  add_pass(kStation, 60s, 70s);
+  add_transfer(Direction::kPush, "stream", 1000, 50s, 70s, kRefuse);
+  scenario.events = {{3s, EventAction::kKill, kArchive, 22s}};
+  EXPECT_EQ(run_fleet().rows[0].state, RowState::kVisible);
+  scenario.events = {{3s, EventAction::kPartition, kStation, 80s}};
+  EXPECT_EQ(run_fleet().rows[0].state, RowState::kRefused);
+}
+
+TEST_P(SimulatedDeadlineTest, GatewayDoesNotSubtractADrainedStationTwice) {
+  add_pass(kStation, 1s, 8s);
+  add_pass(kOtherStation, 10s, 13s);
+  add_pass(kStation, 40s, 50s);
+  add_pass(kOtherStation, 60s, 70s);
+  simulation_case.station_drain = {kStation, 2s, 100s};
+  scenario.events = {{14s, EventAction::kKill, kStation, 70s}};
+  add_transfer(Direction::kPush, "stream", 5 * kBytesPerSecond, 9s, 75s, kRefuse);
+  checks[38s] = [this] { EXPECT_EQ(get_status("stream", kArchive).deadline_status, kOnTrack); };
+  expect_all_visible();
+}
+
 TEST_P(SimulatedDeadlineTest, ArchiveOutageSuspendsAdmission) {
   add_pass(kStation, 1s, 15s);
   add_pass(kStation, 25s, 35s);

@@ -75,7 +75,19 @@ void ChainWriter::assign_position(Manifest& manifest) {
   manifest.position = tail.position;
   manifest.base = tail.base;
   if (lineage_ != Lineage{{chain}}) manifest.lineage = lineage_;
-  context_.store.put_record(RecordTable::kStream, encode_value(manifest.stream), encode_stored_value(tail));
+  store_tail(manifest.stream);
+}
+
+void ChainWriter::record_publication(const Manifest& manifest) {
+  const auto tail = tails_.find(manifest.stream);
+  const ChainId& chain = manifest.position.chain;
+  if (tail != tails_.end() && std::exchange(tail->second.visible_chain, chain) != chain)
+    store_tail(manifest.stream);
+}
+
+void ChainWriter::store_tail(const std::string& stream) {
+  context_.store.put_record(RecordTable::kStream, encode_value(stream),
+                            encode_stored_value(tails_.at(stream)));
 }
 
 // A pass that began while this process ran hides nothing from the disk, even if no contact came of it.
@@ -113,6 +125,15 @@ std::set<ChainId> ChainWriter::list_pending_chains() const {
   return chains;
 }
 
+std::set<ChainId> ChainWriter::list_visible_chains() const {
+  std::set<ChainId> chains;
+  for (const auto& [stream, tail] : tails_) {
+    chains.insert(tail.visible_chain);
+    if (tail.visible_chain == kInitialChain) chains.insert({tail.position.chain, tail.base.chain});
+  }
+  return chains;
+}
+
 void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& notice) {
   if (!context_.is_gateway(origin.node) || durability_ != Durability::kDurable) return;
   if (std::exchange(wait_reason_, notice.wait_reason) != notice.wait_reason)
@@ -120,7 +141,8 @@ void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& 
   lineage_ = apply_summary(lineage_, notice.summary);
   if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
   if (lineage_ == record_.lineage) return;
-  record_.closed_chains.add_dropped_chains(record_.lineage, lineage_, list_pending_chains());
+  record_.closed_chains.add_dropped_chains(record_.lineage, lineage_, list_pending_chains(),
+                                           list_visible_chains());
   store_lineage();
   report_timer_.arm_after(0s);
 }

@@ -13,6 +13,7 @@ class ChainWriter {
 
   // Appends the push to its stream. The caller must store the manifest in the same loop callback.
   void assign_position(Manifest& manifest);
+  void record_publication(const Manifest& manifest);
   const std::optional<Reason>& get_wait_reason() const { return wait_reason_; }  // As the gateway last said.
 
   ObserverList<> wait_observers;
@@ -29,8 +30,9 @@ class ChainWriter {
     TransferId id;
     ChainPosition position = kVersion1Base;
     ChainPosition base;
+    ChainId visible_chain{};  // Of the last visible push. Release 0.3.0 does not record it.
 
-    OBT_FIELDS(id, position, base)
+    OBT_FIELDS(id, position, base, visible_chain)
     OBT_VERSION_1_FIELDS(id)
   };
   // No other node may hear of a chain before the disk has it, or a restart would look like a disk loss.
@@ -39,6 +41,8 @@ class ChainWriter {
   void start_chain();
   void store_lineage();
   std::set<ChainId> list_pending_chains() const;  // Those with a push that is not released.
+  std::set<ChainId> list_visible_chains() const;  // Those in which a restated cursor can end.
+  void store_tail(const std::string& stream);
   void record_passes();
   void send_report();
   void handle_notice(const MessageOrigin& origin, const ChainNotice& notice);
