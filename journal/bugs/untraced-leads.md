@@ -5,7 +5,6 @@ Models that fixed other bugs noticed these.
 - If an orbital node's first report of a contact is larger (remove `is_contact_new` in `ground_reporter.cpp`), the history `expired_ordinal_with_undecided_chain`
   reports a visible push as `recovered` in 5 of 250 timings, such as seed 2213734.
 - By reading: a restated outcome is checked only for its last byte. After an unnoticed restore, another push with that sequence number and name could pass for its file.
-- By reading: `watch` infers a directory's rename from times. A crashed overwrite within 5 s of the old marker, followed by `mv`, could pass for a copy.
 
 A last check of 2,900 recorded submissions under faults, with the `record` tester's checker, left these. None is traced.
 

@@ -12,12 +12,20 @@ The kernel closes the files of a killed process like any other, so a short file 
 
 ## Fix
 
-None. `watch` now says that it could not check the file, and pushes it again if it changes. A job avoids this by a rename from a temporary name.
+Partial.
+
+- Fewer formats are unknown: `watch` checks HDF5's write flag and end address, a NumPy array's shape, and MessagePack's structure. The HDF5 fields were read from files that h5py wrote and
+  whose writer exited without closing them.
+- Most formats give every save of a model one size. A file that is shorter than its two equal predecessors goes to `STREAM.late`, with status 5, so it is kept and is not `latest`.
+
+The first two files of a series remain, and formats whose size varies. There, a writer that is killed after N bytes and one that closes its file after N bytes leave the same file and times.
+Waiting for every such file was rejected: a job that writes in place, as 0.3.0 allows, would lose all of its checkpoints to rotation. `watch` says that it could not check the file, and pushes it again if it changes.
 
 ## Cost
 
-None.
+If a job continues a series with a smaller model, its first file goes to `STREAM.late`. The state file records sizes, and has version 4.
 
 ## Test
 
+`test_truncated_hdf5_numpy_and_message_pack_files_are_not_pushed` and `test_short_file_of_an_unknown_format_becomes_latest_only_if_its_size_repeats`. For the rest,
 `test_file_in_an_unknown_format_is_not_pushed_after_its_writer_crashed`, which is expected to fail.

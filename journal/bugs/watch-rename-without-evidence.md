@@ -1,25 +1,28 @@
-# Open: `watch` waits for some renamed checkpoints whose marker was not written last
+# Open: without a running `watch`, a renamed copy and a renamed crashed overwrite look alike
 
-Found by the `watch` developer, a model, while fixing `copied_trainer_checkpoint_is_never_pushed`.
+Found by the `watch` developer, a model, while fixing `copied_trainer_checkpoint_is_never_pushed`. The second case was a lead from reading, and is now reproduced.
 
 ## How it showed
 
-A parallel copy creates a state file, writes the marker, finishes the state file, and renames the directory. `watch` says that the file "was written after" the marker,
-and does not push the checkpoint. By the same rule, it waits after a pause of over 5 s in the copy, and if `chmod -R` or a new file in the directory follows the rename
-before the push.
+1. A parallel copy creates a state file, writes the marker, finishes the state file, and renames the directory. `watch` did not push it, and `--once` exited with 0.
+2. An overwrite of an unrecorded save recreates one file within 5 s of the old marker, and crashes. After `mv`, the mixture was pushed.
 
 ## Cause
 
-The timestamps equal those of a crashed overwrite, which must not become `latest`.
+A directory does not record its former name. The timestamps of 1 equal those of a crashed overwrite in place, and those of 2 equal those of a copy that wrote that file last.
 
 ## Fix
 
-None. Copy with `cp -a`, copy the marker last, or `touch` it.
+1. A running watcher remembers each temporary directory by its inode, and takes its appearance under a final name as the commit. That covers any order of files, pauses, and a later `chmod -R`.
+   If no watcher saw the temporary name, the checkpoint waits for a `touch`, and `--once` exits with 5.
+2. The timestamps count only for a name with a number, which a job does not save twice within 5 s, or if the marker precedes every state file. `watch` says that it pushed a file that followed the marker.
+   What remains needs two saves within 5 s, no watcher between them, a crash, and a rename to a numbered name. Refusing that would refuse every `cp -r` and `mv` that no watcher saw.
 
 ## Cost
 
-None.
+A copy to a name such as `best` waits for a `touch` if its marker came between its files and no watcher saw its temporary name.
 
 ## Test
 
-`test_rename_of_the_directory_commits_a_parallel_copy`, which is expected to fail.
+`test_rename_that_the_watcher_sees_commits_a_parallel_copy`, the test after it, and `test_rename_does_not_finish_an_overwrite_that_recreated_a_file`.
+`test_rename_of_the_directory_commits_a_parallel_copy` and `test_rename_to_a_numbered_name_does_not_finish_an_immediate_overwrite` are expected to fail.

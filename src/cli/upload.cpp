@@ -8,7 +8,6 @@
 #include "cli/source_version.h"
 #include "content/tar_packer.h"
 #include "platform/file_descriptor.h"
-#include "platform/posix_file_system.h"
 
 namespace obt {
 namespace {
@@ -76,11 +75,14 @@ class FileReader {
 
 class DirectoryReader {
  public:
-  DirectoryReader(const Path& path, const std::vector<std::string>& member_names)
-      : packer_(file_system_, path, CacheMode::kBuffered, member_names),
-        remaining_bytes_(packer_.compute_size_bytes()) {
+  DirectoryReader(const Path& path, const std::vector<std::string>& member_names,
+                  const VolatileFiles& volatile_files)
+      : file_system_(path, volatile_files),
+        packer_(file_system_, path, CacheMode::kBuffered, member_names),
+        remaining_bytes_(packer_.compute_size_bytes()),
+        needs_second_read_(file_system_.has_snapshot_without_content()) {
     for (const TarEntry& entry : packer_.get_entries()) {
-      if (entry.is_directory) continue;
+      if (entry.is_directory || file_system_.has_snapshot(path / entry.path)) continue;
       auto& [file_path, status] = initial_statuses_.emplace_back();
       file_path = path / entry.path;
       const std::string operation = "open " + file_path;
@@ -108,12 +110,12 @@ class DirectoryReader {
   }
 
  private:
-  PosixFileSystem file_system_;
+  SnapshotFileSystem file_system_;
   TarPacker packer_;
   ByteSource source_ = packer_.create_source();
   std::uint64_t remaining_bytes_;
   std::vector<std::pair<std::string, struct stat>> initial_statuses_;  // By path.
-  bool needs_second_read_ = false;
+  bool needs_second_read_;
 };
 
 template <typename Reader>
@@ -129,19 +131,21 @@ Upload open_file_upload(FileDescriptor file, const Path& path) {
   return {path.filename(), false, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
-Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names) {
-  const auto reader = std::make_shared<DirectoryReader>(path, member_names);
+Upload open_directory_upload(const Path& path, const std::vector<std::string>& member_names,
+                             const VolatileFiles& volatile_files) {
+  const auto reader = std::make_shared<DirectoryReader>(path, member_names, volatile_files);
   const Path name = (std::filesystem::absolute(path) / "").lexically_normal().parent_path().filename();
   return {name, true, reader->get_remaining_bytes(), create_checked_source(reader, path)};
 }
 
 }  // namespace
 
-Upload open_upload(const Path& path, const std::vector<std::string>& member_names) {
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names,
+                   const VolatileFiles& volatile_files) {
   if (path == "-") return open_file_upload(FileDescriptor(dup(STDIN_FILENO), "read standard input"), "stdin");
   const std::string operation = "open " + path.string();
   FileDescriptor file(open(path.c_str(), O_RDONLY), operation);
-  return std::filesystem::is_directory(path) ? open_directory_upload(path, member_names)
+  return std::filesystem::is_directory(path) ? open_directory_upload(path, member_names, volatile_files)
                                              : open_file_upload(std::move(file), path);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http_message.h"
+#include "cli/snapshot_file_system.h"
 
 namespace obt {
 
@@ -13,7 +14,8 @@ struct Upload {
   ByteSource source;
 };
 
-// "-" is standard input. member_names is as in TarPacker.
-Upload open_upload(const Path& path, const std::vector<std::string>& member_names = {});
+// "-" is standard input. member_names is as in TarPacker. Of a directory, volatile_files may change.
+Upload open_upload(const Path& path, const std::vector<std::string>& member_names = {},
+                   const VolatileFiles& volatile_files = {});
 
 }  // namespace obt

@@ -190,3 +190,9 @@ def test_batch_keeps_order_ends_at_a_refusal_and_can_be_retried(start_cluster):
     retried = submit_batch(contents[:3])[1]["transfers"]
     assert [transfer["id"] for transfer in retried] == [transfer["id"] for transfer in accepted]
     assert "different content" in submit_batch([b"other"])[1]["error"]
+
+
+def test_fields_of_a_transfer_are_documented(cluster, tmp_path):
+    description = yaml.safe_load(send_request(open_connection(cluster, "sat-01"), "GET", "/openapi.yaml")[1])
+    transfer = push_path(cluster, write_random_file(tmp_path / "model"))
+    assert transfer.keys() <= description["components"]["schemas"]["Transfer"]["properties"].keys()

@@ -4,8 +4,10 @@ import io
 import json
 import pickle
 import struct
+import subprocess
 import time
 import zipfile
+from contextlib import contextmanager
 from pathlib import Path
 
 from command_support import list_transfers, write_random_file
@@ -31,6 +33,11 @@ def create_safetensors_bytes():
     return struct.pack("<Q", len(header)) + header + bytes(100)
 
 
+def read_birth_time_ns(path):
+    text = subprocess.check_output(["stat", "--format=%.9W", path], text=True)
+    return int("".join(filter(str.isdigit, text)))
+
+
 TORCH_BYTES = create_torch_bytes()
 SAFETENSORS_BYTES = create_safetensors_bytes()
 
@@ -52,6 +59,20 @@ class TrainingDirectory:
         )
         self.messages = result.stderr
         return [json.loads(line)["name"] for line in result.stdout.splitlines()]
+
+    @contextmanager
+    def run_watcher(self, *arguments):
+        """Yields a function that returns its output."""
+        log_path = self.path.with_name("watch.log")
+        command = ("sat-01", "watch", self.path, "--stream", "s", *arguments)
+        with (
+            log_path.open("a") as log,
+            self.cluster.start_command(*command, stdout=log, stderr=log) as watcher,
+        ):
+            try:
+                yield log_path.read_text
+            finally:
+                watcher.kill()
 
     def list_archived_paths(self, stream="s"):
         """Waits for the stream's pushes, and returns their paths in the store in order."""

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <ranges>
 
+#include "cli/watch/commit_inference.h"
+#include "cli/watch/file_completeness.h"
 #include "cli/watch/file_names.h"
 #include "cli/watch/rank_files.h"
 #include "core/error.h"
@@ -25,7 +27,7 @@ const SaveRecord* find_last(const std::vector<SaveRecord>& records, const auto& 
 }
 
 std::string compute_committed_layout(const Inspection& inspection) {
-  return inspection.tree.compute_layout(std::bind_front(is_committed_file, std::cref(inspection)));
+  return inspection.tree.compute_layout(std::bind_front(is_committed_file, inspection.commit_time));
 }
 
 bool has_only_gained_files(const Checkpoint& checkpoint, const SaveRecord& record) {
@@ -45,6 +47,18 @@ bool has_gained_rank(const CheckpointTree& tree, FileTime previous_write_time) {
                (is_framework_file(file) || kinds.contains(mask_numbers(file.string())));
       })
       .has_value();
+}
+
+// `cp -p` puts an earlier save back file by file, so that no file is newer than the marker.
+bool may_be_partly_restored(const Checkpoint& checkpoint, const SaveRecord& current,
+                            const SaveRecord& earlier) {
+  if (!checkpoint.inspection.marker_write_time || current.version == earlier.version ||
+      current.state_file_count != earlier.state_file_count || current.write_time > earlier.write_time)
+    return false;
+  return current.save_time == earlier.save_time ||
+         checkpoint.inspection.tree.find_state_file([&](const Path&, const FileMetadata& metadata) {
+           return metadata.change_time <= earlier.save_time;
+         });
 }
 
 bool has_files_of(const CheckpointTree& tree, const Inspection& other) {
@@ -90,7 +104,7 @@ bool Assessor::is_archived_as(const Checkpoint& checkpoint, const SaveRecord& re
   const bool is_marked_again =
       inspection.is_user_marker &&
       std::min(inspection.save_time, *inspection.marker_write_time) > record.save_time;
-  if (is_marked_again) return false;
+  if (is_marked_again || has_completed_sidecar(checkpoint, record)) return false;
   if (checkpoint.version == record.version) return true;
   const SaveRecord current = create_record(Kind::kPushed, checkpoint);
   // The job is deleting it. Without any tensor left, other files count as its state.
@@ -106,6 +120,49 @@ bool Assessor::is_archived_as(const Checkpoint& checkpoint, const SaveRecord& re
          });
 }
 
+bool Assessor::has_completed_sidecar(const Checkpoint& checkpoint, const SaveRecord& record) const try {
+  return checkpoint.version == record.version &&
+         std::ranges::any_of(checkpoint.inspection.tree.files, [&](const auto& entry) {
+           return entry.second.write_time > record.sidecar_time &&
+                  state_.was_unfinished(record, entry.first) &&
+                  !is_unfinished_sidecar(checkpoint.inspection, entry.first);
+         });
+} catch (const std::runtime_error&) {
+  return true;  // check_completeness() reports the cause.
+}
+
+ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord& record) const {
+  const Inspection& inspection = checkpoint.inspection;
+  ReadinessReport finding = check_uncommitted_files(inspection, inspection.commit_time);
+  // A save that replaces a file leaves fewer committed files than a whole checkpoint has.
+  if (finding.is_ready() ||
+      (finding.readiness == kUndecided &&
+       (is_recorded_layout(record.layout) || has_sibling_with_layout(checkpoint, record.layout))))
+    return {};
+  // An earlier save to this directory had the same files before its marker, so the job adds the others.
+  if (find_last(state_.get_archived(), [&](const SaveRecord& other) {
+        return other.identity == record.identity && other.layout == record.layout &&
+               other.save_time < record.save_time && other.state_file_count == record.state_file_count;
+      }) != nullptr)
+    return {};
+  const SaveRecord* earlier = find_pending_record(checkpoint);
+  if (earlier == nullptr) earlier = find_last_record(checkpoint);
+  const FileTime commit_time = infer_commit_time(
+      inspection, earlier != nullptr && earlier->identity == checkpoint.identity ? earlier : nullptr);
+  if (check_uncommitted_files(inspection, commit_time).is_ready()) {
+    record.layout = inspection.tree.compute_layout(std::bind_front(is_committed_file, commit_time));
+    if (is_recent(commit_time, inspection.settle_time)) return {kSettling, "it has just changed"};
+    return {kReady, finding.reason};
+  }
+  const auto tensor_file =
+      inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
+        return metadata.write_time > inspection.commit_time && has_tensor_extension(file);
+      });
+  if (finding.readiness == kUnfinished && tensor_file && !may_have_later_commit(inspection)) return finding;
+  return {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
+                                  finding.reason, inspection.marker_name)};
+}
+
 ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const {
   const Inspection& inspection = checkpoint.inspection;
   SaveRecord& record = assessment.record;
@@ -116,12 +173,8 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
     return {kUnfinished, inspection.undeclared_reason};
   ReadinessReport content_finding = check_file_contents(inspection);
   if (!content_finding.is_ready() && content_finding.readiness != kSettling) return content_finding;
-  if (ReadinessReport finding = check_uncommitted_files(inspection); !finding.is_ready()) {
-    // A save that replaces a file leaves fewer committed files than a whole checkpoint has.
-    if (finding.readiness != kUndecided ||
-        (!is_recorded_layout(record.layout) && !has_sibling_with_layout(checkpoint, record.layout)))
-      return finding;
-  }
+  ReadinessReport commit_finding = check_commit(checkpoint, record);
+  if (!commit_finding.is_ready()) return commit_finding;
   // The rename of a directory, which commit_time includes, does not commit an overwrite of a recorded save.
   const FileTime marker_time = inspection.marker_write_time
                                    ? std::max(*inspection.marker_write_time, inspection.save_time)
@@ -137,6 +190,12 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
     if (file && !has_only_gained_files(checkpoint, *earlier))
       return {kUnfinished,
               fmt::format("{} was written again after {}", file->string(), inspection.marker_name)};
+    if (may_be_partly_restored(checkpoint, record, *earlier)) {
+      return {
+          kUndecided,
+          fmt::format("some of its files were replaced by older ones; if all belong to one save, touch {}",
+                      inspection.marker_name)};
+    }
   }
   ReadinessReport finding = check_ranks(checkpoint, record);
   if (!finding.is_ready()) return finding;
@@ -147,6 +206,7 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
   if (!was_whole &&
       (is_recent(change_time, inspection.settle_time) || is_recent(commit_time, inspection.settle_time)))
     return {kSettling, "it has just changed"};
+  if (finding.reason.empty()) finding = commit_finding;
   return finding.reason.empty() || !content_finding.is_ready() ? content_finding : finding;
 }
 
@@ -267,6 +327,27 @@ const SaveRecord* Assessor::find_newer_push(const Checkpoint& checkpoint) const 
       return false;
     return record.save_time > (record.run == checkpoint.run ? save_time : completion_time);
   });
+}
+
+// Most formats give each save of a model the same size. A size that repeats is that of another model.
+std::optional<std::uint64_t> Assessor::find_larger_expected_size(const Checkpoint& checkpoint) const {
+  if (!checkpoint.inspection.tree.is_single_file() ||
+      check_state_file_completeness(checkpoint.get_path()) != Completeness::kUnknown)
+    return std::nullopt;
+  const std::uint64_t size_bytes = checkpoint.inspection.tree.files.at({}).size_bytes;
+  const std::string series = mask_numbers(escape_text(checkpoint.name));
+  std::vector<std::uint64_t> sizes;
+  for (auto record = state_.get_archived().rbegin();
+       record != state_.get_archived().rend() && sizes.size() < 2; ++record) {
+    if (record->kind == Kind::kCopy || record->run != checkpoint.run || mask_numbers(record->name) != series)
+      continue;
+    if (record->size_bytes == size_bytes) return std::nullopt;
+    if (record->kind == Kind::kPushed) sizes.push_back(record->size_bytes);
+  }
+  if (sizes.size() < 2 || sizes[0] != sizes[1]) return std::nullopt;
+  const std::uint64_t tolerance_bytes =
+      std::min(kKibibyte, sizes[0] / 100);  // For numbers of variable length.
+  return size_bytes + tolerance_bytes < sizes[0] ? std::optional(sizes[0]) : std::nullopt;
 }
 
 // Files that the original gained after its push do not count.

@@ -23,10 +23,14 @@ class Assessor {
   const SaveRecord* find_newer_push(const Checkpoint& checkpoint) const;
   // The pushed checkpoint of which it is a copy. `content` is its content digest.
   const SaveRecord* find_original(const Checkpoint& checkpoint, const std::string& content) const;
+  // For a file of an unknown format: the size of its predecessors, if that suggests that it is truncated.
+  std::optional<std::uint64_t> find_larger_expected_size(const Checkpoint& checkpoint) const;
   const SaveRecord* find_last_record(const Checkpoint& checkpoint) const;  // Of its inode, or else its name.
 
  private:
   bool is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const;
+  bool has_completed_sidecar(const Checkpoint& checkpoint, const SaveRecord& record) const;
+  ReadinessReport check_commit(const Checkpoint& checkpoint, SaveRecord& record) const;
   ReadinessReport check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const;
   ReadinessReport check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const;
   bool is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord& record) const;

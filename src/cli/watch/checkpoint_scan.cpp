@@ -19,16 +19,22 @@ struct Entry {
   std::string get_name() const { return name_prefix + path.filename().string(); }
 };
 
+// Inode numbers are reused, so one identifies a checkpoint only together with its birth time.
+std::string compute_identity(const std::string& name, const FileMetadata& metadata) {
+  return compute_digest(metadata.birth_time ? fmt::format("{}/{}", metadata.inode,
+                                                          metadata.birth_time->time_since_epoch().count())
+                                            : name);
+}
+
 Checkpoint describe_checkpoint(const std::string& name, const std::string& name_prefix,
                                Inspection inspection) {
   const FileMetadata metadata = read_metadata(inspection.tree.root);
-  // Inode numbers are reused, so one identifies a checkpoint only together with its birth time.
-  const std::string identity =
-      metadata.birth_time
-          ? fmt::format("{}/{}", metadata.inode, metadata.birth_time->time_since_epoch().count())
-          : name;
-  return {name,     compute_digest(identity), inspection.tree.compute_version(), compute_digest(name_prefix),
-          metadata, std::move(inspection)};
+  return {name,
+          compute_identity(name, metadata),
+          inspection.tree.compute_version(),
+          compute_digest(name_prefix),
+          metadata,
+          std::move(inspection)};
 }
 
 bool is_saved_earlier(const Checkpoint& left, const Checkpoint& right) {
@@ -113,6 +119,8 @@ class Scanner {
     const bool is_temporary = has_temporary_name(real_path);
     try {
       if (visited_paths_.contains(real_path)) return;
+      if (is_temporary && std::filesystem::is_directory(entry.path))
+        result_.temporary_identities.push_back(compute_identity(entry.get_name(), read_metadata(entry.path)));
       Inspection inspection = scan_.inspect_path(entry.path);
       if (is_temporary) {
         if (inspection.is_checkpoint) result_.other_paths[entry.get_name()] = "its name is a temporary one";

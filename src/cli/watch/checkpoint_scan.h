@@ -27,6 +27,7 @@ struct ScanResult {
   std::vector<Checkpoint> checkpoints;  // Finished or not, oldest first.
   std::vector<UnreadablePath> unreadable_paths;
   std::map<std::string, std::string> other_paths;  // Why each, by name, is none although it resembles one.
+  std::vector<std::string> temporary_identities;   // Of the directories that have temporary names.
   Path unmatched_tensor_file;                      // An example of a file that belongs to no checkpoint.
 };
 

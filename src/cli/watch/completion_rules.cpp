@@ -15,8 +15,7 @@ using std::filesystem::exists;
 using std::filesystem::is_directory;
 
 constexpr Duration kModelSettleTime = 2s;  // A job often saves its tokenizer right after its final model.
-constexpr Duration kTimestampTolerance = 10ms;  // Between the timestamps that one rename() sets.
-constexpr Duration kMaximumCopyGap = 5s;        // From a copy's last write to its creation of the next file.
+constexpr const char* kModulePattern = "[0-9]*_*";
 constexpr auto kWriteTime = &FileMetadata::write_time;
 
 Inspection describe_undeclared(CheckpointTree tree, const std::string& reason) {
@@ -30,42 +29,10 @@ std::string read_marker_text(const Path& path, std::uint64_t maximum_bytes) {
   return read_file_range(path, {0, std::min<std::uint64_t>(maximum_bytes, std::filesystem::file_size(path))});
 }
 
-// When the marker was written, copied or renamed. A copy or a rename shows only in its change_time, which
-// `chmod -R` sets too, but together with that of the directory and of the state files.
-FileTime find_marking_time(const Inspection& inspection, const FileMetadata& marker) {
-  const FileMetadata directory =
-      read_metadata(inspection.tree.get_path(inspection.marker_name).parent_path());
-  const bool is_copied =
-      marker.birth_time ? marker.write_time < marker.birth_time : inspection.is_marker_oldest;
-  const bool is_last_entry =
-      std::chrono::abs(directory.write_time - marker.change_time) <= kTimestampTolerance;
-  if (directory.change_time == directory.write_time && (is_copied || is_last_entry))
-    return marker.change_time;
-  const auto changed_file = inspection.tree.find_state_file([&](const Path&, const FileMetadata& file) {
-    return file.write_time > marker.write_time && file.change_time > file.write_time;
-  });
-  if (!changed_file &&
-      (is_copied || inspection.is_marker_oldest || directory.write_time >= marker.change_time))
-    return marker.change_time;
+// When a marker or tracker was written, or created by a copy. Its ctime only limits an mtime in the future.
+FileTime get_marking_time(const FileMetadata& marker) {
   return std::min(marker.change_time,
                   std::max(marker.write_time, marker.birth_time.value_or(FileTime::min())));
-}
-
-// A copy writes the marker in any order, and the rename of its directory commits the later files. A crashed
-// overwrite can be renamed too, so only files count that were created one after another since commit_time.
-FileTime extend_commit_to_rename(const CheckpointTree& tree, FileTime commit_time) {
-  const FileMetadata directory = read_metadata(tree.root);
-  if (directory.change_time == directory.write_time) return commit_time;
-  std::multimap<FileTime, FileTime> write_times_by_birth;
-  for (const auto& [path, file] : tree.files) {
-    if (file.birth_time && *file.birth_time >= commit_time && file.change_time == file.write_time &&
-        file.write_time <= directory.change_time)
-      write_times_by_birth.emplace(*file.birth_time, file.write_time);
-  }
-  for (const auto& [birth_time, write_time] : write_times_by_birth) {
-    if (birth_time - commit_time <= kMaximumCopyGap) commit_time = std::max(commit_time, write_time);
-  }
-  return commit_time;
 }
 
 Inspection inspect_marker(const Path& marker, const Path& path,
@@ -77,21 +44,26 @@ Inspection inspect_marker(const Path& marker, const Path& path,
                         .save_time = std::min(metadata.write_time, metadata.change_time),
                         .marker_name = marker,
                         .marker_write_time = metadata.write_time,
+                        .marker_change_time = metadata.change_time,
                         .member_names = member_names};
   // A marker that was copied with its time, into a save that was not, says nothing about that save's age.
-  const bool is_oldest_file =
-      !inspection.tree.find_state_file([&](const Path& file, const FileMetadata& other) {
-        return file != marker && other.write_time <= metadata.write_time;
-      });
+  std::optional<FileTime> first_write_time;
+  for (const auto& [file, other] : inspection.tree.files) {
+    if (other.is_state && file != marker)
+      first_write_time = std::min(first_write_time.value_or(other.write_time), other.write_time);
+  }
+  const bool is_oldest_file = !first_write_time || *first_write_time > metadata.write_time;
   inspection.is_marker_oldest = is_oldest_file;
-  const FileTime marking_time = find_marking_time(inspection, metadata);
+  const FileTime marking_time = get_marking_time(metadata);
   const auto is_of_save = [&](const Path&, const FileMetadata& other) {
     return other.write_time <= marking_time && (is_oldest_file || other.write_time >= other.birth_time);
   };
   inspection.save_time =
       std::max(inspection.save_time, inspection.tree.get_last_time(kWriteTime, is_of_save));
-  inspection.commit_time =
-      extend_commit_to_rename(inspection.tree, std::max(metadata.write_time, inspection.save_time));
+  inspection.commit_time = std::max(metadata.write_time, inspection.save_time);
+  // No save is older than all of its files.
+  if (first_write_time && *first_write_time > inspection.commit_time)
+    inspection.save_time = *first_write_time;
   return inspection;
 }
 
@@ -166,9 +138,7 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
   const FileMetadata metadata = read_metadata(tracker);
   if (!metadata.is_file() || read_metadata(path / tracker_name).is_file()) return {};
   const std::string tracked_name = read_tracked_name(tracker);
-  // Only a tracker that was copied with its time is younger than its last write shows.
-  const FileTime commit_time =
-      metadata.write_time < metadata.birth_time ? metadata.change_time : metadata.write_time;
+  const FileTime commit_time = std::max(metadata.write_time, get_marking_time(metadata));
   CheckpointTree tracked_tree;
   if (!tracked_name.empty()) tracked_tree = read_tracked_tree(path.parent_path() / tracked_name, commit_time);
   const bool is_same_series = mask_numbers(path.filename().string()) == mask_numbers(tracked_name);
@@ -181,7 +151,8 @@ Inspection inspect_tracked_directory(const Path& tracker_name, const Path& path)
                         .tree = std::move(tree),
                         .save_time = save_time,
                         .marker_name = tracker_name,
-                        .commit_time = commit_time};
+                        .commit_time = commit_time,
+                        .marker_change_time = metadata.change_time};
   if (path.filename() == tracked_name) return inspection;
   // A later step can precede the tracked one in time, if the job has resumed from an earlier checkpoint.
   const bool is_later_step = is_same_series && strverscmp(path.filename().c_str(), tracked_name.c_str()) > 0;
@@ -200,10 +171,28 @@ bool holds_trainer_output(const Path& directory) {
 // sentence-transformers saves each module in a numbered subdirectory, and PEFT each further adapter.
 bool is_model_directory(const Path& directory) {
   const CheckpointTree tree = read_checkpoint_tree(directory);
-  return matches_pattern(directory, "[0-9]*_*") || matches_pattern(directory, "*chat_templates") ||
+  return matches_pattern(directory, kModulePattern) || matches_pattern(directory, "*chat_templates") ||
          tree.count_files("*config.json") + tree.count_files("*model*.safetensors") +
                  tree.count_files("*model*.bin") >
              0;
+}
+
+// save_pretrained() rewrites the weights without training_args.bin. It writes one file, or shards and then
+// their index. Returns FileTime::min() unless the state files are such a whole set.
+FileTime find_weights_save_time(const Inspection& inspection) {
+  FileTime weights_time = FileTime::min();
+  FileTime index_time = FileTime::min();
+  std::size_t file_count = 0;
+  for (const auto& [file, metadata] : inspection.tree.files) {
+    if (matches_pattern(file, "*model*.index.json")) index_time = std::max(index_time, metadata.write_time);
+    if (!metadata.is_state || file == inspection.marker_name) continue;
+    if (file.has_parent_path() || !is_trainer_file(file) || !matches_pattern(file, "*model*"))
+      return FileTime::min();
+    weights_time = std::max(weights_time, std::min(metadata.write_time, metadata.change_time));
+    ++file_count;
+  }
+  const bool is_unsharded = file_count == 1 && inspection.tree.count_files("*-of-*") == 0;
+  return is_unsharded || index_time >= weights_time ? weights_time : FileTime::min();
 }
 
 // Trainer.save_model() writes into the run's directory, beside its checkpoints, logs and data, or into a new
@@ -224,8 +213,15 @@ Inspection inspect_final_model(const Path& path) {
                                                                                  "*.db-*", "*.sqlite*"}));
     if (is_directory(child)) {
       constexpr std::array kLogDirectories = {"runs", "logs", "wandb", "mlruns", "tensorboard", "lost+found"};
-      if (matches_any_pattern(child, kLogDirectories) || holds_trainer_output(child)) continue;
-      is_member = !is_run_directory || is_model_directory(child);
+      try {
+        if (matches_any_pattern(child, kLogDirectories) || holds_trainer_output(child)) continue;
+        is_member = !is_run_directory || is_model_directory(child);
+      } catch (const std::runtime_error&) {
+        // A run's directory may hold a private cache, or a link to the project that contains it.
+        if (!is_run_directory || matches_pattern(child, kModulePattern)) throw;
+        omitted_names.push_back(child.filename().string() + " (unreadable)");
+        continue;
+      }
     }
     (is_member ? member_names : omitted_names).push_back(child.filename());
   }
@@ -233,6 +229,8 @@ Inspection inspect_final_model(const Path& path) {
   Inspection inspection = inspect_marker(marker, path, member_names);
   if (!inspection.tree.find_state_file([&](const Path& file, const FileMetadata&) { return file != marker; }))
     inspection.undeclared_reason = "it has no weights";
+  inspection.save_time = std::max(inspection.save_time, find_weights_save_time(inspection));
+  inspection.commit_time = std::max(inspection.commit_time, find_weights_save_time(inspection));
   inspection.settle_time = kModelSettleTime;
   inspection.omitted_names = std::move(omitted_names);
   return inspection;

@@ -17,6 +17,7 @@ struct Inspection {
   std::string marker_name;
   FileTime commit_time = FileTime::max();
   std::optional<FileTime> marker_write_time;  // Only of a marker inside the checkpoint.
+  FileTime marker_change_time = FileTime::min();
   bool is_marker_oldest = false;  // Its time was copied or set, so the steps of a series decide its order.
   bool is_user_marker = false;    // No framework says which files a save has.
   // Set if the tracker has moved on to this checkpoint, so that only files can show that the save ended.

@@ -14,7 +14,7 @@ using enum Readiness;
 
 // No job resumes and saves the same step again within this time.
 constexpr Duration kLateFileTime = 2s;
-// A file other than a state file that is still being written after this time counts as a log.
+// A file other than a state file that is still being written after this time is pushed as it is.
 constexpr Duration kSidecarWriteTime = 30s;
 
 bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) {
@@ -27,16 +27,15 @@ bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) 
          });
 }
 
-// Python writes NaN into trainer_state.json, which is not JSON, so only its braces are counted.
-bool has_open_brace(const Path& path, std::uint64_t size_bytes) {
-  const std::string text = read_file_range(path, {0, size_bytes});
-  return text.empty() || std::ranges::count(text, '{') > std::ranges::count(text, '}');
+// A file of an unknown type may be no part of the save.
+Readiness classify_active_file(const Path& file) {
+  return has_tensor_extension(file) ? kUnfinished : kUndecided;
 }
 
 // Without a marker, the format or the kernel must show that the writer is done.
 ReadinessReport check_single_file(const Path& path, const FileMetadata& metadata) {
   const WriterState writer_state = query_writer_state(path);
-  const Completeness completeness = check_file_completeness(path);
+  const Completeness completeness = check_state_file_completeness(path);
   if (completeness == Completeness::kTruncated || metadata.size_bytes == 0)
     return {kUnfinished, "it is truncated"};
   if (writer_state == WriterState::kOpen) return {kUnfinished, "it is open for writing"};
@@ -53,21 +52,44 @@ ReadinessReport check_single_file(const Path& path, const FileMetadata& metadata
   return {kReady, "its format does not show whether its writer finished"};
 }
 
-// A job keeps the files to which it appends open across saves, so waiting for them would miss every save.
-bool is_sidecar_in_progress(const Inspection& inspection, const Path& file, bool is_open) {
-  constexpr std::array kAppendedPatterns = {"*.csv", "*.tsv",  "*.jsonl",  "*.txt",
-                                            "*.db",  "*.db-*", "*.sqlite*"};
-  constexpr std::array kTokenizerPatterns = {"vocab*.txt", "merges.txt"};
+bool is_appended_file(const Inspection& inspection, const Path& file) {
+  return is_log_file(file) ||
+         (has_appendable_format(file) && inspection.tree.files.at(file).birth_time < inspection.save_time);
+}
+
+// A job keeps some files open across saves, so waiting for every open file would miss every save.
+bool is_sidecar_in_progress(const Inspection& inspection, const Path& file) {
   const FileMetadata& metadata = inspection.tree.files.at(file);
-  const bool is_appended = metadata.birth_time <= inspection.save_time &&
-                           matches_any_pattern(file, kAppendedPatterns) &&
-                           !matches_any_pattern(file, kTokenizerPatterns);
-  return !is_appended && !is_log_file(file) && metadata.write_time >= inspection.save_time &&
-         is_recent(inspection.save_time, kSidecarWriteTime) &&
-         (is_open || is_recent(metadata.write_time, inspection.settle_time));
+  if (is_appended_file(inspection, file) || !is_recent(inspection.save_time, kSidecarWriteTime)) return false;
+  if (metadata.write_time >= inspection.save_time)
+    return is_recent(metadata.write_time, inspection.settle_time) || is_unfinished_sidecar(inspection, file);
+  const bool holds_one_save = inspection.member_names.empty() && has_numbered_name(inspection.tree.root);
+  return (holds_one_save || file.extension() == ".json") && is_unfinished_sidecar(inspection, file);
+}
+
+// Timestamps advance only every few milliseconds, so a file with the marker's time may have followed it. If
+// it did not, it was the last of its save, and an overwrite would have reached an earlier file first.
+bool may_precede_marker(const CheckpointTree& tree, const FileMetadata& file, FileTime commit_time) {
+  if (!file.birth_time || file.birth_time > commit_time) return false;
+  return file.birth_time < commit_time || !tree.find_state_file([&](const Path&, const FileMetadata& other) {
+    return other.birth_time < file.birth_time;
+  });
 }
 
 }  // namespace
+
+bool is_unfinished_sidecar(const Inspection& inspection, const Path& file) {
+  if (inspection.tree.files.at(file).is_state || is_scratch_file(file) || is_appended_file(inspection, file))
+    return false;
+  const Path path = inspection.tree.get_path(file);
+  const WriterState writer_state = query_writer_state(path);
+  if (file.extension() != ".json") return writer_state == WriterState::kOpen;
+  // An empty file whose writers are unknown may be a marker.
+  const bool may_be_open =
+      writer_state == WriterState::kOpen ||
+      (writer_state != WriterState::kNone && inspection.tree.files.at(file).size_bytes > 0);
+  return may_be_open && is_truncated_json(path);
+}
 
 ReadinessReport check_file_contents(const Inspection& inspection) {
   const CheckpointTree& tree = inspection.tree;
@@ -79,53 +101,51 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
     // The marker vouches for a file whose writers the kernel does not reveal.
     const bool is_open = query_writer_state(path) == WriterState::kOpen;
     if (check_file_completeness(path) == Completeness::kTruncated ||
-        (file == "trainer_state.json" && has_open_brace(path, metadata.size_bytes)))
+        (file == "trainer_state.json" && is_truncated_json(path)))
       return {kUnfinished, file.string() + " is truncated"};
-    if (is_open && metadata.is_state) return {kUnfinished, file.string() + " is open for writing"};
+    if (is_open && metadata.is_state)
+      return {classify_active_file(file), file.string() + " is open for writing"};
     if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(tree, file))
       return {kUnfinished, "it lacks shards of " + file.string()};
-    if (!metadata.is_state && is_sidecar_in_progress(inspection, file, is_open))
+    if (!metadata.is_state && is_sidecar_in_progress(inspection, file))
       report = {kSettling, file.string() + " is being written"};
   }
   return report;
 }
 
-bool is_committed_file(const Inspection& inspection, const Path& file, const FileMetadata& metadata) {
-  return metadata.write_time <= inspection.commit_time || may_follow_marker(file);
+bool is_committed_file(FileTime commit_time, const Path& file, const FileMetadata& metadata) {
+  return metadata.write_time <= commit_time || may_follow_marker(file);
 }
 
-ReadinessReport check_uncommitted_files(const Inspection& inspection) {
+ReadinessReport check_uncommitted_files(const Inspection& inspection, FileTime commit_time) {
   const CheckpointTree& tree = inspection.tree;
   const auto has_committed_file = [&](const auto& has_name) {
     return tree
         .find_state_file([&](const Path& file, const FileMetadata& metadata) {
-          return metadata.write_time <= inspection.commit_time && has_name(file);
+          return metadata.write_time <= commit_time && has_name(file);
         })
         .has_value();
   };
   const bool has_committed_state = has_committed_file([](const Path&) { return true; });
   const bool has_committed_tensors = has_committed_file(has_tensor_extension);
   const bool has_known_names = !inspection.is_user_marker && has_committed_file(is_framework_file);
-  const std::string name = tree.root.filename();
   ReadinessReport finding;
   for (const auto& [file, metadata] : tree.files) {
-    if (!metadata.is_state || (has_committed_state && is_committed_file(inspection, file, metadata)))
+    if (!metadata.is_state || (has_committed_state && is_committed_file(commit_time, file, metadata)))
       continue;
     const std::string reason = fmt::format("{} was written after {}", file.string(), inspection.marker_name);
     if (!has_committed_state || is_framework_file(file)) return {kUnfinished, reason};
-    if (metadata.birth_time && metadata.birth_time <= inspection.commit_time) return {kUnfinished, reason};
-    // Hugging Face replaces its weights by a rename.
-    const bool is_weights = tree.files.contains("training_args.bin") && !file.has_parent_path() &&
-                            matches_any_pattern(file, std::array{"model*.safetensors", "adapter_model*"});
-    const bool is_late_file = mask_numbers(name) != name && metadata.birth_time &&
-                              *metadata.birth_time - inspection.commit_time < kLateFileTime;
-    const bool is_addition = has_known_names || is_late_file ||
+    const bool is_of_trainer =
+        tree.files.contains("training_args.bin") && !file.has_parent_path() && is_trainer_file(file);
+    // A job rewrites its own file right after each save of the framework.
+    if (has_known_names && !is_of_trainer && metadata.write_time - commit_time < kLateFileTime) continue;
+    if (may_precede_marker(tree, metadata, commit_time)) return {kUnfinished, reason};
+    const bool is_late_file = has_numbered_name(tree.root) && metadata.birth_time &&
+                              *metadata.birth_time - commit_time < kLateFileTime;
+    const bool is_addition = (has_known_names && metadata.birth_time) || is_late_file ||
                              inspection.marker_name == "_CHECKPOINT_METADATA" ||
                              (has_committed_tensors && !has_tensor_extension(file));
-    if (is_weights || !is_addition) {
-      finding = {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
-                                         reason, inspection.marker_name)};
-    }
+    if (is_of_trainer || !is_addition) finding = {kUndecided, reason};
   }
   return finding;
 }

@@ -25,12 +25,14 @@ struct ReadinessReport {
 
 // A file is truncated or open for writing, or an indexed shard is absent. Throws if a file is unreadable.
 ReadinessReport check_file_contents(const Inspection& inspection);
+// Whether `file` is neither a state file nor one to which the job appends, and its writer has not finished.
+bool is_unfinished_sidecar(const Inspection& inspection, const Path& file);
 
 // Whether the marker vouches for the file, or the framework lets a rank write it later.
-bool is_committed_file(const Inspection& inspection, const Path& file, const FileMetadata& metadata);
+bool is_committed_file(FileTime commit_time, const Path& file, const FileMetadata& metadata);
 // kUnfinished if a later save is overwriting the checkpoint. kUndecided if a file that was created after the
 // marker may be either an addition, or a later save's replacement by a rename.
-ReadinessReport check_uncommitted_files(const Inspection& inspection);
+ReadinessReport check_uncommitted_files(const Inspection& inspection, FileTime commit_time);
 
 // For a checkpoint that the tracker has passed: whether it has the files of the tracked one.
 ReadinessReport compare_with_tracked(const Inspection& inspection, bool is_rank_count_recorded);

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 #include <fstream>
 
+#include "cli/watch/array_formats.h"
 #include "cli/watch/file_names.h"
 #include "content/containers/pickle_scanner.h"
 #include "platform/file_descriptor.h"
@@ -98,6 +99,25 @@ Completeness check_file_completeness(const Path& path) {
   const bool is_whole_pickle = is_pickle && (path.extension() == ".pkl" || size_bytes < kSignatureBytes);
   return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated
                                                                                        : kUnknown;
+}
+
+Completeness check_state_file_completeness(const Path& path) {
+  const Completeness result = check_file_completeness(path);
+  return result == Completeness::kUnknown ? check_array_file(path) : result;
+}
+
+bool is_truncated_json(const Path& path) {
+  std::ifstream file(path);
+  if (file.peek() == EOF) return true;
+  std::int64_t depth = 0;
+  bool is_in_string = false;
+  for (char character = 0; file.get(character);) {
+    if (character == '\\') file.ignore();
+    if (character == '"') is_in_string = !is_in_string;
+    if (!is_in_string && (character == '{' || character == '[')) ++depth;
+    if (!is_in_string && (character == '}' || character == ']')) --depth;
+  }
+  return depth > 0;
 }
 
 WriterState query_writer_state(const Path& path) {

@@ -11,6 +11,10 @@ enum class Completeness { kUnknown, kComplete, kTruncated };
 
 // Knows safetensors, ZIP files, pickles, and both formats of torch.save.
 Completeness check_file_completeness(const Path& path);
+// Where no marker vouches for the file. It also knows array_formats.h.
+Completeness check_state_file_completeness(const Path& path);
+// Empty, or with an open bracket. Python writes NaN, which is not JSON, so nothing else is checked.
+bool is_truncated_json(const Path& path);
 WriterState query_writer_state(const Path& path);
 bool has_unwritten_range(const Path& path);  // Its writer set its size first.
 // The values of kWorldSizeKeys that a torch.save file records.

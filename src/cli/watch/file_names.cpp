@@ -22,6 +22,8 @@ std::string mask_numbers(std::string_view text) {
   return masked;
 }
 
+bool has_numbered_name(const Path& path) { return matches_pattern(path, "*[0-9]*"); }
+
 bool has_tensor_extension(const Path& path) {
   static const std::set<Path> extensions = {".bin",   ".ckpt",    ".distcp",     ".gguf", ".h5",
                                             ".keras", ".msgpack", ".npy",        ".npz",  ".pkl",
@@ -40,26 +42,41 @@ bool has_temporary_name(const Path& path) {
 }
 
 bool is_scratch_file(const Path& path) {
-  return has_temporary_name(path) || matches_any_pattern(path, std::array{"lock", "*.lock", "*~"});
+  return has_temporary_name(path) ||
+         matches_any_pattern(path, std::array{"lock", "*.lock", "*~", "*.db-*", "*.sqlite-*", "*.sqlite3-*"});
 }
 
 bool is_log_file(const Path& path) {
-  constexpr std::array kPatterns = {"*.log",     "*.log.[0-9]*", "*.out",  "*.err",  "*tfevents*",
-                                    "*log*.txt", "log",          "stdout", "stderr", "*.[oe][0-9][0-9]*"};
+  constexpr std::array kPatterns = {"*.log",      "*.log.[0-9]*",      "*.out",  "*.err",
+                                    "*tfevents*", "*log*.txt",         "log",    "stdout",
+                                    "stderr",     "*.[oe][0-9][0-9]*", "*.wandb"};
   return matches_any_pattern(path, kPatterns);
 }
 
+bool has_appendable_format(const Path& path) {
+  constexpr std::array kPatterns = {"*.csv", "*.tsv", "*.jsonl", "*.txt", "*.db", "*.sqlite", "*.sqlite3"};
+  constexpr std::array kTokenizerPatterns = {"vocab*.txt", "merges.txt"};
+  return is_log_file(path) ||
+         (matches_any_pattern(path, kPatterns) && !matches_any_pattern(path, kTokenizerPatterns));
+}
+
 bool is_sidecar_file(const Path& path) {
-  static const std::set<Path> extensions = {".csv",  ".html", ".jpg", ".json", ".jsonl",
-                                            ".md",   ".pdf",  ".png", ".py",   ".svg",
-                                            ".toml", ".tsv",  ".txt", ".yaml", ".yml"};
-  return extensions.contains(path.extension()) || is_scratch_file(path) || is_log_file(path);
+  static const std::set<Path> extensions = {".gif", ".html", ".jpeg", ".jpg",  ".json", ".md",
+                                            ".mp4", ".pdf",  ".png",  ".py",   ".svg",  ".toml",
+                                            ".txt", ".wav",  ".webp", ".yaml", ".yml"};
+  return extensions.contains(path.extension()) || is_scratch_file(path) || has_appendable_format(path);
 }
 
 bool is_framework_file(const Path& path) {
   constexpr std::array kPatterns = {"*.distcp",           "*model_states.pt", "*_optim_states.pt",
                                     "model_optim_rng.pt", "distrib_optim.pt", "training_args.bin",
                                     "rng_state*.pth"};
+  return matches_any_pattern(path, kPatterns);
+}
+
+bool is_trainer_file(const Path& path) {
+  constexpr std::array kPatterns = {"model*.safetensors", "pytorch_model*.bin", "adapter_model*",
+                                    "optimizer.*",        "scheduler.pt",       "scaler.pt"};
   return matches_any_pattern(path, kPatterns);
 }
 

@@ -15,13 +15,18 @@ bool matches_any_pattern(const Path& path, const auto& patterns) {
 // Replaces each number with '#', so that step-9 and step-10, or the files of two ranks, compare equal.
 std::string mask_numbers(std::string_view text);
 
+bool has_numbered_name(const Path& path);
 bool has_tensor_extension(const Path& path);
 bool has_temporary_name(const Path& path);
-bool is_scratch_file(const Path& path);  // Temporary, or a lock.
+bool is_scratch_file(const Path& path);  // Temporary, a lock, or a database's journal.
 bool is_log_file(const Path& path);
-bool is_sidecar_file(const Path& path);  // Scratch, a log, or other text or an image.
+// A log, a table or a database, which a job may keep open and append to across saves.
+bool has_appendable_format(const Path& path);
+bool is_sidecar_file(const Path& path);  // Scratch, appendable, or other text or media.
 // DeepSpeed, Megatron, DCP or the Hugging Face Trainer writes it as a part of each save.
 bool is_framework_file(const Path& path);
+// The weights and optimizer state of the Hugging Face Trainer. Other jobs use these names too.
+bool is_trainer_file(const Path& path);
 // A rank other than 0 may write it after rank 0 has declared the checkpoint finished.
 bool may_follow_marker(const Path& path);
 

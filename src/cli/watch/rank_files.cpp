@@ -122,14 +122,17 @@ class FamilyCheck {
   const RankFile* find_stale_file(FileTime previous_write_time, RankReport& report) const {
     // Rank 0 writes its file of the family after the source, so an older birth is that of an earlier save.
     const FileMetadata& first = files_.front().metadata;
-    const bool is_overwritten =
-        first.birth_time && first.birth_time < source_time_ && first.write_time > source_time_;
+    // No file is younger than the last write to its directory.
+    const FileTime birth_time =
+        first.birth_time ? *first.birth_time
+                         : read_metadata(tree_.get_path(files_.front().path).parent_path()).write_time;
+    const bool is_overwritten = birth_time < source_time_ && first.write_time > source_time_;
     const bool is_previous_known = previous_write_time != FileTime::min();
     for (const RankFile& file : files_) {
       const FileTime time = file.metadata.write_time;
       if (source_time_ > previous_write_time && time <= previous_write_time) return &file;
       if (!is_overwritten || time >= source_time_) continue;
-      if (!is_previous_known && time - *first.birth_time < source_time_ - time) return &file;
+      if (!is_previous_known && time - birth_time < source_time_ - time) return &file;
       report.may_have_stale_file = report.may_have_stale_file || !is_previous_known;
     }
     return nullptr;

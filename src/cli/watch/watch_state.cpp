@@ -15,8 +15,8 @@ namespace {
 
 using Kind = SaveRecord::Kind;
 
-constexpr std::array<std::string_view, 3> kHeaders = {"obt-watch-state 1", "obt-watch-state 2",
-                                                      "obt-watch-state 3"};
+constexpr std::array<std::string_view, 4> kHeaders = {"obt-watch-state 1", "obt-watch-state 2",
+                                                      "obt-watch-state 3", "obt-watch-state 4"};
 constexpr std::array<std::string_view, 5> kKindNames = {"waiting", "whole", "pushed", "late", "copy"};
 
 FileTime::rep get_count(FileTime time) { return time.time_since_epoch().count(); }
@@ -35,15 +35,15 @@ std::string read_name(std::istream& fields) {
 }
 
 std::string format_record(const SaveRecord& record) {
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {:d} {} {} {}\n",
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {:d} {} {} {} {}\n",
                      kKindNames.at(static_cast<int>(record.kind)), record.identity, record.version,
                      record.run, record.layout, record.content, record.sidecars, get_count(record.save_time),
                      get_count(record.write_time), get_count(record.sidecar_time), record.file_count,
                      record.state_file_count, record.is_certainly_whole, record.world_size,
-                     record.uncounted_rank_file_count, record.name);
+                     record.uncounted_rank_file_count, record.size_bytes, record.name);
 }
 
-SaveRecord parse_record(Kind kind, std::istream& fields) {
+SaveRecord parse_record(Kind kind, std::istream& fields, bool has_size) {
   SaveRecord record{kind};
   fields >> record.identity >> record.version >> record.run >> record.layout >> record.content >>
       record.sidecars;
@@ -51,12 +51,18 @@ SaveRecord parse_record(Kind kind, std::istream& fields) {
     *time = read_time(fields);
   fields >> record.file_count >> record.state_file_count >> record.is_certainly_whole >> record.world_size >>
       record.uncounted_rank_file_count;
+  if (has_size) fields >> record.size_bytes;
   record.name = read_name(fields);
   return record;
 }
 
 std::string get_skip_note(const SaveRecord& record) {
   return fmt::format("skipped {} {}", record.identity, record.kind == Kind::kPending ? record.version : "");
+}
+
+std::string get_unfinished_note(const SaveRecord& record, const Path& file) {
+  return fmt::format("unfinished {} {} {} {}", record.identity, record.version,
+                     get_count(record.sidecar_time), file.string());
 }
 
 }  // namespace
@@ -74,13 +80,14 @@ SaveRecord create_record(Kind kind, const Checkpoint& checkpoint, FileTime end_t
   if (kind == Kind::kWaiting) return record;  // Its files are still changing.
   const Inspection& inspection = checkpoint.inspection;
   record.version = inspection.tree.compute_version(end_time);
-  record.layout = inspection.tree.compute_layout(std::bind_front(is_committed_file, std::cref(inspection)));
+  record.layout = inspection.tree.compute_layout(std::bind_front(is_committed_file, inspection.commit_time));
   record.save_time = inspection.save_time;
   record.write_time = record.sidecar_time = FileTime::min();
   for (const auto& [file, metadata] : inspection.tree.files) {
     if (metadata.write_time > end_time || (!metadata.is_state && is_scratch_file(file))) continue;
     ++record.file_count;
     record.state_file_count += metadata.is_state ? 1 : 0;
+    record.size_bytes += metadata.is_state ? metadata.size_bytes : 0;
     if (metadata.is_state) record.write_time = std::max(record.write_time, metadata.write_time);
     // A log that keeps growing must not cause a write of the state file in each scan.
     if (kind != Kind::kPending) record.sidecar_time = std::max(record.sidecar_time, metadata.write_time);
@@ -117,6 +124,14 @@ bool WatchState::is_skipped(const SaveRecord& record) const { return has_note(ge
 void WatchState::mark_skipped(const SaveRecord& record, std::string_view cause) {
   skip_lines_.push_back(fmt::format("skipped {}: {}", record.name, escape_text(cause)));
   add_note(get_skip_note(record));
+}
+
+bool WatchState::was_unfinished(const SaveRecord& record, const Path& file) const {
+  return has_note(get_unfinished_note(record, file));
+}
+
+void WatchState::mark_unfinished(const SaveRecord& record, const Path& file) {
+  add_note(get_unfinished_note(record, file));
 }
 
 bool WatchState::add_note(std::string_view text) {
@@ -197,6 +212,7 @@ void WatchState::load_line(std::string_view line, std::size_t line_number) {
   if (line_number == 1) {
     if (std::ranges::count(kHeaders, line) == 0)
       throw Error(ErrorCode::kMalformedData, "expected '{}'", kHeaders.back());
+    has_size_fields_ = line == kHeaders.back();
     return;
   }
   std::istringstream fields{std::string(line)};
@@ -205,7 +221,7 @@ void WatchState::load_line(std::string_view line, std::size_t line_number) {
   fields >> first_field;
   if (const auto* kind_name = std::ranges::find(kKindNames, first_field); kind_name != kKindNames.end()) {
     const auto kind = static_cast<Kind>(kind_name - kKindNames.begin());
-    (kind <= Kind::kPending ? unpushed_ : archived_).push_back(parse_record(kind, fields));
+    (kind <= Kind::kPending ? unpushed_ : archived_).push_back(parse_record(kind, fields, has_size_fields_));
   } else if (first_field == "skipped") {
     skip_lines_.emplace_back(line);
   } else if (first_field == "rule") {

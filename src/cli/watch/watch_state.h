@@ -32,6 +32,7 @@ struct SaveRecord {
   FileTime sidecar_time;       // The last write to any of its files.
   std::size_t file_count = 0;  // Without scratch files.
   std::size_t state_file_count = 0;
+  std::uint64_t size_bytes = 0;  // Of its state files.
   bool is_certainly_whole = true;
   std::uint64_t world_size = 0;
   std::size_t uncounted_rank_file_count = 0;  // Set if its files do not record how many ranks there are.
@@ -58,6 +59,9 @@ class WatchState {
 
   bool is_skipped(const SaveRecord& record) const;
   void mark_skipped(const SaveRecord& record, std::string_view cause);
+  // `file` was still being written when the checkpoint was pushed.
+  bool was_unfinished(const SaveRecord& record, const Path& file) const;
+  void mark_unfinished(const SaveRecord& record, const Path& file);
   bool add_note(std::string_view text);  // Returns false if it was added before.
   bool has_note(std::string_view text) const { return notes_.contains(compute_digest(text)); }
 
@@ -75,6 +79,7 @@ class WatchState {
   Path path_;
   std::string stream_;
   std::string rule_digest_;
+  bool has_size_fields_ = false;  // Of the file that is being loaded.
   std::vector<SaveRecord> archived_;
   std::vector<SaveRecord> unpushed_;
   std::set<std::string> notes_;  // Digests of what was reported once.

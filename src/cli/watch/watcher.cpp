@@ -65,6 +65,27 @@ bool has_same_files(const Inspection& left, const Inspection& right) {
          });
 }
 
+// A job goes on writing its logs during an upload. The files that it wrote last are the likeliest to change.
+VolatileFiles list_volatile_files(const CheckpointTree& tree) {
+  VolatileFiles files{.is_appended = has_appendable_format, .is_omitted = [&tree](const Path& file) {
+                        return !tree.files.contains(file) && (is_scratch_file(file) || is_log_file(file));
+                      }};
+  for (const auto& [file, metadata] : tree.files) {
+    if (!metadata.is_state) files.paths.push_back(file);
+  }
+  std::ranges::sort(files.paths, std::greater(),
+                    [&](const Path& file) { return tree.files.at(file).write_time; });
+  return files;
+}
+
+std::vector<Path> list_unfinished_sidecars(const Inspection& inspection) {
+  std::vector<Path> files;
+  for (const auto& [file, metadata] : inspection.tree.files) {
+    if (is_unfinished_sidecar(inspection, file)) files.push_back(file);
+  }
+  return files;
+}
+
 }  // namespace
 
 ScanOutcome Watcher::push_ready_checkpoints() {
@@ -124,7 +145,9 @@ ScanOutcome Watcher::push_ready_checkpoints() {
 }
 
 bool Watcher::scan_checkpoints() {
+  const FileTime start_time = FileTime::clock::now();
   result_ = scan_.scan_directory();
+  rename_tracker_.update_commit_times(result_, start_time);
   state_.convert_old_keys(result_.checkpoints);
   assessments_.clear();
   for (const Checkpoint& checkpoint : result_.checkpoints)
@@ -281,11 +304,19 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   if (original != nullptr && try_record_copy(checkpoint, *original)) return true;
   SaveRecord record = assessment.record;
   record.content = get_content_digest(checkpoint);
-  record.sidecars = checkpoint.inspection.tree.compute_sidecar_digests(record.save_time);
-  record.sidecar_time = create_record(Kind::kPushed, checkpoint).sidecar_time;
-  // The upload fails on any change after this listing, so the check for earlier changes must follow it.
-  Upload upload = open_upload(checkpoint.get_path(), checkpoint.inspection.member_names);
-  if (!has_same_files(checkpoint.inspection, scan_.inspect_path(checkpoint.get_path())))
+  // The job may have begun other files while the state files were read.
+  Checkpoint current = checkpoint;
+  current.inspection = scan_.inspect_path(checkpoint.get_path());
+  const std::vector<Path> unfinished_files = list_unfinished_sidecars(current.inspection);
+  record.sidecars = current.inspection.tree.compute_sidecar_digests(record.save_time);
+  record.sidecar_time = create_record(Kind::kPushed, current).sidecar_time;
+  // The upload fails if a state file changes after this listing, so the check for earlier changes follows it.
+  Upload upload = open_upload(checkpoint.get_path(), checkpoint.inspection.member_names,
+                              list_volatile_files(current.inspection.tree));
+  if (const Inspection inspection = scan_.inspect_path(checkpoint.get_path());
+      !has_same_files(checkpoint.inspection, current.inspection) ||
+      !has_same_files(current.inspection, inspection) ||
+      check_file_contents(inspection).readiness == kSettling)
     throw Error(ErrorCode::kUnavailable, "it changed after the scan");
   if (is_repeated_last_checkpoint(checkpoint, upload.size_bytes, last_push)) {
     print_message(checkpoint.name,
@@ -298,9 +329,11 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   Submission submission = options_.create_submission();
   submission.idempotency_key = compute_idempotency_key(checkpoint, record);
   const std::optional<std::string> newer_name = find_newer_push(checkpoint, last_push);
-  record.kind = newer_name || original != nullptr ? Kind::kLate : Kind::kPushed;
+  const std::optional<std::uint64_t> expected_bytes = get_assessor().find_larger_expected_size(checkpoint);
+  record.kind = newer_name || expected_bytes || original != nullptr ? Kind::kLate : Kind::kPushed;
   if (original != nullptr) record.layout = kUnknownDigest;
   if (record.kind == Kind::kLate) submission.stream = format_late_stream(options_.stream);
+  for (const Path& file : unfinished_files) state_.mark_unfinished(record, file);
   Json transfer;
   try {
     transfer = push_upload(session_.client, upload, submission);
@@ -324,13 +357,27 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
                   fmt::format("is older than {}, so it went to the stream {} and does not become `latest`",
                               *newer_name, submission.stream));
     has_skipped_ = true;
+  } else if (expected_bytes) {
+    print_message(checkpoint.name,
+                  fmt::format("may be truncated: it has {} bytes, and each of the two before it had {}, so "
+                              "it went to the stream {} and does not become `latest`",
+                              record.size_bytes, *expected_bytes, submission.stream));
+    has_skipped_ = true;
+  }
+  for (const Path& file : unfinished_files) {
+    print_message(
+        checkpoint.name,
+        fmt::format(
+            "is pushed although {} is still being written; it is pushed again once that file is finished",
+            file.string()));
   }
   if (!assessment.finding.reason.empty())
     print_message(checkpoint.name, fmt::format("is pushed although {}; it is pushed again if it changes",
                                                assessment.finding.reason));
   if (const auto& names = checkpoint.inspection.omitted_names; !names.empty())
-    print_message(checkpoint.name, fmt::format("is pushed without {}, which save_model() does not write",
-                                               fmt::join(names, ", ")));
+    print_message(checkpoint.name,
+                  fmt::format("is pushed without {}, which nothing shows to be part of the model",
+                              fmt::join(names, ", ")));
   state_.add_archived(record);
   return true;
 }
@@ -365,7 +412,10 @@ bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& or
                     {{"stream", stream}, {"name", original.name}, {"direction", "push"}, {"limit", "1"}})
           .at("transfers");
   if (!pushes.empty() && !is_live_push(pushes.front()) && !original.has_location_of(checkpoint)) return false;
-  print_message(checkpoint.name, fmt::format("equals {}, which is already pushed", original.name));
+  print_message(checkpoint.name,
+                fmt::format("equals {}, which is already pushed; this node cannot tell whether the archive "
+                            "has deleted that since, in which case use `obt push`",
+                            original.name));
   SaveRecord record = create_record(Kind::kCopy, checkpoint);
   record.content = get_content_digest(checkpoint);
   record.layout = kUnknownDigest;
@@ -398,9 +448,14 @@ std::string Watcher::compute_idempotency_key(const Checkpoint& checkpoint, const
   if (const std::optional<std::string> key = state_.find_old_pending_key(checkpoint)) return *key;
   const Inspection& inspection = checkpoint.inspection;
   const FileTime marker_time = inspection.is_user_marker ? *inspection.marker_write_time : FileTime();
-  return "watch-" +
-         compute_digest(fmt::format("{}/{}/{}/{}/{}", options_.stream, checkpoint.name, record.version,
-                                    record.content, marker_time.time_since_epoch().count()));
+  std::string text = fmt::format("{}/{}/{}/{}/{}", options_.stream, checkpoint.name, record.version,
+                                 record.content, marker_time.time_since_epoch().count());
+  // The same save is pushed again once an unfinished sidecar is whole.
+  if (const SaveRecord* earlier = get_assessor().find_last_record(checkpoint);
+      earlier != nullptr && earlier->identity == record.identity && earlier->version == record.version &&
+      earlier->save_time == record.save_time)
+    text += fmt::format("/{}", earlier->sidecar_time.time_since_epoch().count());
+  return "watch-" + compute_digest(text);
 }
 
 }  // namespace obt

@@ -3,6 +3,7 @@
 
 #include "cli/submission_options.h"
 #include "cli/watch/assessment.h"
+#include "cli/watch/commit_inference.h"
 #include "cli/watch/idle_report.h"
 
 namespace obt {
@@ -53,6 +54,7 @@ class Watcher {
   const CheckpointScan& scan_;
   WatchState state_;
   IdleReport idle_report_;
+  RenameTracker rename_tracker_;
   ScanResult result_;                    // Of the last scan.
   std::vector<Assessment> assessments_;  // Of its checkpoints, before any of them was pushed.
   std::vector<std::string> wait_messages_;
