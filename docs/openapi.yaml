@@ -477,6 +477,7 @@ components:
         single_copy_bytes: {type: integer, format: int64, description: Bytes on one machine only.}
         blocked_by: {type: string, nullable: true, description: The predecessor that it waits for.}
         report_time: {type: string, format: date-time, nullable: true, description: When the other end last reported.}
+        awaits_shard_check: {type: boolean, description: "Only in the reply to a repeated pull in orbit: the shard may have been replaced. If so, the node pulls it again in its next contact."}
         abandon_command: {type: string, description: Only in the status of a failed transfer.}
         next_pass:
           type: object

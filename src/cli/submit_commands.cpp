@@ -94,10 +94,18 @@ ExitStatus report_submission(ClientSession& session, Json transfer,
     fmt::print(stderr, "Accepted as {}. Interrupting the wait does not stop it.\n",
                transfer["id"].get<std::string>());
   }
+  const bool awaits_shard_check = transfer.contains("awaits_shard_check");
+  if (awaits_shard_check) {
+    fmt::print(stderr,
+               "obt: {} cannot check now whether the shard was replaced; if it was, the node pulls it again "
+               "in its next contact\n",
+               session.node.name);
+  }
   const ExitStatus status = run_after_acceptance([&] {
     if (awaits_admission) wait_for_admission(session.client, transfer);
     return finish_submission(session, transfer, wait_deadline);
   });
+  if (awaits_shard_check) transfer["awaits_shard_check"] = true;
   session.print_result(transfer, format_transfer_details(transfer, session.node.name));
   return status;
 }

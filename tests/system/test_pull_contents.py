@@ -210,14 +210,28 @@ def test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once(fleet):
     assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] == pull["id"]
 
 
-@pytest.mark.xfail(strict=True, reason="between contacts, a node cannot know that a shard was replaced")
 def test_keyed_pull_between_contacts_requests_a_replaced_shard(fleet):
+    def pull_shards():
+        return [
+            request_pull(fleet, name, "--idempotency-key", name, "--wait", node="sat-01")
+            for name in ("unchanged", "shard")
+        ]
+
     fleet.start_nodes(*fleet.nodes)
+    put_shard(fleet, b"unchanged", name="unchanged")
     put_shard(fleet, b"wrong")
-    pull = request_pull(fleet, "shard", *KEY, "--wait", node="sat-01")
+    first_pulls = pull_shards()
     fleet.kill_nodes("gs-01")
-    put_shard(fleet, b"corrected")
-    assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] != pull["id"]
+    sha256 = put_shard(fleet, b"corrected")
+    for first, repeated in zip(first_pulls, pull_shards(), strict=True):
+        assert (repeated["path"], repeated.get("awaits_shard_check")) == (first["path"], True)
+    fleet.kill_nodes("sat-01")
+    fleet.start_nodes("gs-01", "sat-01")
+    wait_until(lambda: len(read_inbox(fleet)) > 2)
+    unchanged, replaced = pull_shards()
+    assert unchanged["id"] == first_pulls[0]["id"]
+    assert (replaced["sha256"], replaced.get("awaits_shard_check")) == (sha256, None)
+    assert read_inbox(fleet) == [b"unchanged", b"wrong", b"corrected"]
 
 
 @pytest.mark.parametrize("name", ["corpus/", "corpus/shard"])

@@ -40,6 +40,7 @@ class Inbox final : private PublisherClient {
   StalledPullList select_stalled_pulls();
   // Whether the pull awaits a ticket, and every earlier request of its stream has had its turn.
   bool is_next_request(const CustodyEntry& entry) const;
+  bool has_sent_request(const TransferId& id) const;  // False unless the pull is open.
   bool awaits_base(const CustodyEntry& entry) const { return bases_.awaits_supply(*entry.manifest); }
   InboxBases& get_bases() { return bases_; }
   PullQueue& get_queue() { return queue_; }
