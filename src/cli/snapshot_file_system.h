@@ -31,6 +31,7 @@ class SnapshotFileSystem final : public FileSystem {
   std::optional<FileStatus> get_status(const Path& path) override;
   std::vector<std::string> list_directory(const Path& path) override;
   std::uint64_t get_available_bytes(const Path& /*path*/) override { return 0; }
+  std::string get_volatile_id(const Path& path) override { return disk_.get_volatile_id(path); }
 
   bool create_directory(const Path& /*path*/) override { throw_read_only(); }
   void sync_directory(const Path& /*path*/) override { throw_read_only(); }

@@ -68,6 +68,8 @@ class FileSystem {
   virtual bool create_hard_link(const Path& existing_path, const Path& new_path) = 0;
   virtual void remove_path(const Path& path) = 0;  // Recursive. A missing path is not an error.
   virtual std::uint64_t get_available_bytes(const Path& path) = 0;
+  // A file name that is the same for all processes, but differs after a reboot, and for a copy of `path`.
+  virtual std::string get_volatile_id(const Path& path) = 0;
 };
 
 }  // namespace obt

@@ -214,6 +214,18 @@ bool PosixFileSystem::create_directory(const Path& path) {
   throw_errno("create directory", path);
 }
 
+std::string PosixFileSystem::get_volatile_id(const Path& path) {
+  std::array<std::uint8_t, 36> boot_id{};
+  open_file("/proc/sys/kernel/random/boot_id", OpenMode::kRead, CacheMode::kBuffered)->read_at(0, boot_id);
+  const ResolvedPath resolved = resolve_path(options_, "stat", path);
+  struct statx status {};
+  if (statx(resolved.get_directory(), resolved.get_name(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME,
+            &status) != 0)
+    throw_errno("stat", path);
+  return fmt::format("{}-{:x}-{:x}-{:x}", as_text(boot_id), status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
 void PosixFileSystem::sync_directory(const Path& path) {
   PosixFile(options_, path, O_RDONLY | O_DIRECTORY).sync_metadata();
 }

@@ -31,6 +31,7 @@ class PosixFileSystem final : public FileSystem {
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
   void remove_path(const Path& path) override;
   std::uint64_t get_available_bytes(const Path& path) override;
+  std::string get_volatile_id(const Path& path) override;
 
  private:
   PosixFileSystemOptions options_;

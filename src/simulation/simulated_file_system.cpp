@@ -225,6 +225,11 @@ void SimulatedFileSystem::remove_path(const Path& path) {
   apply_directory_change({make_entry_change(path, nullptr)});
 }
 
+std::string SimulatedFileSystem::get_volatile_id(const Path& path) {
+  const std::scoped_lock lock(mutex_);
+  return fmt::format("{}-{}", power_loss_count_, get_inode(path)->copy_count);
+}
+
 std::uint64_t SimulatedFileSystem::get_available_bytes(const Path& /*path*/) {
   const std::lock_guard lock(mutex_);
   if (!capacity_bytes_) return kUnlimitedAvailableBytes;

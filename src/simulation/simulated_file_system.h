@@ -28,6 +28,7 @@ class SimulatedFileSystem final : public FileSystem {
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
   void remove_path(const Path& path) override;
   std::uint64_t get_available_bytes(const Path& path) override;
+  std::string get_volatile_id(const Path& path) override;
 
   // Loses unsynced changes and clears injected failures. Files that are open throw kIo from then on.
   void simulate_power_loss(PowerLossMode mode = PowerLossMode::kRandom);
@@ -70,6 +71,7 @@ class SimulatedFileSystem final : public FileSystem {
     bool is_directory = false;
     bool is_executable = false;
     std::uint64_t link_count = 0;
+    std::uint64_t copy_count = 0;  // How many copies separate it from the original.
     SimulatedFileData data;
     IntervalSet unreadable_ranges;
     Entries entries;

@@ -56,8 +56,9 @@ class DirectoryStoreTest : public testing::Test {
   }
 
   void publish_directory(const std::string& key) {
-    const auto writer = write_directory(key, store->create_staging_name());
-    ASSERT_TRUE(store->expose_object(writer->finish_object(), StagingOrigin::kThisProcess));
+    const StagedObject object = write_directory(key, store->create_staging_name())->finish_object();
+    ASSERT_TRUE(store->expose_object(object, StagingOrigin::kThisProcess));
+    store->discard_staging(object.staging_name);
   }
 
   // Each changes the directory at its argument. A flipped bit leaves the modification stamp as it is.
@@ -84,7 +85,7 @@ class DirectoryStoreTest : public testing::Test {
 TEST_F(DirectoryStoreTest, ReadsBackAFileOfOneWrite) {
   const auto writer = store->begin_object("x", {kKey});
   writer->write_part(0, 0, as_bytes("content"));
-  disk.flip_bit("/store/staging/x/model", 1);
+  disk.flip_bit("/store/staging/x/object/model", 1);
   store->run_jobs(writer->begin_unpacking());
   EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
 }
@@ -101,7 +102,7 @@ TEST_F(DirectoryStoreTest, ConcurrentRemovalsOfOneObjectSucceed) {
 TEST_F(DirectoryStoreTest, DetectsAnyChangeToAnUnpackedDirectory) {
   for (const auto& apply_change : list_changes()) {
     const auto writer = write_directory(kKey);
-    apply_change("/store/staging/x/model");
+    apply_change("/store/staging/x/object/model");
     EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
     store->discard_staging("x");
   }
@@ -115,7 +116,7 @@ TEST_F(DirectoryStoreTest, ReadsBackAMemberThatWasPartlyWrittenToTheArchive) {
     writer->write_part(1, kSplitOffset, ByteView(archive).subspan(kSplitOffset));
     writer->write_part(0, 0, ByteView(archive).first(kSplitOffset));
     store->run_jobs(writer->begin_unpacking());
-    disk.flip_bit("/store/staging/x/model/weights", offset);
+    disk.flip_bit("/store/staging/x/object/model/weights", offset);
     EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
     store->discard_staging("x");
   }
@@ -130,7 +131,7 @@ TEST_F(DirectoryStoreTest, MemberThatVanishesDuringTheListingDoesNotMakeTheArchi
 TEST_F(DirectoryStoreTest, TakeoverHashesTheDirectoryOfAForeignArchive) {
   for (const auto& apply_change : list_changes()) {
     const StagedObject object = write_directory(kKey)->finish_object();
-    apply_change("/store/staging/x/model");
+    apply_change("/store/staging/x/object/model");
     EXPECT_FALSE(store->expose_object(object, StagingOrigin::kUnknown));
   }
   EXPECT_TRUE(store->expose_object(write_directory(kKey)->finish_object(), StagingOrigin::kUnknown));
@@ -200,7 +201,7 @@ TEST_F(DirectoryStoreTest, RefusesAnArchiveThatImpliesTooManyDirectories) {
   archive = create_foreign_archive({{"a" + deep_path, ""}, {"b" + deep_path, ""}, {"c" + deep_path, ""}});
   EXPECT_THAT([&] { write_directory(kKey); },
               throws_error(ErrorCode::kInvalidArgument, "imply 2999 directories"));
-  EXPECT_THAT(disk.list_directory("/store/staging/x"), IsEmpty());
+  EXPECT_THAT(disk.list_directory("/store/staging/x/object"), IsEmpty());
 }
 
 TEST_F(DirectoryStoreTest, ExposureCountsIfAConsumerMovesTheStreamBeforeItsSync) {

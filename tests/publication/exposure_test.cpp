@@ -27,6 +27,13 @@ class ExposureTest : public testing::Test, protected SimulatedMachine {
     ASSERT_TRUE(disk.get_status(kFirstDirectory));
   }
 
+  void finish_after_restart() {
+    file_system.before_rename = [](const Path&) {};
+    process.emplace(scheduler, cluster, kFirstGateway, file_system, random);
+    process->deliver_transfer(transfer);
+    ASSERT_TRUE(process->wait_for_outcome(transfer));
+  }
+
   InterceptedFileSystem file_system{disk};
   std::optional<PublisherProcess> process{std::in_place, scheduler,   cluster,
                                           kFirstGateway, file_system, random};
@@ -40,14 +47,30 @@ TEST_F(ExposureTest, FileThatAConsumerTakesBeforeAFailedCommitDoesNotAppearAgain
   EXPECT_FALSE(disk.get_status(kFirstDirectory));
 }
 
-// Expected to fail: after a restart, a taken file looks like a staged object that was lost.
-TEST_F(ExposureTest, KnownIssueFileThatAConsumerTakesBeforeARestartAppearsAgain) {
+TEST_F(ExposureTest, FileThatAConsumerTakesBeforeARestartDoesNotAppearAgain) {
   interrupt_first_batch();
   disk.remove_path(kFirstDirectory);
-  file_system.before_rename = [](const Path&) {};
-  process.emplace(scheduler, cluster, kFirstGateway, file_system, random);
-  process->deliver_transfer(transfer);
-  ASSERT_TRUE(process->wait_for_outcome(transfer));
+  finish_after_restart();
+  EXPECT_FALSE(disk.get_status(kFirstDirectory));
+}
+
+// Without a journal, a power loss can leave a renamed directory at neither path. A backup can do so too.
+TEST_F(ExposureTest, FileThatIsAtNeitherPathInACopyOfTheStoreIsPublishedAgain) {
+  interrupt_first_batch();
+  disk.remove_path(kFirstDirectory);
+  disk.restore_snapshot(disk.take_snapshot("/archive"), "/archive");
+  finish_after_restart();
+  EXPECT_TRUE(disk.get_status(kFirstDirectory));
+}
+
+// Expected to fail: the taken file looks like such a rename.
+TEST_F(ExposureTest, KnownIssueFileThatAConsumerTakesBeforeAPowerLossAppearsAgain) {
+  interrupt_first_batch();
+  disk.remove_path(kFirstDirectory);
+  disk.sync_directory(Path(kFirstDirectory).parent_path());
+  process.reset();
+  disk.simulate_power_loss();
+  finish_after_restart();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(disk.get_status(kFirstDirectory)), "kFirstDirectory");
 }
 

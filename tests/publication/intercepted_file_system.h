@@ -33,6 +33,7 @@ class InterceptedFileSystem final : public FileSystem {
     return target_.create_hard_link(existing_path, new_path);
   }
   void remove_path(const Path& path) override { target_.remove_path(path); }
+  std::string get_volatile_id(const Path& path) override { return target_.get_volatile_id(path); }
   std::uint64_t get_available_bytes(const Path& path) override { return target_.get_available_bytes(path); }
 
   std::function<void(const Path& directory)> after_listing = [](const Path&) {};

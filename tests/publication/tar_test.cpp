@@ -81,10 +81,10 @@ TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
   write_source_file("weights", std::string(3 * kMinimumPartBytes, 'w'));
   const Bytes bytes = pack_directory(source);
   SeededRandom name_source(1);
-  for (const std::string_view suffix : {"/file", ".tar", ".tar.members/512"}) {
+  for (const std::string_view suffix : {"/object/file", ".tar", ".tar.members/512"}) {
     const auto store =
         create_directory_store({source.parent_path() / "store", "a"}, file_system, name_source);
-    const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/file"});
+    const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/object/file"});
     writer->write_part(0, 0, ByteView(bytes).first(kMinimumPartBytes));
     std::fstream(store->format_location("staging/x").append(suffix)) << '!';
     writer->write_part(1, kMinimumPartBytes, ByteView(bytes).subspan(kMinimumPartBytes));
@@ -129,7 +129,9 @@ TEST_F(TarTest, DirectoryStoreUnpacksPartsInAnyOrderWithAnyMemberHint) {
     ASSERT_TRUE(store->expose_object(writer->finish_object(), StagingOrigin::kThisProcess));
     EXPECT_TRUE(pack_directory(store->format_location(descriptor.key)) == canonical_archive);
     EXPECT_TRUE(find_object(*store, descriptor) == archive);
-    EXPECT_THAT(store->list_children(kStagingKey), testing::IsEmpty());
+    EXPECT_THAT(store->list_children(kStagingKey), testing::ElementsAre("x"));
+    EXPECT_THAT(store->list_children("staging/x"), testing::SizeIs(1));  // The marker of the exposure.
+    store->discard_staging("x");
   }
 }
 

@@ -43,6 +43,7 @@ class NodeFileSystem final : public FileSystem {
   void rename_path(const Path& from, const Path& to, RenameMode mode) override;
   bool create_hard_link(const Path& existing_path, const Path& new_path) override;
   void remove_path(const Path& path) override { access_disk(path).remove_path(path); }
+  std::string get_volatile_id(const Path& path) override { return access_disk(path).get_volatile_id(path); }
   std::uint64_t get_available_bytes(const Path& path) override {
     return access_disk(path).get_available_bytes(path);
   }

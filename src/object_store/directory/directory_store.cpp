@@ -1,5 +1,9 @@
 // An object is staged as staging/STAGING_NAME/NAME. Exposing it renames staging/STAGING_NAME to its key
 // without NAME, so that directory never appears empty.
+//
+// An object that consumers may take is staged one level deeper, below staging/STAGING_NAME/object. Its
+// exposure leaves staging/STAGING_NAME with only a marker, whereas a discard by any release removes all of it
+// at once.
 #include "object_store/directory/directory_store.h"
 
 #include <mutex>
@@ -18,6 +22,11 @@ namespace obt {
 namespace {
 
 constexpr int kRenameAttemptCount = 2;
+
+bool is_published_key(const std::string& key) {
+  const Path root = *Path(key).begin();
+  return root == "objects" || root == "inbox" || root == kRecoveredKey;
+}
 
 // Whether the error means that files vanished or changed while they were read.
 bool is_concurrent_change(const Error& error) {
@@ -106,15 +115,18 @@ class DirectoryStore final : public ObjectStore {
   bool expose_object(const StagedObject& object, StagingOrigin origin) override {
     const Path path = get_path(object.descriptor.key);
     const Path directory = get_object_directory(object.descriptor.key);
-    if (is_staging_intact(object, origin) && try_rename_staging(object.staging_name, directory)) {
-      // A consumer may have moved the parent since. The rename has also changed staging/.
+    if (is_staging_intact(object, origin) && try_rename_staging(get_staged_directory(object), directory)) {
+      // A consumer may have moved the parent since. The rename has also changed its source's directory.
       if (!sync_if_present(directory.parent_path())) file_system_.sync_directory(get_path(kStagingKey));
+      if (is_published_key(object.descriptor.key)) sync_if_present(get_staging_path(object.staging_name));
       return true;
     }
-    const bool was_staged = remove_staging_directory(object.staging_name);
+    const bool was_staged = file_system_.get_status(get_staged_directory(object)) &&
+                            remove_staging_directory(object.staging_name);
     try {
       if (!has_fingerprint(path, object)) {
-        if (!has_content(path, object.descriptor)) return false;
+        if (!has_content(path, object.descriptor))
+          return origin == StagingOrigin::kUnknown && has_exposure_marker(object);
         sync_object(object.descriptor.key);  // Another program may have written it.
       }
     } catch (const Error& error) {
@@ -123,6 +135,7 @@ class DirectoryStore final : public ObjectStore {
       throw;
     }
     file_system_.sync_directory(directory.parent_path());
+    sync_if_present(get_staging_path(object.staging_name));
     return true;
   }
 
@@ -225,8 +238,16 @@ class DirectoryStore final : public ObjectStore {
     return get_path(fmt::format("{}/{}", kStagingKey, name));
   }
   Path get_staged_tar_path(const std::string& name) const { return get_staging_path(name + ".tar"); }
+  Path get_staged_directory(const StagedObject& object) const {
+    const Path path = get_staging_path(object.staging_name);
+    return is_published_key(object.descriptor.key) ? path / "object" : path;
+  }
+  Path get_marker_path(const StagedObject& object) const {
+    const Path path = get_staging_path(object.staging_name);
+    return path / file_system_.get_volatile_id(path);
+  }
   Path get_staged_path(const StagedObject& object) const {
-    return get_staging_path(object.staging_name) / get_object_name(object.descriptor.key);
+    return get_staged_directory(object) / get_object_name(object.descriptor.key);
   }
   Path get_object_directory(const std::string& key) const {
     return get_path(key.substr(0, key.size() - get_object_name(key).size() - 1));
@@ -256,9 +277,20 @@ class DirectoryStore final : public ObjectStore {
   Path create_staging_directory(const StagedObject& object) {
     ensure_directory(get_path(kStagingKey));
     file_system_.create_directory(get_staging_path(object.staging_name));
+    if (is_published_key(object.descriptor.key)) file_system_.create_directory(get_staged_directory(object));
     if (Path(get_object_name(object.descriptor.key)).has_parent_path())
       create_directories_durably(file_system_, get_staged_path(object).parent_path());
     return get_staged_path(object);
+  }
+
+  // Whether the object has appeared, and is gone. The marker is void after a power loss or in a copy of the
+  // store, which can both have only the first half of a rename.
+  bool has_exposure_marker(const StagedObject& object) {
+    return is_published_key(object.descriptor.key) && evaluate_on_files([&] {
+             return !file_system_.get_status(get_staged_directory(object)) &&
+                    file_system_.get_status(get_marker_path(object)) &&
+                    !file_system_.get_status(get_path(object.descriptor.key));
+           });
   }
 
   // Syncs everything below the object's directory.
@@ -276,14 +308,14 @@ class DirectoryStore final : public ObjectStore {
 
   // A parent that keeps refusing the rename, as a mount point does, must not stop the other streams of a
   // batch.
-  bool try_rename_staging(const std::string& staging_name, const Path& directory) {
+  bool try_rename_staging(const Path& staged_directory, const Path& directory) {
     for (int attempt = 0; attempt < kRenameAttemptCount; ++attempt) {
       try {
         if (!try_ensure_directory(directory.parent_path())) return false;
         check_directory_access(file_system_, directory.parent_path());  // Its sync must read it.
         // rename() replaces a directory only while it is empty.
         const RenameMode mode = is_empty_directory(directory) ? RenameMode::kReplace : RenameMode::kNoReplace;
-        file_system_.rename_path(get_staging_path(staging_name), directory, mode);
+        file_system_.rename_path(staged_directory, directory, mode);
         return true;
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kAlreadyExists)
@@ -507,6 +539,7 @@ class DirectoryStore::Writer final : public ObjectWriter {
 
   Bytes save_state() override {
     Bytes state = file_.save_state();
+    file_system_.sync_directory(store_.get_staging_path(object_.staging_name));
     file_system_.sync_directory(store_.get_path(kStagingKey));
     return state;
   }
@@ -564,6 +597,11 @@ class DirectoryStore::Writer final : public ObjectWriter {
       file_system_.remove_path(get_member_directory(file_path_));
     }
     file_system_.sync_directory(staged_path_.parent_path());
+    if (is_published_key(object_.descriptor.key)) {
+      file_system_.open_file(store_.get_marker_path(object_), OpenMode::kCreateExclusive,
+                             CacheMode::kBuffered);
+      file_system_.sync_directory(store_.get_staging_path(object_.staging_name));
+    }
     return object_;
   }
 
