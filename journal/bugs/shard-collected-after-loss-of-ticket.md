@@ -1,15 +1,17 @@
-# Open: a replaced shard is collected under a pull whose ticket the store has lost
+# A replaced shard was collected under a pull whose ticket the store had lost
 
 Found by a sweep of simulator seeds (61024793), and traced by a model from the event log.
 
-**How it shows.** The record of a ticket is lost, the shard is replaced, and the operator runs `obt archive accept`. The pull is then `failed` as
+**How it showed.** The record of a ticket is lost, the shard is replaced, and the operator runs `obt archive accept`. The pull is then `failed` as
 `data_lost`, until the old content is put again or the pull is abandoned.
 
-**Cause.** The collector keeps the content that the pull logs name, and that its own gateway knows. Here only the ledger of another gateway still names
-the old version, and that gateway offers it to the node.
+**Cause.** The collector keeps the content that the pull logs name, and that its own gateway knows. A gateway that had not read the lost record issued the
+ticket again, with the new version. But an offer with the old version was waiting at a station, and the node took that one.
 
-**Fix.** None; it was found too late for one. Each gateway should log the content of its pending pulls again in a new epoch, before the collector resumes.
+**Fix.** In a restored store, the collector keeps every version of a shard until the node's signed request names one. It also waits until every gateway
+and every orbital node has reported, because they may have pulls that the store has lost entirely.
 
-**Cost.** None.
+**Cost.** After a restore, no shard's space is freed until each orbital node has had a contact or is decommissioned. From then on, the replaced versions of a
+shard can stay as long as a pull of it is pending.
 
-**Test.** `OpenHistoryTest.KnownIssueReplacedShardIsCollectedAfterTheLossOfATicket`, which expects the failure. It showed in 2 of 30 timings.
+**Tests.** `HistoryTest.ReplacedShardIsKeptAfterTheLossOfATicket` and `SimulatedPullCommandTest.ReplacedShardIsKeptForAPullThatOnlyItsNodeKnows`.

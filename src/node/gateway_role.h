@@ -141,7 +141,8 @@ class GatewayRole final : public TransferEndpoint {
                                   pulls_,
                                   payloads_,
                                   shards_.get_object_store(),
-                                  [this] { return is_catching_up(); }};
+                                  [this] { return is_catching_up(); },
+                                  std::bind_front(&OutcomeReconciler::find_wait_reason, &reconciler_)};
   CommandExecutor executor_{agent_.peers, agent_.router, agent_.ledger, catalog_, statuses_, command_log_};
   CommandDispatcher commands_;
   FleetMirror mirror_;

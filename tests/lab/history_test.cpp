@@ -60,17 +60,15 @@ event action=partition time=1 node=gs-1 duration=90
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.metrics.downlink.repair_bytes, 0), "repair_bytes");
 }
 
-// Expected to fail in some timings: only a gateway that is not the collector knows the pull's content.
-TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedAfterTheLossOfATicket) {
-  constexpr std::uint64_t kMaximumSeed = 400;
+// It failed in 3 of these timings.
+TEST(HistoryTest, ReplacedShardIsKeptAfterTheLossOfATicket) {
+  constexpr std::uint64_t kMaximumSeed = 60;
   SimulationCase simulation_case =
-      read_history(kHistoryDirectory / "../open_histories/shard_collected_after_loss_of_ticket.history");
-  std::optional<std::string> violation;
-  for (std::uint64_t seed = 1; seed <= kMaximumSeed && !violation; ++seed) {
+      read_history(kHistoryDirectory / "shard_collected_after_loss_of_ticket.history");
+  for (std::uint64_t seed = 1; seed <= kMaximumSeed; ++seed) {
     simulation_case.scenario.seed = seed;
-    violation = find_first_violation(simulation_case);
+    EXPECT_EQ(find_first_violation(simulation_case), std::nullopt) << "seed=" << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
 }
 
 TEST(OpenHistoryTest, KnownIssueSpilledChunksOfAForgottenPushStay) {

@@ -178,6 +178,16 @@ TEST_P(SimulatedPullCommandTest, GatewayThatOnlyMirroredAPullListsItsDigest) {
   EXPECT_TRUE(status.content);
 }
 
+TEST_P(SimulatedPullCommandTest, ReplacedShardIsKeptForAPullThatOnlyItsNodeKnows) {
+  add_pull(3s, 2'000'000);
+  add_pass(kStation, 4s, 6s);
+  add_pass(kOtherStation, 90s, 110s);
+  scenario.events = {{8s, kWipe, kArchive, 4s}};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 10s, 2s}};
+  simulation_case.shard_puts = {{25s, 0, /*is_replacement=*/true}};
+  expect_all_visible();
+}
+
 TEST_P(SimulatedPullCommandTest, PredecessorsOfAnAbandonedPushCanBeAbandoned) {
   add_push(1000);
   add_push(1000);

@@ -62,7 +62,7 @@ std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog) 
 ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger,
                                const Catalog& catalog, const PullSource& pulls,
                                const PayloadPlanner& payloads, ObjectStore& store,
-                               std::function<bool()> is_catching_up)
+                               std::function<bool()> is_catching_up, ReportGate find_report_wait)
     : context_(context),
       peers_(peers),
       ledger_(ledger),
@@ -71,6 +71,7 @@ ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, con
       payloads_(payloads),
       store_(store),
       is_catching_up_(std::move(is_catching_up)),
+      find_report_wait_(std::move(find_report_wait)),
       collection_(store) {
   timer_.arm_after(kPassInterval);
 }
@@ -86,13 +87,14 @@ void ShardCollector::start_pass() {
     is_collector = is_collector && gateway >= context_.self;
     if (gateway != context_.self && !peers_.is_open(gateway)) silent_gateway = gateway;
   }
+  const bool knows_all_pulls = silent_gateway == kNoNode && !awaits_reports();
   ShardUsageReader get_usage = [this] { return add_claimed_usage(store_, add_catalog_usage(catalog_, {})); };
   if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
   const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
     if (is_collector) remove_obsolete_lookup_markers(store_, positions);
     if (active_gateways != recovered_gateways_ && collection_.recover_interrupted_work(active_gateways))
       recovered_gateways_ = active_gateways;
-    if (is_collector && silent_gateway == kNoNode) return collection_.run_pass(get_usage);
+    if (is_collector && knows_all_pulls) return collection_.run_pass(get_usage);
     collection_.discard_candidates();
     if (is_collector) collection_.load_retirements();
   };
@@ -102,6 +104,12 @@ void ShardCollector::start_pass() {
         update_problem(is_collector ? silent_gateway : kNoNode, error);
         timer_.arm_after(std::max(kPassInterval, kIdleTimeFactor * (context_.get_time() - start_time)));
       });
+}
+
+// Until then, a gateway or an orbital node may have a pull whose records the store has lost.
+bool ShardCollector::awaits_reports() const {
+  return std::ranges::any_of(context_.cluster.list_nodes(Role::kOrbital),
+                             [this](NodeId node) { return find_report_wait_(node).has_value(); });
 }
 
 void ShardCollector::update_problem(NodeId silent_gateway, const std::optional<Error>& error) {
@@ -131,7 +139,12 @@ ShardUsageReader ShardCollector::create_usage_reader() const {
 // The catalog follows the ledger with a delay.
 ShardUsage ShardCollector::list_ledger_usage() const {
   ShardUsage usage;
+  const bool is_restored =
+      std::ranges::any_of(pulls_.get_log_positions(), [](const auto& item) { return item.second.epoch > 0; });
   for (const auto& [id, entry] : ledger_.get_entries()) {
+    // A station may still hold a reply or an offer with the version that a lost record had.
+    if (is_restored && entry.direction == Direction::kPull && entry.manifest && !entry.manifest->content)
+      usage.unresolved_objects.insert(entry.manifest->name);
     const Content* content = entry.direction == Direction::kPull ? entry.find_content() : nullptr;
     if (content != nullptr && content->origin.empty()) usage.add_content(*content);
     if (const std::optional<PlannedPull> pull = payloads_.find_plan(entry))

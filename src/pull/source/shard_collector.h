@@ -15,15 +15,19 @@ std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog);
 
 class ShardCollector {
  public:
+  // Returns what the node's streams wait for after a restore of the store.
+  using ReportGate = std::function<std::optional<Reason>(NodeId orbital_node)>;
+
   ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger, const Catalog& catalog,
                  const PullSource& pulls, const PayloadPlanner& payloads, ObjectStore& store,
-                 std::function<bool()> is_catching_up);
+                 std::function<bool()> is_catching_up, ReportGate find_report_wait);
 
   // Any thread may call the result, which covers every pull that was looked up before that call.
   ShardUsageReader create_usage_reader() const;
 
  private:
   void start_pass();
+  bool awaits_reports() const;
   void update_problem(NodeId silent_gateway, const std::optional<Error>& error);
   ShardUsage list_ledger_usage() const;
 
@@ -35,6 +39,7 @@ class ShardCollector {
   const PayloadPlanner& payloads_;
   ObjectStore& store_;
   const std::function<bool()> is_catching_up_;
+  const ReportGate find_report_wait_;
   // A worker thread owns the next two members during a pass.
   ShardCollection collection_;
   std::set<std::string> recovered_gateways_;  // The argument of the last recover_interrupted_work().
