@@ -1,16 +1,16 @@
-# A rebuilt orbital catalog lists a deleted inbox file as not deleted
+# A rebuilt orbital catalog listed a deleted inbox file as not deleted
 
-Open. Found by the `jobs` tester, a model. 0.3.0 fails the test too.
+Found by the `jobs` tester, a model. 0.3.0 fails the test too.
 
 **How it showed.** After `obt rm` of an inbox file, the node's `catalog.sqlite` was damaged or deleted. After the
 rebuild, `obt status` listed the pull with `is_deleted: false`. Unlike in 0.3.0, damage to unused space in the catalog
 also causes a rebuild.
 
-**Cause.** Inferred from the symptom: the rebuild replays the outcomes of pulls, and only the catalog recorded the
-deletion.
+**Cause.** The rebuild copies the final statuses from the journal, and only the database recorded the deletion.
 
-**Proposed fix.** During a rebuild, mark each visible pull whose inbox file is absent as deleted, or record deletions in
-the inbox log.
+**Fix.** `rm` and `prune` also mark the status in the journal, in place, so that a rebuilt catalog has the same events and cursors. Marking every absent file
+during a rebuild was rejected: a file that a job has moved for a moment would stay hidden from `ls`.
 
-**Test.** `test_deleted_inbox_file_stays_deleted_after_a_catalog_rebuild` in `test_published_files.py`, an expected
-failure.
+**Cost.** One journal record for each deleted inbox file. The command does not wait for its commit.
+
+**Tests.** `test_deleted_inbox_file_stays_deleted_after_a_catalog_rebuild` and `CatalogTest.RebuildKeepsInboxDeletionsAndCursors`.

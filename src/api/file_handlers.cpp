@@ -192,6 +192,12 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
 
+// It does not wait for the journal, because a deletion must work on a full disk.
+void record_inbox_deletions(const ApiCall& call, std::span<const TransferStatus> files) {
+  if (!files.empty() && files.front().direction == Direction::kPull)
+    call.node.run_on_engine([&](Engine& engine) { engine.get_catalog().record_inbox_deletions(files); });
+}
+
 }  // namespace
 
 HttpResponse list_files(const ApiCall& call) { return list_files_with_retries(call, /*attempt_count=*/2); }
@@ -249,7 +255,10 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
                 "remove it from the store first",
                 file.path);
   }
-  if (!file.is_deleted || has_reappeared) call.get_published_files().delete_files({&file, 1});
+  if (!file.is_deleted || has_reappeared) {
+    call.get_published_files().delete_files({&file, 1});
+    record_inbox_deletions(call, {&file, 1});
+  }
   return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup(), call.token));
 }
 
@@ -277,7 +286,12 @@ HttpResponse prune_files(const ApiCall& call) {
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
     call.node.get_catalog().check_rebuild_count(rebuild_count);
-    if (!is_dry_run) deletion_error.run_step([&] { published_files.delete_unpulled_files(files); });
+    if (!is_dry_run) {
+      deletion_error.run_step([&] {
+        published_files.delete_unpulled_files(files);
+        record_inbox_deletions(call, files);
+      });
+    }
     for (TransferStatus& file : files) {
       file.is_deleted = !is_dry_run;
       size_bytes += file.content->size_bytes;

@@ -63,7 +63,7 @@ void Catalog::set_status(TransferStatus status, bool is_tentative) {
       waiter->second->notify_one();
   }
   if (is_final(status.state)) {
-    ++unwritten_counts_.by_state[get_reported_state(status)];
+    count_unwritten_status(recent_statuses_.get_last_serial() + 1, status);
     recent_statuses_.add_status(std::move(status), /*is_amendment=*/false);
     return commit_records();
   }
@@ -82,6 +82,16 @@ void Catalog::amend_status(TransferStatus status) {
   if (cached_statuses_.contains(status.id)) cache_status(status);
   recent_statuses_.add_status(std::move(status), /*is_amendment=*/true);
   commit_records();
+}
+
+void Catalog::count_unwritten_status(std::uint64_t serial, const TransferStatus& status) const {
+  ++unwritten_counts_.by_state[unwritten_states_[serial] = get_reported_state(status)];
+}
+
+void Catalog::record_inbox_deletions(std::span<const TransferStatus> files) {
+  const auto lock = acquire_lock();
+  for (const TransferStatus& file : files) recent_statuses_.mark_deleted(file.id);
+  store_.request_commit([] {});
 }
 
 void Catalog::erase_status(const TransferId& id) {

@@ -35,6 +35,8 @@ class Catalog {
   void set_status(TransferStatus status, bool is_tentative = false);
   void amend_status(TransferStatus status);  // Replaces a final status, without another event.
   void erase_status(const TransferId& id);   // Ignored if the transfer is final.
+  // Adds the deletion of inbox files to the journal, for a rebuild of the database.
+  void record_inbox_deletions(std::span<const TransferStatus> files);
   // Calls back, possibly at once, when the final statuses of `ids` are in memory, however old they are.
   void load_statuses(std::vector<TransferId> ids, std::function<void()> callback);
 
@@ -95,6 +97,7 @@ class Catalog {
   std::unique_lock<std::mutex> acquire_lock() const;
   void complete_status(TransferStatus& status) const;
   std::optional<TransferStatus> find_unlocked_status(const TransferId& id) const;
+  void count_unwritten_status(std::uint64_t serial, const TransferStatus& status) const;
   void erase_pending_status(const TransferId& id);
   void cache_status(TransferStatus status) const;
   bool has_older_statuses() const;
@@ -141,6 +144,7 @@ class Catalog {
   CatalogCounts pending_counts_;
   PendingIndex pending_index_;
   mutable CatalogCounts unwritten_counts_;
+  mutable std::map<std::uint64_t, TransferState> unwritten_states_;  // What those count, by serial.
   mutable CatalogCounts written_counts_;
   std::uint64_t durable_serial_ = recent_statuses_.get_last_serial();
   mutable std::uint64_t written_serial_ = 0;  // The records up to it are in the database.

@@ -79,8 +79,9 @@ void Catalog::open_database() const {
   written_serial_ = recent_statuses_.compute_checksum(serial) == checksum ? serial : 0;
   written_counts_ = std::move(counts);
   unwritten_counts_ = {};
+  unwritten_states_.clear();
   recent_statuses_.visit_records(written_serial_, [&](const StatusRecord& record) {
-    if (!record.is_amendment) ++unwritten_counts_.by_state[get_reported_state(record.status)];
+    if (!record.is_amendment) count_unwritten_status(record.serial, record.status);
     return true;
   });
 }
@@ -145,6 +146,8 @@ void Catalog::write_records(CatalogDatabase& database) const {
       serial = records.empty() ? last_serial : records.back().serial;
       for (StatusRecord& record : records) {
         const bool is_version_1 = record.serial <= recent_statuses_.get_last_version_1_serial();
+        if (record.status.direction == Direction::kPull && record.status.is_deleted)
+          change.deleted_ids.push_back(record.status.id);
         change.rows.push_back(
             {std::move(record.status), record.is_amendment, is_version_1 ? record.serial : 0});
       }
@@ -158,9 +161,9 @@ void Catalog::write_records(CatalogDatabase& database) const {
     lock = acquire_lock();
     written_serial_ = serial;
     written_counts_ = std::move(counts);
-    for (const CatalogRow& row : change.rows) {
-      if (!row.is_amendment) --unwritten_counts_.by_state[get_reported_state(row.status)];
-    }
+    // An amendment may have replaced a record that was counted.
+    while (!unwritten_states_.empty() && unwritten_states_.begin()->first <= serial)
+      --unwritten_counts_.by_state[unwritten_states_.extract(unwritten_states_.begin()).mapped()];
   }
 }
 
@@ -225,7 +228,7 @@ void Catalog::load_idempotency_key(const std::string& key) const {
   });
 }
 
-// Only the database knows of deletions.
+// Only the database knows of all deletions.
 std::optional<TransferStatus> Catalog::read_status(const TransferId& id) const {
   std::optional<TransferStatus> status = find_status(id);
   const bool is_pending = status && !is_final(status->state);

@@ -26,6 +26,16 @@ void RecentStatuses::add_status(TransferStatus status, bool is_amendment) {
   store_.put_record(RecordTable::kCatalog, encode_value(record.status.id), std::move(encoded_record));
 }
 
+void RecentStatuses::mark_deleted(const TransferId& pull_id) {
+  if (!has_status(pull_id)) return;
+  Bytes& encoded_record = records_.at(serials_by_id_.at(pull_id));
+  auto record = decode_stored_value<StatusRecord>(encoded_record);
+  if (std::exchange(record.status.is_deleted, true)) return;
+  record.original_checksum = compute_crc32c(encoded_record);
+  encoded_record = encode_stored_value(record);
+  store_.put_record(RecordTable::kCatalog, encode_value(pull_id), encoded_record);
+}
+
 void RecentStatuses::remove_record(std::uint64_t serial) {
   const TransferStatus status = decode_stored_value<StatusRecord>(records_.extract(serial).mapped()).status;
   serials_by_id_.erase(status.id);
@@ -59,7 +69,9 @@ void RecentStatuses::visit_records(std::uint64_t after_serial,
 
 std::uint64_t RecentStatuses::compute_checksum(std::uint64_t serial) const {
   const auto record = records_.find(serial);
-  return record == records_.end() ? 0 : compute_crc32c(record->second);
+  if (record == records_.end()) return 0;
+  return decode_stored_value<StatusRecord>(record->second)
+      .original_checksum.value_or(compute_crc32c(record->second));
 }
 
 }  // namespace obt

@@ -12,8 +12,9 @@ struct StatusRecord {
   std::uint64_t serial = 0;  // Ascending, from 1.
   TransferStatus status;
   bool is_amendment = false;
+  std::optional<std::uint32_t> original_checksum;  // From before mark_deleted().
 
-  OBT_FIELDS(serial, status, is_amendment)
+  OBT_FIELDS(serial, status, is_amendment, original_checksum)
   OBT_VERSION_1_FIELDS(serial, status)
 };
 
@@ -23,6 +24,7 @@ class RecentStatuses {
   explicit RecentStatuses(CustodyStore& store);
 
   void add_status(TransferStatus status, bool is_amendment);  // Replaces the record with its id.
+  void mark_deleted(const TransferId& pull_id);  // Its record, if any, keeps its serial and its checksum.
   // Removes the oldest records until maximum_count remain, but none with a serial above maximum_serial.
   void remove_oldest_records(std::size_t maximum_count, std::uint64_t maximum_serial);
 

@@ -84,7 +84,8 @@ TEST_F(TarTest, DirectoryStoreDetectsAChangeToAStagedFileBetweenTwoParts) {
   for (const std::string_view suffix : {"/object/file", ".tar", ".tar.members/512"}) {
     const auto store =
         create_directory_store({source.parent_path() / "store", "a"}, file_system, name_source);
-    const auto writer = store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/object/file"});
+    const auto writer =
+        store->begin_object("x", {"objects/1/file", {}, /*is_directory=*/suffix != "/object/file"});
     writer->write_part(0, 0, ByteView(bytes).first(kMinimumPartBytes));
     std::fstream(store->format_location("staging/x").append(suffix)) << '!';
     writer->write_part(1, kMinimumPartBytes, ByteView(bytes).subspan(kMinimumPartBytes));

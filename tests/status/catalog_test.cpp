@@ -71,6 +71,28 @@ TEST_F(CatalogTest, KeepsTheFirstFinalStatus) {
   EXPECT_THAT(list_events(*catalog), ElementsAre(1));
 }
 
+TEST_F(CatalogTest, CountsAStatusOnceIfItIsAmendedBeforeItsWrite) {
+  catalog->set_status(make_status(1, TransferState::kVisible));
+  catalog->amend_status(make_status(1, TransferState::kVisible));
+  process->scheduler.run_for(2s);
+  EXPECT_EQ(catalog->get_counts().by_state[TransferState::kVisible], 1);
+}
+
+TEST_F(CatalogTest, RebuildKeepsInboxDeletionsAndCursors) {
+  TransferStatus pull = make_status(1, TransferState::kVisible);
+  pull.direction = Direction::kPull;
+  catalog->set_status(pull);
+  publish_files({2});
+  const std::uint64_t cursor = get_cursor(*catalog, 1);
+  catalog->record_inbox_deletions({&pull, 1});
+  process->wait_for_commit();
+  catalog.reset();
+  std::filesystem::remove(database_path);
+  restart_node();
+  EXPECT_THAT(list_events(*catalog, cursor), ElementsAre(2));
+  EXPECT_EQ(catalog->list_statuses({.is_deleted = true}).statuses.at(0).id, pull.id);
+}
+
 TEST_F(CatalogTest, ExposesEventsOnceDurableAndKeepsTheirCursorsAcrossRestarts) {
   catalog->set_status(make_status(7, TransferState::kVisible));
   catalog->set_status(make_status(3, TransferState::kAbandoned));

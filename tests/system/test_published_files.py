@@ -374,7 +374,6 @@ def test_pull_for_a_replaced_id_does_not_block_the_replacement(cluster, tmp_path
 
 
 @on_directory_store
-@pytest.mark.xfail(strict=True, reason="a rebuilt orbital catalog lacks the deletions of inbox files")
 def test_deleted_inbox_file_stays_deleted_after_a_catalog_rebuild(cluster, tmp_path):
     cluster.run_command("archive-1", "put", write_random_file(tmp_path / "shard"), "shard")
     pull = cluster.wait_for_file(cluster.run_json("sat-01", "pull", "shard", "--stream", "s"))
