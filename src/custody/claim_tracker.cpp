@@ -43,14 +43,17 @@ void ClaimTracker::handle_signal(const MessageOrigin& origin, const CustodySigna
 }
 
 void ClaimTracker::observe_boot_id(NodeId custodian, const BootId& boot_id) {
-  if (std::exchange(boot_ids_[custodian], boot_id) == boot_id) return;
+  if (std::exchange(boot_ids_[custodian], boot_id) != boot_id) suspend_claims(custodian, boot_id);
+}
+
+void ClaimTracker::suspend_claims(NodeId custodian, const std::optional<BootId>& valid_boot_id) {
   bool has_outdated_claim = false;
   const std::vector<NodeId> nodes =
       context_.is_orbital(custodian) ? std::vector{custodian} : ledger_.list_orbital_nodes();
   for (const NodeId node : nodes) {
     for (CustodyEntry* entry : ledger_.list_entries(node)) {
       const Claim& claim = entry->get_progress(custodian).claim;
-      if (claim.is_empty() || claim.boot_id == boot_id) continue;
+      if (claim.is_empty() || claim.boot_id == valid_boot_id) continue;
       PeerProgress& progress = entry->peers[custodian];
       progress.is_audit_due = progress.is_claim_outdated = has_outdated_claim = true;
       progress.implied.clear();
@@ -103,7 +106,9 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
       progress.is_audit_due = true;
       ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     }
-    if (std::exchange(progress.is_claim_outdated, false))
+    // Every signal follows a commit, but a posted one may be older than the failure of the disk.
+    const bool may_predate_failure = origin.path == MessagePath::kPosted && peers_.has_failed_disk(origin.node);
+    if (std::exchange(progress.is_claim_outdated, may_predate_failure) != may_predate_failure)
       ledger_.raise_event(*entry, EntryEvent::kClaimChanged);
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));
   }

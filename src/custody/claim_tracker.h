@@ -14,6 +14,8 @@ class ClaimTracker {
   void handle_signal(const MessageOrigin& origin, const CustodySignal& signal);
   // Marks for audit the claims that the custodian made under another boot id.
   void observe_boot_id(NodeId custodian, const BootId& boot_id);
+  // Marks for audit all claims of the custodian, except those of valid_boot_id.
+  void suspend_claims(NodeId custodian, const std::optional<BootId>& valid_boot_id = std::nullopt);
   // Records that the custodian holds `range`, because it has sent a copy here.
   void add_implied_claim(CustodyEntry& entry, NodeId custodian, Range range);
   // Stops counting on a custodian that has been unreachable for too long.

@@ -7,6 +7,9 @@ CustodyAgent::CustodyAgent(NodeContext node_context) : context(std::move(node_co
     if (entry.direction == Direction::kPush && !context.is_orbital(peer))
       claims.add_implied_claim(entry, peer, range);
   });
+  peers.disk_failure_observers.add_observer([this](NodeId node) {
+    if (peers.has_failed_disk(node)) claims.suspend_claims(node);
+  });
   router.add_handler<PeerStatus>([this](const MessageOrigin& origin, const PeerStatus& status) {
     if (origin.path != MessagePath::kDirect) return;
     flows.get_flow(origin.node).handle_status(status);

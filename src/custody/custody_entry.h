@@ -34,7 +34,7 @@ struct Claim {
 // The exchange of one transfer with one peer. Only the members in OBT_FIELDS are stored.
 struct PeerProgress {
   Claim claim;
-  bool is_claim_outdated = false;  // The peer has restarted since, so the claim permits no eviction.
+  bool is_claim_outdated = false;  // The peer has restarted or its disk has failed, so no eviction is safe.
   IntervalSet implied;             // The part of the claim that follows from the peer having sent it here.
   // At the source of a push: the peer's latest signal lacks these ranges, although an earlier one had them
   // or a station named the peer as their second holder.

@@ -1,6 +1,7 @@
 #include "custody/gateway_handover.h"
 
 #include "core/rounding.h"
+#include "custody/disk_probe.h"
 
 namespace obt {
 namespace {
@@ -225,7 +226,7 @@ void GatewayHandover::check_disk() {
   }
   commit_start_time_ = context_.get_time();
   disk_timer_.arm_after(kSlowCommitLatency);
-  prober_.commit_probe_record([this] {
+  commit_probe_record(context_, [this] {
     record_commit_latency(context_.get_time() - *std::exchange(commit_start_time_, std::nullopt));
     if (slow_commit_count_ == 0) disk_timer_.cancel();
   });

@@ -1,11 +1,10 @@
 #include "custody/ground_prober.h"
 
-#include "store/node_records.h"
+#include "custody/disk_probe.h"
 
 namespace obt {
 namespace {
 
-constexpr std::string_view kProbeRecord = "probe";
 constexpr std::uint64_t kPaddingBytesPerMessage = 64 * kKibibyte;
 constexpr std::size_t kMaximumPendingProbes = 256;
 
@@ -43,12 +42,7 @@ void GroundProber::handle_probe(const MessageOrigin& origin, const GroundProbe& 
   const auto send_reply = [this, peer = origin.node, nonce = probe.nonce] {
     router_.send_message(peer, GroundProbeReply{nonce});
   };
-  probe.requests_commit ? commit_probe_record(send_reply) : send_reply();
-}
-
-void GroundProber::commit_probe_record(std::function<void()> callback) {
-  put_node_record(context_.store, kProbeRecord, ++last_nonce_);
-  context_.store.request_commit(std::move(callback));
+  probe.requests_commit ? commit_probe_record(context_, send_reply) : send_reply();
 }
 
 void GroundProber::handle_reply(const MessageOrigin& origin, const GroundProbeReply& reply) {

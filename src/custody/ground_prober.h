@@ -28,7 +28,6 @@ class GroundProber {
   // Neither calls back unless `peer` replies.
   void measure_rate(NodeId peer, std::uint64_t size_bytes, std::function<void(BitRate)> callback);
   void measure_commit_latency(NodeId peer, std::function<void(Duration)> callback);
-  void commit_probe_record(std::function<void()> callback);  // Calls back after one sync of this node's disk.
 
  private:
   struct PendingProbe {

@@ -70,6 +70,7 @@ void SignalSender::send_status(NodeId peer, std::uint64_t processed_work_count) 
   PeerStatus status{.credit_units = compute_credit_units(peer), .plan_version = context_.plan->get_version()};
   status.processed_work_count = processed_work_count;
   status.cannot_publish = !peers_.can_publish(context_.self);
+  status.has_failed_disk = peers_.has_failed_disk(context_.self);
   const auto& signature_ids = context_.plan_signature_ids;
   if (status.plan_version > 0 && context_.is_station(context_.self) && context_.is_gateway(peer))
     status.plan_signature_id = signature_ids.contains(peer) ? signature_ids.at(peer) : 0;
@@ -113,7 +114,7 @@ std::uint64_t SignalSender::compute_credit_units(NodeId peer) const {
 std::map<NodeId, Duration> SignalSender::measure_silences(std::span<const NodeId> nodes) const {
   std::map<NodeId, Duration> silences;
   for (const NodeId node : nodes) {
-    if (peers_.is_open(node)) continue;
+    if (peers_.can_signal(node)) continue;
     const bool is_decommissioned =
         context_.cluster.find_node(node) == nullptr || context_.policy->is_decommissioned(node);
     silences[node] = is_decommissioned ? Duration::max() : peers_.get_observed_silence(node);

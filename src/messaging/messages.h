@@ -114,6 +114,7 @@ struct PeerStatus {
   bool has_unsigned_plan = false;
   bool is_draining = false;         // From a station.
   bool lacks_pull_storage = false;  // From a station. A drained one has no free_units, but serves pulls.
+  bool has_failed_disk = false;     // From a ground node that cannot commit: its claims no longer count.
   std::map<NodeId, DecommissionNotice> decommissions;  // From a gateway to a station, by orbital node.
   // From a station to a gateway: the nonce of each of its `decommissions` whose node was heard afterwards.
   std::map<NodeId, std::uint64_t> returned_nodes;
@@ -121,7 +122,8 @@ struct PeerStatus {
 
   OBT_FIELDS(credit_units, plan_version, gateway, backlog_units, free_units, backhaul, cannot_publish,
              replication_rate, processed_work_count, service, plan_signature_id, has_unsigned_plan,
-             is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations)
+             is_draining, lacks_pull_storage, decommissions, returned_nodes, unreachable_stations,
+             has_failed_disk)
 };
 
 struct StatusRequest {

@@ -33,7 +33,19 @@ void PeerTable::set_status(NodeId peer, const PeerStatus& status) {
     set_membership(impaired_gateways_, peer, status.cannot_publish);
     ownership_observers.notify_observers();
   }
+  set_disk_failed(peer, status.has_failed_disk);
   status_observers.notify_observers(peer, status);
+}
+
+void PeerTable::set_disk_failed(NodeId node, bool has_failed) {
+  if (has_failed == has_failed_disk(node)) return;
+  if (has_failed) {
+    disk_failure_times_[node] = context_.get_time();
+  } else {
+    disk_failure_times_.erase(node);
+  }
+  if (context_.is_gateway(node)) ownership_observers.notify_observers();
+  disk_failure_observers.notify_observers(node);
 }
 
 void PeerTable::set_publishing(bool is_publishing) {
@@ -61,7 +73,9 @@ Duration PeerTable::get_observed_silence(NodeId peer) const {
   Duration connected_time{};
   for (const NodeId open_peer : open_peers_)
     connected_time = std::max(connected_time, get_state_age(open_peer));
-  return std::min(get_silence(peer), connected_time);
+  const Duration failure_age =
+      has_failed_disk(peer) ? context_.get_time() - disk_failure_times_.at(peer) : Duration();
+  return std::min(std::max(get_silence(peer), failure_age), connected_time);
 }
 
 const PeerStatus* PeerTable::find_status(NodeId peer) const {
@@ -102,7 +116,7 @@ NodeId PeerTable::select_gateway(NodeId orbital_node) const {
   for (const NodeId gateway : get_gateway_ranking(orbital_node)) {
     if (gateway != context_.self && !open_gateways_.contains(gateway)) continue;
     if (can_publish(gateway)) return gateway;
-    if (last_choice == kNoNode) last_choice = gateway;
+    if (last_choice == kNoNode || (has_failed_disk(last_choice) && !has_failed_disk(gateway))) last_choice = gateway;
   }
   return last_choice;
 }

@@ -1,6 +1,7 @@
 #include "node/engine.h"
 
 #include "archive/receipt_issuer.h"
+#include "custody/disk_probe.h"
 #include "custody/gateway_handover.h"
 #include "messaging/disk_monitor.h"
 #include "node/gateway_role.h"
@@ -212,9 +213,11 @@ class NodeEngine final : public Engine {
 
  private:
   std::unique_ptr<NodeRole> create_role(const EngineEnvironment& environment) {
-    if (!agent_.context.is_orbital(environment.self))
+    if (!agent_.context.is_orbital(environment.self)) {
       handover_.emplace(agent_.context, *agent_.link, agent_.peers, agent_.router, agent_.ledger,
                         agent_.flows);
+      disk_probe_.emplace(agent_.context, agent_.peers, agent_.ledger, agent_.signals);
+    }
     if (agent_.context.is_gateway(environment.self)) {
       archive_monitor_ =
           std::make_unique<ArchiveMonitor>(agent_.context, *environment.archive->get_object_store());
@@ -228,11 +231,12 @@ class NodeEngine final : public Engine {
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
         agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&
-                                    write_watchdog_->is_disk_writable() && !handover_->is_active());
+                                    write_watchdog_->is_disk_writable() && !handover_->is_active() && !agent_.peers.has_failed_disk(agent_.context.self));
       };
       archive_monitor_->obstacle_observers.add_observer(update_publishing);
       handover_->change_observers.add_observer(update_publishing);
       write_watchdog_->writability_observers.add_observer(update_publishing);
+      agent_.peers.disk_failure_observers.add_observer([=](NodeId) { update_publishing(); });
       update_publishing();
     }
     const RoleServices services{agent_,
@@ -357,6 +361,7 @@ class NodeEngine final : public Engine {
   ReceiptKeeper receipts_{agent_.context, agent_.peers, agent_.router};
   std::unique_ptr<ArchiveMonitor> archive_monitor_;
   std::optional<ReceiptIssuer> receipt_issuer_;
+  std::optional<DiskProbe> disk_probe_;
   std::optional<WriteWatchdog> write_watchdog_;
   std::optional<GatewayHandover> handover_;
   std::unique_ptr<NodeRole> role_;

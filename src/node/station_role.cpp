@@ -66,6 +66,7 @@ std::vector<NodeSummary> StationRole::list_summaries() const {
 }
 
 std::uint64_t StationRole::get_acceptable_bytes(NodeId peer, Direction direction) const {
+  if (agent_.peers.has_failed_disk(agent_.context.self)) return 0;
   if ((forwarder_.is_draining() || drain_.is_out_of_service()) && direction == Direction::kPush) return 0;
   const std::uint64_t obtainable_bytes = agent_.storage.get_obtainable_bytes();
   if (direction == Direction::kPull || agent_.context.is_orbital(peer)) return obtainable_bytes;

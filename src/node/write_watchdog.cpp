@@ -1,9 +1,10 @@
 #include "node/write_watchdog.h"
 
+#include "custody/disk_probe.h"
+
 namespace obt {
 namespace {
 
-constexpr ProblemKind kDiskUnwritable{"disk_unwritable", Severity::kCritical};
 constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kIdleCheckInterval = 2s;
 constexpr Duration kCommitTimeout = 3s;

@@ -30,6 +30,9 @@ class GatewayStore final : public CustodyStore {
     spill_.wait_for_writes(
         [this, callback = std::move(callback)]() mutable { local_->request_commit(std::move(callback)); });
   }
+  void request_local_commit(std::function<void()> callback) override {
+    local_->request_commit(std::move(callback));
+  }
 
   void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) override {
     if (reserve_payload(fragment.descriptor))

@@ -95,6 +95,8 @@ class CustodyStore {
   // Starts a commit at once. Calls back when all earlier changes are durable, and all earlier
   // write_fragment() calls have called back.
   virtual void request_commit(std::function<void()> callback) = 0;
+  // The same, but it does not wait for fragments that a gateway spills to the object store.
+  virtual void request_local_commit(std::function<void()> callback) { request_commit(std::move(callback)); }
 
   virtual void write_fragment(Fragment fragment, std::function<void(WriteOutcome)> callback) = 0;
   // Repairs corrupt and unreadable segments where it can. Otherwise it drops them from the durable ranges and

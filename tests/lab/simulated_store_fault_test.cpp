@@ -1,6 +1,4 @@
 // Restores of the store, and expired records, at exact points of a push's history.
-#include <gtest/gtest-spi.h>
-
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -190,8 +188,7 @@ TEST_P(SimulatedStoreFaultTest, StationThatAnswersNoAuditDoesNotStopARebuild) {
   EXPECT_GE(station_bytes, kBytesPerSecond);
 }
 
-// Expected to fail: a claim shrinks only by a signal, which needs a commit.
-TEST_P(SimulatedStoreFaultTest, KnownIssueCopiesOfAStationWithAFailedDiskStillCount) {
+TEST_P(SimulatedStoreFaultTest, CopiesOfAStationWithAFailedDiskAreRebuilt) {
   add_pass(kStation, 1s, 4s);
   add_pass(kOtherStation, 80s, 110s);
   add_push(8 * kBytesPerSecond);
@@ -205,7 +202,7 @@ TEST_P(SimulatedStoreFaultTest, KnownIssueCopiesOfAStationWithAFailedDiskStillCo
       station_bytes = nodes.at(kOtherStation).get_engine().get_snapshot().nodes.front().used_bytes;
   };
   expect_all_visible();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(station_bytes, kBytesPerSecond), "station_bytes");
+  EXPECT_GE(station_bytes, kBytesPerSecond);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ class GroundTopology {
   GroundTopology(NodeContext& context, LinkLayer& link, PeerTable& peers, Ledger& ledger);
 
   // Both are for gateways, and for stations that have a claim.
-  // In contact, or silent so briefly that its copies are not replaced yet.
+  // In contact, or silent so briefly that its copies are not replaced yet. A failed disk counts as silence.
   bool is_live(NodeId peer) const { return !context_.is_orbital(peer) && !view_.silent_peers.contains(peer); }
   // Whether `peer` is a station that can be expected to forward its own ranges to a gateway.
   bool is_forwarding(NodeId peer) const {

@@ -353,8 +353,9 @@ void PushForwarder::complete_claim(const CustodyEntry& entry, NodeId recipient, 
       claim.second_copies[peer] = std::move(ranges);
   }
   // Custody of an evicted range has passed to the gateway, and lasts until another gateway replaces it.
+  const bool has_replacement = peers_.can_signal(peers_.select_gateway(entry.orbital_node));
   claim.ranges |= entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-    const bool is_counted = context_.is_gateway(peer) && (topology_.is_live(peer) || !has_gateway());
+    const bool is_counted = context_.is_gateway(peer) && (topology_.is_live(peer) || !has_replacement);
     return is_counted ? progress.claim.ranges : IntervalSet();
   });
   claim.evicted = claim.ranges - ledger_.get_held_ranges(entry);

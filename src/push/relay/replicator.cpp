@@ -48,6 +48,7 @@ Replicator::Replicator(NodeContext& context, const LinkLayer& link, PeerTable& p
   ledger.release_observers.add_observer(
       [this](const CustodyEntry& entry) { unreplicated_bytes_.set_bytes(entry.id, 0); });
   peers.contact_observers.add_observer([this](NodeId peer, ContactState) { stations_.erase(peer); });
+  peers.disk_failure_observers.add_observer([this](NodeId) { offer_scan_.start(); });
   peers.status_observers.add_observer([this](NodeId peer, const PeerStatus&) {
     if (context_.is_station(peer) && !stations_.contains(peer) && get_unreplicated_bytes() > 0)
       update_timer_.arm_after(0s);
@@ -92,7 +93,7 @@ IntervalSet Replicator::select_ranges(const CustodyEntry& entry, NodeId station,
   if (!stations_.contains(station)) return {};
   return unreplicated - entry.get_progress(station).claim.ranges -
          entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
-           return peers_.is_open(peer) ? progress.in_flight | progress.unconfirmed : IntervalSet();
+           return peers_.can_signal(peer) ? progress.in_flight | progress.unconfirmed : IntervalSet();
          });
 }
 

@@ -33,6 +33,7 @@ FailureDetector::FailureDetector(NodeContext& context, PeerTable& peers, Ledger&
   peers_.contact_observers.add_observer([this](NodeId, ContactState) {
     if (!searches_.empty()) scan_.start();
   });
+  peers_.disk_failure_observers.add_observer([this](NodeId) { scan_.start(); });
   decommissions_.change_observers.add_observer([this] { scan_.start(); });
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     searches_.erase(entry.id);
@@ -96,7 +97,7 @@ std::optional<Reason> FailureDetector::explain_missing_ranges(const CustodyEntry
   std::vector<NodeId> silent_nodes;
   for (const NodeId node : peers_.list_other_ground_nodes()) {
     const PeerProgress& progress = entry.get_progress(node);
-    if (peers_.is_open(node)) {
+    if (peers_.can_signal(node)) {
       if (progress.is_audit_due) return std::nullopt;
       missing -= progress.claim.ranges;
       has_manifest |=
