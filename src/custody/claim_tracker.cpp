@@ -184,12 +184,15 @@ void ClaimTracker::record_losses(CustodyEntry& entry, NodeId custodian, const In
   ledger_.raise_event(entry, EntryEvent::kClaimChanged);
 }
 
-// `claim` may be older than a holder's report of a loss, so only that holder can confirm a rebuilt copy.
+// Only its holder can confirm a second copy. The next routine round asks it, which bounds the uplink's load.
+// A copy that was rebuilt after a reported loss is audited at once.
 void ClaimTracker::audit_second_holders(CustodyEntry& entry, const Claim& claim) {
   for (const auto& [holder, ranges] : claim.second_copies) {
-    if ((ranges & entry.get_progress(holder).lost).empty()) continue;
-    entry.peers[holder].is_audit_due = true;
-    ledger_.raise_event(entry, EntryEvent::kAuditDue);
+    if (!context_.is_station(holder) && !context_.is_gateway(holder)) continue;
+    PeerProgress& progress = entry.peers[holder];
+    if ((ranges - (progress.claim.ranges - progress.claim.evicted)).empty()) continue;
+    progress.is_audit_due = true;
+    if (!(ranges & progress.lost).empty()) ledger_.raise_event(entry, EntryEvent::kAuditDue);
   }
 }
 

@@ -110,6 +110,8 @@ struct CustodyEntry {
   IntervalSet get_claimed_ranges() const;
   // claim.replicated, without the ranges whose every second holder has reported their loss or has restarted.
   IntervalSet get_replicated_ranges(const Claim& claim) const;
+  // At the source of a push: the replicated ranges of `station` that another node's own signal claims too.
+  IntervalSet get_confirmed_ranges(NodeId station) const;
   // The ranges of which exactly one copy is known, given those that this node holds.
   IntervalSet get_single_copy_ranges(IntervalSet held_ranges) const;
 

@@ -155,11 +155,9 @@ bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Ra
 IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
   if (entry.direction != Direction::kPush) return {};
   return agent_.ledger.get_held_ranges(entry) &
-         entry.unite_ranges([&](NodeId peer, const PeerProgress& progress) {
+         entry.unite_ranges([&](NodeId peer, const PeerProgress&) {
            // Only a station pins what it signals as replicated.
-           return progress.is_claim_outdated || !agent_.context.is_station(peer)
-                      ? IntervalSet()
-                      : entry.get_replicated_ranges(progress.claim);
+           return agent_.context.is_station(peer) ? entry.get_confirmed_ranges(peer) : IntervalSet();
          });
 }
 

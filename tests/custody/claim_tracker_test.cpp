@@ -1,7 +1,6 @@
 #include "custody/claim_tracker.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "custody/custody_fixture.h"
 #include "wire/stored_value.h"
@@ -94,10 +93,32 @@ TEST_F(SecondHolderTest, ClaimLapsesWhereItsSecondHolderLacksTheRanges) {
   EXPECT_EQ(count_replicated_segments(), 3);
 }
 
-// Expected to fail: see journal/bugs/unconfirmed-second-copy.md. An orbital node may evict replicated ranges.
 TEST_F(SecondHolderTest, SecondCopyCountsOnlyAfterItsHolderConfirmsIt) {
   receive_replicated_claim({{Range{0, 1}, kGateway}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_replicated_segments(), 0), "Which is: 8");
+  EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
+  EXPECT_TRUE(entry.get_progress(kGateway).is_audit_due);
+  receive_claim(kGateway, /*segment_count=*/5);
+  EXPECT_EQ(entry.get_confirmed_ranges(kStation).count_bytes(), 5 * kSegmentBytes);
+}
+
+TEST_F(SecondHolderTest, StationCannotConfirmItsOwnSecondCopy) {
+  receive_replicated_claim({{Range{0, 1}, kStation}});
+  EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
+  receive_replicated_claim({});
+  EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
+  get_agent().claims.handle_signal({kStation, BootId{1}},
+                                   {.version = ++version, .holdings = {{.id = entry.id, .is_released = true}}});
+  EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
+}
+
+TEST_F(SecondHolderTest, CopyOnAFailedDiskPermitsNoEviction) {
+  for (const NodeId node : {kStation, kGateway}) {
+    receive_replicated_claim({{Range{0, 1}, kGateway}});
+    receive_claim(kGateway, /*segment_count=*/8);
+    EXPECT_EQ(entry.get_confirmed_ranges(kStation).count_bytes(), 8 * kSegmentBytes);
+    get_agent().peers.set_status(node, {.has_failed_disk = true});
+    EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
+  }
 }
 
 TEST_F(SecondHolderTest, AnotherSecondHolderKeepsItsPartOfTheClaim) {
