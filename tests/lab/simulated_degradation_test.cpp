@@ -102,9 +102,6 @@ struct SimulatedDegradationTest : SimulatedFleet {
     const NodeId node = role == Role::kStation
                             ? kStation
                             : rank_gateways({kSatellite}, {kArchive, kOtherArchive}).at(kSatellite).front();
-    // Without a configured rate, a slow backhaul is no fault.
-    if (role == Role::kStation && degradation == Degradation::kSlowLink)
-      scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(10);
     const SimulationCase empty_case = simulation_case;
     for (auto [seed, last_seed] = get_seed_range(default_seed); seed <= last_seed; ++seed) {
       SCOPED_TRACE(testing::Message() << "seed=" << seed);
@@ -216,7 +213,12 @@ TEST_P(SimulatedDegradationTest, SlowStationCausesNoGatewayHandover) {
 }
 
 // The backhaul degrades just before the station signals a file, and is never silent.
+TEST_P(SimulatedDegradationTest, BacklogFromBeforeASlowdownIsBypassed) {
+  compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
+}
+
 TEST_P(SimulatedDegradationTest, StationFarBelowItsConfiguredRateIsBypassed) {
+  scenario.nodes.at(kStation - 1).backhaul = BitRate::from_mbps(10);
   compare_with_dead_machine(Role::kStation, Degradation::kSlowLink, /*default_seed=*/115);
 }
 

@@ -152,7 +152,6 @@ def test_station_reports_that_it_cannot_connect(fleet):
     wait_until(lambda: not list_messages())
 
 
-@pytest.mark.xfail(strict=True, reason="without backhaul_mbps, any forwarding rate prevents a bypass")
 @pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 def test_station_with_a_slow_backhaul_is_bypassed_by_default(archive_cluster, tmp_path):  # noqa: F811
     cluster = archive_cluster

@@ -28,4 +28,19 @@ Duration ForwardingMeter::estimate_delay(MonotonicTime now, std::uint64_t backlo
   return from_seconds(std::min(seconds, to_seconds(kMaximumForwardingDelay)));
 }
 
+void SlowForwardingDetector::start_measurement(MonotonicTime now, std::uint64_t target_bytes) {
+  start_time_ = now;
+  remaining_bytes_ = target_bytes;
+}
+
+void SlowForwardingDetector::record_acknowledgment(MonotonicTime now, std::uint64_t size_bytes) {
+  if (!is_measuring()) return;
+  remaining_bytes_ -= std::min(remaining_bytes_, size_bytes);
+  if (!is_measuring()) was_slow_ = now - start_time_ > kRateMeasurementTime;
+}
+
+bool SlowForwardingDetector::is_slow(MonotonicTime now) const {
+  return was_slow_ || (is_measuring() && now - start_time_ > kRateMeasurementTime);
+}
+
 }  // namespace obt

@@ -27,6 +27,23 @@ class ForwardingMeter {
   MonotonicTime progress_time_;
 };
 
+// Decides whether a backlog moves at less than a minimum rate. Idle time and latency do not count against it.
+class SlowForwardingDetector {
+ public:
+  // The current measurement ends once target_bytes are acknowledged.
+  void start_measurement(MonotonicTime now, std::uint64_t target_bytes);
+  void record_acknowledgment(MonotonicTime now, std::uint64_t size_bytes);
+  bool is_measuring() const { return remaining_bytes_ > 0; }
+  // Whether the last or the current measurement exceeds kRateMeasurementTime.
+  bool is_slow(MonotonicTime now) const;
+
+ private:
+  MonotonicTime start_time_;
+  std::uint64_t remaining_bytes_ = 0;
+  bool was_slow_ = false;
+};
+
+inline constexpr Duration kRateMeasurementTime = 4s;
 inline constexpr Duration kMaximumForwardingDelay = 24h;
 
 }  // namespace obt

@@ -12,6 +12,8 @@ constexpr std::string_view kDrainingRecord = "draining";
 constexpr Duration kTransitTime = 1s;
 // Without an acknowledgment for this long, forwarding has stopped.
 constexpr Duration kForwardingTimeout = 30s;
+// Without backhaul_mbps, a backhaul has failed if the station's downlink is more than this much faster.
+constexpr std::uint64_t kMaximumDownlinkRatio = 20;
 constexpr Duration kPinInterval = 100ms;
 constexpr std::size_t kMaximumPinsPerRound = 4096;
 constexpr Duration kFullPinInterval = 1s;
@@ -67,6 +69,7 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
   ledger_.release_observers.add_observer([this](const CustodyEntry& entry) {
     set_pinned_bytes(entry.id, 0);
     unforwarded_bytes_.set_bytes(entry.id, 0);
+    update_slow_detector();
     pin_candidates_.erase(entry.id);
     shares_.remove_file(entry.id);
     urgencies_.remove_file(entry.id);
@@ -115,8 +118,27 @@ std::uint64_t PushForwarder::get_backlog_bytes() const {
 }
 
 void PushForwarder::record_acknowledgment(NodeId peer, const CustodyEntry& entry, const IntervalSet& ranges) {
-  if (entry.direction == Direction::kPush && !context_.is_orbital(peer) && !ranges.empty())
-    meter_.record_acknowledgment(context_.get_time(), ranges.count_bytes());
+  if (entry.direction != Direction::kPush || context_.is_orbital(peer) || ranges.empty()) return;
+  meter_.record_acknowledgment(context_.get_time(), ranges.count_bytes());
+  slow_detector_.record_acknowledgment(context_.get_time(), ranges.count_bytes());
+}
+
+// Otherwise the archive limits the forwarding rate, and no other station would be faster.
+bool PushForwarder::do_gateways_accept_data() const {
+  return std::ranges::any_of(peers_.get_open_gateways(), [this](NodeId gateway) {
+    return peers_.can_publish(gateway) && !flows_.get_flow(gateway).is_peer_full();
+  });
+}
+
+void PushForwarder::update_slow_detector() {
+  if (unforwarded_bytes_.get_total() == 0 || !do_gateways_accept_data()) {
+    slow_detector_ = {};
+  } else if (!slow_detector_.is_measuring()) {
+    const BitRate downlink = estimate_planned_rate(context_, context_.self, Direction::kPush);
+    const std::uint64_t minimum_bytes =
+        compute_capacity_bytes(downlink, kRateMeasurementTime) / kMaximumDownlinkRatio;
+    slow_detector_.start_measurement(context_.get_time(), std::min(minimum_bytes, unforwarded_bytes_.get_total()));
+  }
 }
 
 std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
@@ -131,6 +153,7 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
 std::optional<Duration> PushForwarder::compute_nominal_delay() const {
   const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
   if (!backhaul) {
+    if (do_gateways_accept_data() && slow_detector_.is_slow(context_.get_time())) return std::nullopt;
     const bool is_forwarding =
         has_outage_backlog_ || meter_.get_stall_time(context_.get_time()) < kForwardingTimeout;
     return is_forwarding && has_gateway() ? std::optional(kMaximumForwardingDelay) : std::nullopt;
@@ -148,6 +171,7 @@ void PushForwarder::update_entry(const CustodyEntry& entry) {
     }
     has_outage_backlog_ |= !has_gateway();
     unforwarded_bytes_.set_bytes(entry.id, unforwarded_bytes);
+    update_slow_detector();
     update_share(entry, /*is_waiting=*/unforwarded_bytes > 0);
     update_urgency(entry, unforwarded_bytes);
     replicator_.set_unreplicated_bytes(entry, get_unreplicated_ranges(entry).count_bytes());

@@ -33,7 +33,7 @@ class PushForwarder {
   // The expected time to pass the backlog on, or nullopt if there is none.
   std::optional<Duration> estimate_forwarding_delay() const;
   // The time to forward the backlog at this station's backhaul_mbps. Without that, the maximum while it
-  // forwards at any rate, and otherwise nullopt.
+  // forwards at a plausible rate, and otherwise nullopt.
   std::optional<Duration> compute_nominal_delay() const;
 
   std::uint64_t get_pinnable_bytes() const;
@@ -56,6 +56,8 @@ class PushForwarder {
   };
 
   void update_entry(const CustodyEntry& entry);
+  bool do_gateways_accept_data() const;
+  void update_slow_detector();
   void offer_to_gateway(const CustodyEntry& entry);
   void reevaluate_entry(const CustodyEntry& entry);
   std::string select_share_name(const CustodyEntry& entry) const;
@@ -87,6 +89,7 @@ class PushForwarder {
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;
   ForwardingMeter meter_;
+  SlowForwardingDetector slow_detector_;
   FairQueue shares_;
   UrgencyTable urgencies_{std::bind_front(&PushForwarder::estimate_delay, this)};
   std::set<TransferId> pin_candidates_;
