@@ -1,5 +1,7 @@
 #include "custody/gateway_handover.h"
 
+#include <cmath>
+
 #include "core/rounding.h"
 #include "custody/disk_probe.h"
 
@@ -24,9 +26,9 @@ constexpr Duration kSlowCommitLatency = 250ms;
 constexpr std::size_t kRequiredSlowCommitCount = 3;
 constexpr std::size_t kMaximumSlowCommitCount = 16;  // Without a reply to the probe.
 constexpr int kRequiredLatencyRatio = 8;
-// With more than this in custody, the gateway's own writes can explain slow commits, and a handover is
-// costly.
+// With more than this being stored, staged or freed, the gateway's own work can explain slow commits.
 constexpr std::uint64_t kLightLoadBytes = 256 * kMebibyte;
+constexpr Duration kLoadDecayTime = 30s;
 constexpr Duration kMinimumHandoverDuration = 1min;
 constexpr Duration kMaximumHandoverDuration = 16min;
 
@@ -34,12 +36,13 @@ BitRate compute_rate(std::uint64_t size_bytes, Duration duration) {
   return {static_cast<std::uint64_t>(8.0 * size_bytes / to_seconds(duration))};
 }
 
-// A commit then waits for the object store, which is as slow for every other gateway.
-bool has_spilled_ranges(const CustodyStore& store) {
-  std::uint64_t durable_bytes = 0;
-  for (const PayloadDescriptor& payload : store.list_payloads())
-    durable_bytes += store.get_durable_ranges(payload.id).count_bytes();
-  return std::max(durable_bytes, store.get_pending_bytes()) > store.get_used_bytes();
+// Complete payloads may be being decoded and staged.
+std::uint64_t count_complete_payload_bytes(const CustodyStore& store) {
+  std::uint64_t size_bytes = 0;
+  for (const PayloadDescriptor& payload : store.list_payloads()) {
+    if (store.has_whole_payload(payload)) size_bytes += payload.size_bytes;
+  }
+  return size_bytes;
 }
 
 bool has_backlog(const OutboundFlow& flow) {
@@ -232,10 +235,19 @@ void GatewayHandover::check_disk() {
   });
 }
 
+std::uint64_t GatewayHandover::estimate_load_bytes() const {
+  return static_cast<std::uint64_t>(recent_bytes_) + count_complete_payload_bytes(context_.store) +
+         context_.store.get_integrity().get_releasing_bytes();
+}
+
 void GatewayHandover::record_commit_latency(Duration latency) {
+  const Duration sample_age = context_.get_time() - std::exchange(sample_time_, context_.get_time());
+  const std::uint64_t stored_bytes = context_.counters.stored_bytes;
+  recent_bytes_ += stored_bytes - std::exchange(sampled_stored_bytes_, stored_bytes);
+  recent_bytes_ *= std::exp(-to_seconds(sample_age) / to_seconds(kLoadDecayTime));
   const NodeId alternative = find_alternative(context_.self);
   if (latency < kSlowCommitLatency || alternative == kNoNode || is_active_ ||
-      context_.store.get_used_bytes() > kLightLoadBytes || has_spilled_ranges(context_.store)) {
+      estimate_load_bytes() > kLightLoadBytes) {
     slow_commit_count_ = 0;
   } else if (++slow_commit_count_ == 1) {
     alternative_latency_.reset();

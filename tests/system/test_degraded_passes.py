@@ -61,9 +61,7 @@ def test_pass_without_an_uplink_is_used_despite_a_clock_offset(tmp_path, offset_
     assert rows[0]["state"] == "visible"
 
 
-@pytest.mark.parametrize(
-    "storage_bytes", [10**9, expect_failure(200_000, "slow commits may be those of the store")]
-)
+@pytest.mark.parametrize("storage_bytes", [10**9, 200_000])
 def test_gateway_with_a_slow_disk_hands_over_while_it_spills(tmp_path, storage_bytes):
     records = [
         f"node name=archive-2 role=archive sync_delay=0.4 storage_bytes={storage_bytes}",
