@@ -176,13 +176,18 @@ class EncryptedShard final : public LinkShard {
     for (const LinkStatus& status : list_statuses()) links_.at(status.peer).handle_key_change();
   }
 
+  void poll_links_near_window(WallTime time) {
+    for (const NodeId peer : context_.windows->list_peers_near_window(time, kBeaconMargin + kWindowScanInterval)) {
+      if (PeerLink* link = find_or_create_link(peer)) link->poll_link();
+    }
+  }
+
   void scan_windows() {
     check_key_generation();
     const WallTime wall_time = environment_.loop.get_wall_time();
-    for (const NodeId peer :
-         context_.windows->list_peers_near_window(wall_time, kBeaconMargin + kWindowScanInterval)) {
-      if (PeerLink* link = find_or_create_link(peer)) link->poll_link();
-    }
+    poll_links_near_window(wall_time);
+    const Duration offset = context_.station_clock.get_offset(environment_.loop.get_time(), wall_time);
+    if (offset != 0s) poll_links_near_window(wall_time + offset);
     window_timer_.arm_after(kWindowScanInterval);
   }
 

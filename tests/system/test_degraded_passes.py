@@ -49,13 +49,14 @@ def test_slow_uplink_with_a_deep_buffer_keeps_the_contact(tmp_path, planned_upli
     assert find_event_time(log, "event=pass_closed peer=gs") > 55
 
 
-@pytest.mark.parametrize("offset_s", [0, expect_failure(30, "the node sends blind by its own clock")])
-def test_pass_without_an_uplink_is_used_despite_a_clock_offset(tmp_path, offset_s):
+@pytest.mark.parametrize("offset_s", [0, 30, -30])
+@pytest.mark.parametrize("node", ["sat", "gs"])
+def test_pass_without_an_uplink_is_used_despite_a_clock_offset(tmp_path, node, offset_s):
     records = [
         format_pass(40, 50, 2, 2),
         format_pass(100, 110, 0, 0),
         "transfer row=1 time=60 node=sat direction=push stream=a size_bytes=1000000",
-        f"event action=clock_skew time=0 node=sat clock_offset={offset_s}",
+        f"event action=clock_skew time=0 node={node} clock_offset={offset_s}",
     ]
     _, rows = simulate_history(tmp_path, records)
     assert rows[0]["state"] == "visible"

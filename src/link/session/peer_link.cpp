@@ -30,6 +30,17 @@ Duration estimate_blind_reception(const Beacon& beacon, WallTime wall_time) {
   return beacon.receiving_milliseconds * 1ms + std::max(2 * age, kMinimumBlindRoundTrip);
 }
 
+// A window counts if it is current at wall_time or at wall_time + clock_offset. Its times are this node's.
+PathExpectation select_space_expectation(const PlannedWindows& windows, NodeId peer, WallTime wall_time,
+                                         Duration clock_offset) {
+  const PathExpectation own = build_space_expectation(windows, peer, wall_time);
+  if (clock_offset == 0s || !own.window || own.window->plans_transmission(wall_time)) return own;
+  PathExpectation shifted = build_space_expectation(windows, peer, wall_time + clock_offset);
+  shifted.window->start -= clock_offset;
+  shifted.window->end -= clock_offset;
+  return shifted.window->plans_transmission(wall_time) ? shifted : own;
+}
+
 }  // namespace
 
 PeerLink::PeerLink(LinkContext& context, NodeId peer, LinkKind kind)
@@ -162,6 +173,7 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
   if (!is_open()) is_beacon_requested_ = true;
   if (!is_fresh) return;
   history_.record_send_time(beacon.send_time);
+  if (may_send_blind_ && !is_open()) context_.station_clock.record_time(now, beacon.send_time);
   inbound_->is_bound |= beacon.is_bound;
   if (!is_open()) open_contact(now, estimate_blind_reception(beacon, loop_.get_wall_time()));
   if (!beacon.payload.empty() && beacon.payload != inbound_->beacon_payload) {
@@ -218,8 +230,11 @@ void PeerLink::handle_batch_end() {
 }
 
 PathExpectation PeerLink::build_expectation() const {
-  if (kind_ == LinkKind::kSpace)
-    return build_space_expectation(*context_.windows, status_.peer, loop_.get_wall_time());
+  if (kind_ == LinkKind::kSpace) {
+    const WallTime time = loop_.get_wall_time();
+    const Duration offset = is_open() ? 0s : context_.station_clock.get_offset(loop_.get_time(), time);
+    return select_space_expectation(*context_.windows, status_.peer, time, offset);
+  }
   const ClusterConfig& cluster = context_.environment.cluster;
   return build_ground_expectation(cluster.get_node(context_.environment.self),
                                   cluster.get_node(status_.peer));

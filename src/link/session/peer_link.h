@@ -7,6 +7,7 @@
 #include "link/session/connection.h"
 #include "link/session/mismatch_monitor.h"
 #include "link/session/session_history.h"
+#include "link/session/station_clock.h"
 
 namespace obt {
 
@@ -37,6 +38,7 @@ struct LinkContext {
   // Measured in the last space contact. A blind contact cannot measure them.
   std::size_t space_mtu = kStandardMtu;
   double space_loss_fraction = 0.05;
+  StationClock station_clock;
 };
 
 class PeerLink {
