@@ -18,7 +18,6 @@ sent again. A station that is cut off, or answers no audit for 30 s, is bypassed
 | 1 Mbit/s | 3.8 MB | 9.5 s | 0 | 34.7 s |
 | 0.7 Mbit/s | 4.1 MB | 9.8 s | 0 | 51.9 s |
 
-An unconfigured backhaul that slows down now costs more than a dead station: 76.7 s against 24.5 s in `StationWithSlowLink`. That test required the resend, so
-it now configures the backhaul. `BacklogFromBeforeASlowdownIsBypassed` thereby became equal to `StationFarBelowItsConfiguredRateIsBypassed`, and was merged into it.
+That left an unconfigured backhaul that had almost failed [without a bypass](slow-backhaul-is-not-bypassed.md).
 
 **Test.** `SimulatedDegradationTest.IdleLinkResendsNothingAroundAnUnconfiguredThinBackhaul`.

@@ -1,13 +1,18 @@
-# Open: one station's claim of a second copy lets an orbital node evict
+# One station's claim of a second copy let an orbital node evict
 
-Listed by the `journal` tester, a model, from the documents. It was not run on real processes.
+Listed by the `journal` tester, a model, from the documents.
 
-**How it shows.** Whoever has a station's key can signal ranges as replicated that no ground node holds. An orbital node that needs the space then
-evicts their only copy.
+**How it showed.** On unchanged processes, a station forwarded to an archive node with a key that the fleet did not have. It signalled the ranges as
+replicated, and the full orbital node evicted them for its next push.
 
-**Cause.** `CustodyEntry::get_replicated_ranges()` trusts the claim until the named second holder contradicts it or restarts.
+**Cause.** The node trusted a replicated claim until the named holder contradicted it. It also trusted one without a holder, and a station's word that
+it had released the transfer.
 
-**Why it is open.** No fix was attempted. An orbital node often hears only one station in a pass, so waiting for the second holder's own signal would
-delay evictions, and refuse pushes meanwhile. A signed claim of that holder, relayed by the station, needs a change of the protocol.
+**Fix.** A range is evictable only if another ground node's own signal claims it too. Relayed signals were already authenticated end to end, so the
+protocol is unchanged and older ground nodes confirm too. The node asks the named holder in its routine audits. It does not repeat that audit while
+a station in contact names the holder: doing so raised the feedback of 415 idle pushes to 1.8% of the link, against a limit of 1.2%.
 
-**Test.** `SecondHolderTest.SecondCopyCountsOnlyAfterItsHolderConfirmsIt`, expected to fail. It shows the unconfirmed claim, and not the eviction.
+**Cost.** A range becomes evictable up to 0.5 s and a round trip later, so the end of a pass only in the next contact. In an outage of the archive,
+idle pushes at other stations have two custodians to audit. Two stolen keys still suffice, and a range that a liar claims may have one real copy.
+
+**Test.** `test_false_second_copy_of_a_station_causes_no_eviction`, and `SecondHolderTest`.
