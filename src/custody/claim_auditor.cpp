@@ -21,7 +21,8 @@ Duration compute_routine_interval(Duration idle_time) {
   return std::clamp(idle_time / kIdleTimePerInterval, kMinimumRoutineInterval, kMaximumRoutineInterval);
 }
 
-// Whether a station in contact names `holder` for all that it claims, and so would signal a loss of that copy.
+// Whether a station in contact names `holder` for all that it claims, and so would signal a loss of that
+// copy.
 bool is_monitored_copy(const PeerTable& peers, const CustodyEntry& entry, NodeId holder) {
   const PeerProgress& progress = entry.get_progress(holder);
   if (peers.is_open(holder) || !progress.unconfirmed.empty()) return false;
@@ -176,7 +177,8 @@ bool ClaimAuditor::queue_audits(const CustodyEntry& entry, std::optional<Monoton
     const bool may_hold_transfer = progress.is_custodian() || (entry.orbital_node == context_.self &&
                                                                progress.sent_manifest_revision > 0);
     const bool is_due =
-        progress.is_audit_due || (progress.audit_reply_time < stale_time && may_hold_transfer && !is_monitored_copy(peers_, entry, peer));
+        progress.is_audit_due || (progress.audit_reply_time < stale_time && may_hold_transfer &&
+                                  !is_monitored_copy(peers_, entry, peer));
     if (peer == gateway || !is_due || !router_.has_path(peer)) continue;
     queue_audit(peer);
     has_query = true;

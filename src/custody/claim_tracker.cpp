@@ -107,7 +107,8 @@ void ClaimTracker::apply_holding(const MessageOrigin& origin, const CustodySigna
       ledger_.raise_event(*entry, EntryEvent::kAuditDue);
     }
     // Every signal follows a commit, but a posted one may be older than the failure of the disk.
-    const bool may_predate_failure = origin.path == MessagePath::kPosted && peers_.has_failed_disk(origin.node);
+    const bool may_predate_failure =
+        origin.path == MessagePath::kPosted && peers_.has_failed_disk(origin.node);
     if (std::exchange(progress.is_claim_outdated, may_predate_failure) != may_predate_failure)
       ledger_.raise_event(*entry, EntryEvent::kClaimChanged);
     await_gateway_audit(*entry, origin.node, replace_claim(*entry, origin.node, std::move(claim)));

@@ -43,8 +43,9 @@ IntervalSet CustodyEntry::get_confirmed_ranges(NodeId station) const {
   const PeerProgress& own = get_progress(station);
   if (own.is_claim_outdated || own.claim.replicated.empty()) return {};
   return get_replicated_ranges(own.claim) & unite_ranges([&](NodeId peer, const PeerProgress& other) {
-    return peer == station || other.is_claim_outdated ? IntervalSet() : other.claim.ranges - other.claim.evicted;
-  });
+           return peer == station || other.is_claim_outdated ? IntervalSet()
+                                                             : other.claim.ranges - other.claim.evicted;
+         });
 }
 
 IntervalSet CustodyEntry::get_claimed_ranges() const {

@@ -70,9 +70,9 @@ class GatewayHandover {
   std::optional<MonotonicTime> commit_start_time_;
   std::size_t slow_commit_count_ = 0;            // Of consecutive samples.
   std::optional<Duration> alternative_latency_;  // Of another gateway's commit during those samples.
-  MonotonicTime sample_time_;  // Of the last commit latency.
-  std::uint64_t sampled_stored_bytes_ = 0;  // CustodyCounters::stored_bytes at sample_time_.
-  double recent_bytes_ = 0;  // The stored bytes, with an exponential decay.
+  MonotonicTime sample_time_;                    // Of the last commit latency.
+  std::uint64_t sampled_stored_bytes_ = 0;       // CustodyCounters::stored_bytes at sample_time_.
+  double recent_bytes_ = 0;                      // The stored bytes, with an exponential decay.
   bool is_active_ = false;
   Duration handover_duration_{};
   MonotonicTime handover_end_time_;

@@ -177,7 +177,8 @@ class EncryptedShard final : public LinkShard {
   }
 
   void poll_links_near_window(WallTime time) {
-    for (const NodeId peer : context_.windows->list_peers_near_window(time, kBeaconMargin + kWindowScanInterval)) {
+    for (const NodeId peer :
+         context_.windows->list_peers_near_window(time, kBeaconMargin + kWindowScanInterval)) {
       if (PeerLink* link = find_or_create_link(peer)) link->poll_link();
     }
   }

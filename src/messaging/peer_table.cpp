@@ -116,7 +116,8 @@ NodeId PeerTable::select_gateway(NodeId orbital_node) const {
   for (const NodeId gateway : get_gateway_ranking(orbital_node)) {
     if (gateway != context_.self && !open_gateways_.contains(gateway)) continue;
     if (can_publish(gateway)) return gateway;
-    if (last_choice == kNoNode || (has_failed_disk(last_choice) && !has_failed_disk(gateway))) last_choice = gateway;
+    if (last_choice == kNoNode || (has_failed_disk(last_choice) && !has_failed_disk(gateway)))
+      last_choice = gateway;
   }
   return last_choice;
 }

@@ -49,8 +49,8 @@ class PeerTable {
 
   ObserverList<NodeId, ContactState> contact_observers;
   ObserverList<NodeId, const PeerStatus&> status_observers;
-  ObserverList<> ownership_observers;   // On the ground: select_gateway() may have other results.
-  ObserverList<> publishing_observers;  // can_publish() has changed for this node.
+  ObserverList<> ownership_observers;           // On the ground: select_gateway() may have other results.
+  ObserverList<> publishing_observers;          // can_publish() has changed for this node.
   ObserverList<NodeId> disk_failure_observers;  // has_failed_disk() has changed for that node.
 
  private:

@@ -231,7 +231,8 @@ class NodeEngine final : public Engine {
       write_watchdog_.emplace(agent_.context, agent_.ledger);
       const auto update_publishing = [this] {
         agent_.peers.set_publishing(!archive_monitor_->get_obstacle() &&
-                                    write_watchdog_->is_disk_writable() && !handover_->is_active() && !agent_.peers.has_failed_disk(agent_.context.self));
+                                    write_watchdog_->is_disk_writable() && !handover_->is_active() &&
+                                    !agent_.peers.has_failed_disk(agent_.context.self));
       };
       archive_monitor_->obstacle_observers.add_observer(update_publishing);
       handover_->change_observers.add_observer(update_publishing);

@@ -154,11 +154,10 @@ bool OrbitalRole::admit_fragment(NodeId, const PayloadDescriptor& descriptor, Ra
 
 IntervalSet OrbitalRole::select_evictable_ranges(const CustodyEntry& entry) const {
   if (entry.direction != Direction::kPush) return {};
-  return agent_.ledger.get_held_ranges(entry) &
-         entry.unite_ranges([&](NodeId peer, const PeerProgress&) {
-           // Only a station pins what it signals as replicated.
-           return agent_.context.is_station(peer) ? entry.get_confirmed_ranges(peer) : IntervalSet();
-         });
+  return agent_.ledger.get_held_ranges(entry) & entry.unite_ranges([&](NodeId peer, const PeerProgress&) {
+    // Only a station pins what it signals as replicated.
+    return agent_.context.is_station(peer) ? entry.get_confirmed_ranges(peer) : IntervalSet();
+  });
 }
 
 void OrbitalRole::handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice) {

@@ -106,8 +106,8 @@ TEST_F(SecondHolderTest, StationCannotConfirmItsOwnSecondCopy) {
   EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
   receive_replicated_claim({});
   EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
-  get_agent().claims.handle_signal({kStation, BootId{1}},
-                                   {.version = ++version, .holdings = {{.id = entry.id, .is_released = true}}});
+  get_agent().claims.handle_signal(
+      {kStation, BootId{1}}, {.version = ++version, .holdings = {{.id = entry.id, .is_released = true}}});
   EXPECT_TRUE(entry.get_confirmed_ranges(kStation).empty());
 }
 

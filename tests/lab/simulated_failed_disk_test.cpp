@@ -42,7 +42,8 @@ TEST_P(SimulatedFailedDiskTest, SourceRepairsWhatOnlyAGatewayWithAFailedDiskHold
   add_pass(kOtherStation, 40s, 84s);
   add_pass(kOtherStation, 100s, 120s);
   add_push(6 * kBytesPerSecond);
-  expect_visible_before_repair(rank_gateways({kSatellite}, {kArchive, kArchive + 1}).at(kSatellite).front(), 14s);
+  expect_visible_before_repair(rank_gateways({kSatellite}, {kArchive, kArchive + 1}).at(kSatellite).front(),
+                               14s);
 }
 
 }  // namespace

@@ -42,8 +42,9 @@ IntervalSet CopyRebuilder::get_required_ranges(const CustodyEntry& entry) const 
 bool CopyRebuilder::awaits_audit(const CustodyEntry& entry) const {
   if (audit_deadlines_.contains(entry.id) && context_.get_time() >= audit_deadlines_.get(entry.id))
     return false;
-  return std::ranges::any_of(
-      entry.peers, [&](const auto& item) { return item.second.is_audit_due && peers_.can_signal(item.first); });
+  return std::ranges::any_of(entry.peers, [&](const auto& item) {
+    return item.second.is_audit_due && peers_.can_signal(item.first);
+  });
 }
 
 void CopyRebuilder::update_entry(CustodyEntry& entry) {

@@ -57,7 +57,8 @@ void GroundTopology::update_view() {
     if (has_transfers_ && context_.is_station(context_.self))
       link_.request_contact(peer, now + kContactLease);
     if (!peers_.is_open(peer)) view.closed_peers.insert(peer);
-    if (peers_.get_silence(peer) >= kLivenessTimeout || peers_.has_failed_disk(peer)) view.silent_peers.insert(peer);
+    if (peers_.get_silence(peer) >= kLivenessTimeout || peers_.has_failed_disk(peer))
+      view.silent_peers.insert(peer);
   };
   for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
     if (gateway != context_.self) observe_peer(gateway);

@@ -75,6 +75,7 @@ PushForwarder::PushForwarder(NodeContext& context, PeerTable& peers, Ledger& led
     urgencies_.remove_file(entry.id);
   });
   topology.reachability_observers.add_observer([this] { scan_.start(); });
+  peers.status_observers.add_observer([this](NodeId, const PeerStatus&) { update_slow_detector(); });
   peers.ownership_observers.add_observer([this] { signals_.broadcast_status(); });
 }
 
@@ -131,13 +132,17 @@ bool PushForwarder::do_gateways_accept_data() const {
 }
 
 void PushForwarder::update_slow_detector() {
-  if (unforwarded_bytes_.get_total() == 0 || !do_gateways_accept_data()) {
+  const bool is_accepted = do_gateways_accept_data();
+  if (std::exchange(is_archive_stalled_, has_gateway() && !is_accepted) && is_accepted)
+    recovery_end_time_ = context_.get_time() + kRateMeasurementTime;
+  if (unforwarded_bytes_.get_total() == 0 || !is_accepted) {
     slow_detector_ = {};
   } else if (!slow_detector_.is_measuring()) {
     const BitRate downlink = estimate_planned_rate(context_, context_.self, Direction::kPush);
     const std::uint64_t minimum_bytes =
         compute_capacity_bytes(downlink, kRateMeasurementTime) / kMaximumDownlinkRatio;
-    slow_detector_.start_measurement(context_.get_time(), std::min(minimum_bytes, unforwarded_bytes_.get_total()));
+    slow_detector_.start_measurement(context_.get_time(),
+                                     std::min(minimum_bytes, unforwarded_bytes_.get_total()));
   }
 }
 
@@ -151,6 +156,7 @@ std::optional<Duration> PushForwarder::estimate_forwarding_delay() const {
 }
 
 std::optional<Duration> PushForwarder::compute_nominal_delay() const {
+  if (context_.get_time() < recovery_end_time_) return kMaximumForwardingDelay;
   const std::optional<BitRate> backhaul = context_.cluster.get_node(context_.self).backhaul;
   if (!backhaul) {
     if (do_gateways_accept_data() && slow_detector_.is_slow(context_.get_time())) return std::nullopt;

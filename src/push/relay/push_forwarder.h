@@ -85,6 +85,8 @@ class PushForwarder {
   Replicator& replicator_;
   StoredEntryTable<Pins> pins_{ledger_, RecordSection::kPins};
   bool has_outage_backlog_ = false;  // No gateway was reachable at some time since the backlog began.
+  bool is_archive_stalled_ = false;  // Gateways are in contact, but none accepts data.
+  MonotonicTime recovery_end_time_;  // Until then the measured rate includes such a stall.
   bool is_draining_;
   ByteTotal pinned_bytes_;
   ByteTotal unforwarded_bytes_;

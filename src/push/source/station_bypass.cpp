@@ -107,12 +107,12 @@ void StationBypass::end_bypass(Custodian& state) {
   if (std::exchange(state.is_bypassed, false)) change_observers.notify_observers();
 }
 
-// Returns another station in contact that reaches a gateway and takes data, or kNoNode.
+// Returns another station in contact that takes data and whose gateway can publish, or kNoNode.
 NodeId StationBypass::find_alternative(NodeId station) const {
   for (const NodeId peer : peers_.get_open_peers()) {
     const PeerStatus* status = peers_.find_status(peer);
-    if (peer != station && status != nullptr && status->gateway != kNoNode && status->free_units > 0 &&
-        !is_bypassed(peer) && !schedule_.is_withheld(peer))
+    if (peer != station && status != nullptr && status->gateway != kNoNode && !status->cannot_publish &&
+        status->free_units > 0 && !is_bypassed(peer) && !schedule_.is_withheld(peer))
       return peer;
   }
   return kNoNode;
