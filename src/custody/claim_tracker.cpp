@@ -4,6 +4,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kMaximumSignalDelay = 3s;  // From its preparation to its arrival.
+constexpr std::uint64_t kCapacityPerUnconfirmedByte = 100;
 
 Claim convert_to_claim(const CustodyEntry& entry, const CustodySignal& signal, std::size_t holding_index) {
   const Holding& holding = signal.holdings[holding_index];
@@ -32,6 +33,16 @@ std::map<NodeId, IntervalSet> convert_to_second_copies(const CustodyEntry& entry
         signal.holdings[holding_index].replicated_segments - copy.excluded_segments, *entry.descriptor);
   }
   return second_copies;
+}
+
+// Confirming a payload below one segment takes uplink time, and frees next to nothing on an almost empty
+// node.
+bool needs_confirmation(const NodeContext& context, const CustodyEntry& entry) {
+  if (entry.get_payload_range().size() >= kMinimumSegmentBytes) return true;
+  const std::uint64_t capacity_bytes =
+      std::min(context.cluster.get_node(context.self).storage_bytes.value_or(UINT64_MAX),
+               context.store.get_available_disk_bytes());
+  return context.store.get_used_bytes() >= capacity_bytes / kCapacityPerUnconfirmedByte;
 }
 
 }  // namespace
@@ -188,6 +199,7 @@ void ClaimTracker::record_losses(CustodyEntry& entry, NodeId custodian, const In
 // Only its holder can confirm a second copy. The next routine round asks it, which bounds the uplink's load.
 // A copy that was rebuilt after a reported loss is audited at once.
 void ClaimTracker::audit_second_holders(CustodyEntry& entry, const Claim& claim) {
+  if (claim.second_copies.empty() || !needs_confirmation(context_, entry)) return;
   for (const auto& [holder, ranges] : claim.second_copies) {
     if (!context_.is_station(holder) && !context_.is_gateway(holder)) continue;
     PeerProgress& progress = entry.peers[holder];

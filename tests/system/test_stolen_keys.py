@@ -5,7 +5,6 @@ from archive_cluster import archive_cluster, copy_path, remove_path  # noqa: F40
 from command_support import push_path, write_random_file
 from lab_support import wait_until
 
-
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
 
