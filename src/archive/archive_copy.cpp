@@ -112,6 +112,7 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
   const std::uint64_t end_deletion_index = files.find_unsafe_deletion(logs.get_contents());
   logs.write_records(end_deletion_index);
   files.remove_deleted_files(end_deletion_index);
+  files.record_complete_streams(logs.get_contents());
   remove_obsolete_state(copier, logs.get_contents(), files);
   copy_identity(copier, ids);
   return copier.take_result();

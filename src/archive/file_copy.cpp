@@ -17,12 +17,18 @@ bool has_successor(const auto& keys, const std::string& key) {
   return next != keys.end() && !is_recovered_key(key) && get_stream_key(*next) == get_stream_key(key);
 }
 
-// Whether the keys have consecutive sequence numbers in one stream.
-bool are_adjacent(const Path& key, const Path& next_key) {
-  const auto get_sequence = [](const Path& path) {
-    return std::strtoull(path.parent_path().filename().c_str(), nullptr, 10);
-  };
-  return get_stream_key(key) == get_stream_key(next_key) && get_sequence(key) + 1 == get_sequence(next_key);
+// The files of a stream when a copy last had all of them.
+struct StreamSnapshot {
+  std::string last_key;
+  std::uint64_t file_count = 0;
+
+  OBT_FIELDS(last_key, file_count)
+};
+using StreamSnapshots = std::map<std::string, StreamSnapshot>;
+constexpr const char* kSnapshotsKey = "probes/complete-streams";
+
+StreamSnapshots load_snapshots(ObjectStore& store) {
+  return load_intact_record<StreamSnapshots>(store, kSnapshotsKey).value_or(StreamSnapshots());
 }
 
 }  // namespace
@@ -51,42 +57,54 @@ void ArchiveFileCopy::copy_files(const KeyList& keys, const LogContents& logs) {
   const auto lacks_space = [&](const std::string& key) {
     return errors_.contains(key) && errors_.at(key).get_code() == ErrorCode::kStorageExhausted;
   };
-  for (bool is_first_retry = true; std::ranges::any_of(keys, lacks_space); is_first_retry = false) {
-    if (!remove_superseded_files(logs) && !is_first_retry) return;
-    std::set<Path> blocked_streams;
+  if (std::ranges::none_of(keys, lacks_space)) return;
+  remove_expendable_files(logs);
+  std::set<Path> blocked_streams;
+  for (bool has_space = true; has_space; blocked_streams.clear()) {
     for (const std::string& key : keys) {
       if (!lacks_space(key) || blocked_streams.contains(get_stream_key(key))) continue;
       errors_.erase(key);
       copy_file(key, logs);
       if (lacks_space(key)) blocked_streams.insert(get_stream_key(key));
     }
+    has_space = !blocked_streams.empty() && remove_expendable_files(logs);
   }
 }
 
-// Names do not show which files form a checkpoint. But if the source keeps N files of a stream, a checkpoint
-// has at most N, so any 2N - 1 consecutive files include a whole one. Returns whether it has removed a file.
-bool ArchiveFileCopy::remove_superseded_files(const LogContents& logs) {
+// Nothing shows which files form a checkpoint. So a stream keeps its whole snapshot until all later files are
+// copied, and only the deleted files that incomplete copies have added go earlier. Returns whether any went.
+bool ArchiveFileCopy::remove_expendable_files(const LogContents& logs) {
   const std::set<std::string> removable_keys = list_removable_keys();
   const std::set<std::string> unsafe_keys = list_unsafe_keys(logs);
-  std::map<Path, std::size_t> live_counts;
-  for (const std::string& key : intact_keys_) ++live_counts[get_stream_key(key)];
-  for (const auto& [key, error] : errors_) ++live_counts[get_stream_key(key)];
+  StreamSnapshots snapshots = load_snapshots(copier_.get_destination());
   KeyList stored_keys;
   std::ranges::set_union(removable_keys, intact_keys_, std::back_inserter(stored_keys));
-  std::set<Path> covered_streams;  // Their later files include a whole checkpoint.
-  std::size_t run_length = 0;
-  Path next_key;
-  for (const std::string& key : std::views::reverse(stored_keys)) {
-    const Path stream_key = get_stream_key(key);
-    if (removable_keys.contains(key) && (!unsafe_keys.contains(key) || covered_streams.contains(stream_key)))
+  std::map<Path, std::uint64_t> stored_counts;
+  for (const std::string& key : stored_keys)
+    stored_counts[get_stream_key(key)] += key <= snapshots[get_stream_key(key)].last_key;
+  for (const std::string& key : removable_keys) {
+    const StreamSnapshot& snapshot = snapshots.at(get_stream_key(key));
+    const bool has_snapshot =
+        snapshot.file_count > 0 && snapshot.file_count == stored_counts.at(get_stream_key(key));
+    if (!unsafe_keys.contains(key) || (has_snapshot && key > snapshot.last_key))
       copier_.run_job(key, [&] { copier_.remove_file(key); });
-    const bool stays = !removable_keys.contains(key) || unsafe_keys.contains(key);
-    run_length = !stays ? 0 : are_adjacent(key, next_key) ? run_length + 1 : 1;
-    next_key = key;
-    if (stays && logs.errors.empty() && run_length + 1 >= 2 * live_counts[stream_key])
-      covered_streams.insert(stream_key);
   }
   return list_removable_keys() != removable_keys;
+}
+
+// Without the record, a full destination only keeps more files.
+void ArchiveFileCopy::record_complete_streams(const LogContents& logs) const {
+  if (!logs.errors.empty() || intact_keys_.empty()) return;
+  StreamSnapshots snapshots;
+  for (const std::string& key : intact_keys_) {
+    StreamSnapshot& snapshot = snapshots[get_stream_key(key)];
+    snapshot = {key, snapshot.file_count + 1};
+  }
+  for (const auto& [key, error] : errors_) snapshots.erase(get_stream_key(key));
+  copier_.try_job([&] {
+    snapshots.merge(load_snapshots(copier_.get_destination()));
+    copier_.write_record(kSnapshotsKey, encode_record(snapshots));
+  });
 }
 
 // A restored store may have given a deleted file's key to another transfer.

@@ -20,6 +20,7 @@ class ArchiveFileCopy {
   // copied.
   std::uint64_t find_unsafe_deletion(const LogContents& logs) const;
   void remove_deleted_files(std::uint64_t end_deletion_index);
+  void record_complete_streams(const LogContents& logs) const;
   // Whether the destination has that content as an intact file, or remove_deleted_files() has applied its
   // deletion.
   bool is_content_settled(const Sha256Digest& sha256) const { return settled_contents_.contains(sha256); }
@@ -32,7 +33,7 @@ class ArchiveFileCopy {
 
   void index_deletions(const LogContents& logs);
   void copy_files(const KeyList& keys, const LogContents& logs);
-  bool remove_superseded_files(const LogContents& logs);
+  bool remove_expendable_files(const LogContents& logs);
   void copy_file(const std::string& key, const LogContents& logs);
   void copy_unlogged_file(const std::string& key);
   std::set<std::string> list_removable_keys() const;

@@ -371,14 +371,28 @@ def test_copy_onto_another_name_of_the_source_fails(minio, cluster):
         copy_archive(cluster, *arguments, f"{endpoint}/", expected_status=2)
 
 
-def test_full_backup_disk_drops_pruned_files(mount_disk, cluster, backup, tmp_path):
-    mount_disk(backup, 10)
-    for names in (["step-1", "step-2", "step-3"], ["step-4"]):
+def test_full_backup_disk_drops_pruned_files_of_an_incomplete_copy(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 13)
+    for names, expected_status in [("ab", 0), ("cd", 1), ("ef", 0)]:
         for name in names:
             push_path(cluster, write_random_file(tmp_path / name, 3 * 2**20), "--wait")
+        cluster.run_command("archive-1", "prune", "--keep", 2)
+        for path in cluster.store.glob("objects/*/*/*/d"):
+            path.write_bytes(b"damaged")
+        copy_archive(cluster, backup, expected_status=expected_status)
+    assert list_names(backup) == ["e", "f"]
+
+
+def test_full_backup_disk_keeps_a_checkpoint_of_more_files_than_the_next(
+    mount_disk, cluster, backup, tmp_path
+):
+    mount_disk(backup, 10)
+    for names, expected_status in [("abc", 0), ("d", 1)]:
+        for name in names:
+            push_path(cluster, write_random_file(tmp_path / name, 9 * 2**20 // len(names)), "--wait")
         cluster.run_command("archive-1", "prune", "--keep", len(names))
-        copy_archive(cluster, backup)
-        assert list_names(backup) == names
+        copy_archive(cluster, backup, expected_status=expected_status)
+        assert list_names(backup) == ["a", "b", "c"]
 
 
 def test_full_backup_disk_keeps_the_only_model(mount_disk, cluster, backup, tmp_path):
