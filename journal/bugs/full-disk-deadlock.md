@@ -20,7 +20,7 @@ The `disks` tester, a model, then stopped a node again with 6,300 pulls, whose r
 its disk has no space. That error is not listed as a transfer, because that would be a record too.
 
 A gateway that was upgraded on a full disk had no reserve for its catalog, and could not `prune` (`upgrade_on_full_disk`, the same tester). The first start now
-gives the catalog half of the journal's reserve.
+gives a gateway's catalog half of the journal's reserve. Doing so in orbit too deadlocked a node with a long queue (`upgraded_orbital_reserve`, by the `intake` tester, a model).
 
 **Open.** If 0.3.0 has spent that reserve too, no block is free and every file holds data. Freeing any of it safely takes a commit, which takes a block.
 One case of `test_gateway_prunes_after_a_restart_on_a_full_disk` is expected to fail.

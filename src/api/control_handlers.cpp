@@ -44,7 +44,10 @@ HttpResponse abandon_transfer(const ApiCall& call) {
                          : engine.abandon_transfer(request, callbacks...);
   });
   if (!is_final(status.state)) {
-    status = call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status);
+    std::vector statuses{
+        call.node.get_catalog().wait_for_outcome(id, kRemoteDecisionTimeout).value_or(status)};
+    call.node.get_catalog().remove_uncommitted_changes(statuses);
+    if (!statuses.empty()) status = std::move(statuses.front());
   }
   spdlog::info("event=abandonment_requested id={} predecessors={} state={}", to_string(id),
                targets_predecessors, to_string(status.state));

@@ -14,6 +14,7 @@
 #include "object_store/directory/directory_store.h"
 #include "plan/plan_file.h"
 #include "store/directory_owner.h"
+#include "store/journal/journal_files.h"
 
 namespace obt {
 namespace {
@@ -112,6 +113,13 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
   if (self_.role == Role::kArchive)
     archive_ = open_archive(cluster_.archive, self_.name, file_system_, random_);
   const InitialPlan initial_plan = read_initial_plan(cluster_, self);
+  // A data directory of 0.3.0 has only the journal's reserve, and its disk may be full. A gateway needs its
+  // catalog to free space, and an orbital node only its journal.
+  if (self_.role == Role::kArchive) {
+    DiskReserve journal_reserve(file_system_,
+                                JournalFiles(file_system_, self_.data_directory).get_reserve_path());
+    DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
+  }
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,

@@ -16,7 +16,6 @@
 #include "status/catalog_file.h"
 #include "store/disk_reserve.h"
 #include "store/disk_space.h"
-#include "store/journal/journal_files.h"
 
 namespace obt {
 namespace {
@@ -307,12 +306,7 @@ class CatalogDatabase::Connection {
 struct CatalogDatabase::Reserve {
   explicit Reserve(const Path& database_path)
       : file_system({.private_directory = database_path.parent_path()}),
-        file(file_system, Path(database_path).replace_extension("reserve")) {
-    // A data directory of 0.3.0 has only the journal's reserve, and its disk may be full.
-    DiskReserve journal_reserve(file_system,
-                                JournalFiles(file_system, database_path.parent_path()).get_reserve_path());
-    file.create_from_reserve(journal_reserve);
-  }
+        file(file_system, Path(database_path).replace_extension("reserve")) {}
 
   PosixFileSystem file_system;
   DiskReserve file;

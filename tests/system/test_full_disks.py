@@ -106,6 +106,18 @@ def test_gateway_prunes_after_a_restart_on_a_full_disk(
         cluster.kill_nodes(*cluster.processes)
 
 
+def test_upgraded_orbital_node_gives_its_catalog_none_of_the_journals_reserve(mount_disk, fleet):
+    disk = fleet.get_data_directory("sat-01")
+    mount_disk(disk, 40)
+    fleet.start_nodes("sat-01")
+    fleet.submit_file("a")
+    fleet.kill_nodes("sat-01")
+    (disk / "catalog.reserve").unlink()
+    fill_disk(disk)
+    fleet.start_nodes("sat-01")
+    assert (disk / "catalog.reserve").stat().st_size == 0
+
+
 def test_replicated_pushes_are_evicted_from_a_full_disk(mount_disk, fleet, tmp_path):
     fleet.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
     mount_disk(fleet.get_data_directory("sat-01"), 112)

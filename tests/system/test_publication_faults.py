@@ -154,6 +154,24 @@ def test_status_shows_no_change_before_its_commit(cluster):
 
 
 @on_directory_store
+def test_abandonment_reports_no_outcome_before_its_commit(cluster):
+    cluster.publish_file("first")
+    write_random_file(cluster.store / "objects/sat-01/s/00000002/foreign")
+    transfer = cluster.submit_file("a")
+    wait_until(lambda: cluster.get_status(transfer, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01")
+    # The reply waits up to 1 s for the outcome, and 1 s for its commit.
+    cluster.processes["sat-01"] = cluster.start_command("sat-01", "serve", "--sync-delay", 2.5, stdout=None)
+    wait_until(lambda: cluster.is_serving("sat-01"))
+    cluster.publish_file("b", stream="other")
+    target = f"/v1/transfers/{transfer['id']}/abandon"
+    connection = open_connection(cluster, "sat-01")
+    reply = send_request(connection, "POST", target, headers=get_token_header(cluster, "sat-01"))[1]
+    assert json.loads(reply)["state"] != "abandoned"
+    wait_for_state(cluster, transfer, "abandoned")
+
+
+@on_directory_store
 def test_drain_returns_only_after_its_commit(cluster):
     restart_with_failable_writes(cluster, "gs-01")
     set_file_size_limit(cluster, "gs-01", 0)
