@@ -70,6 +70,15 @@ bool has_last_byte(ObjectStore& store, const TransferStatus& file) {
   }
 }
 
+bool is_sequence_shared(const Catalog& catalog, const TransferStatus& file) {
+  if (file.sequence == 0) return false;
+  const CatalogPage page = catalog.list_statuses({.node_name = file.node_name,
+                                                  .direction = file.direction,
+                                                  .stream = file.stream,
+                                                  .sequence = file.sequence});
+  return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) { return other.id != file.id; });
+}
+
 // An object whose removal is denied does not keep the others.
 void remove_objects(ObjectStore& store, const std::vector<std::string>& keys) {
   DeferredError error;
@@ -141,10 +150,18 @@ bool confirm_returned_file(ObjectStore& store, const TransferStatus& file) {
 }
 
 void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) const {
+  std::multiset<std::string> keys;
+  for (const TransferStatus& file : files) keys.insert(format_file_key(file));
   mark_absent_files(files);
   std::vector<BlockingJob> jobs;
   for (TransferStatus& file : files) {
-    if (!file.is_deleted) jobs.emplace_back([&] { file.is_deleted = !has_last_byte(*store_, file); });
+    if (file.is_deleted) continue;
+    // During an unnoticed restore, another push can have got the same sequence number and name.
+    const bool is_path_ambiguous =
+        keys.count(format_file_key(file)) > 1 || is_sequence_shared(catalog_, file);
+    jobs.emplace_back([&, is_path_ambiguous] {
+      file.is_deleted = !(is_path_ambiguous ? confirm_returned_file : has_last_byte)(*store_, file);
+    });
   }
   store_->run_jobs(jobs);
 }
@@ -413,9 +430,43 @@ void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) c
   }
 }
 
+// Logs the deletions that only the catalog has, unless a restore has brought their files back. Those files
+// would otherwise count as lost, and be published again from any remaining copy.
+void PublishedFiles::restate_lost_deletions() const {
+  std::map<TransferId, std::string> unlogged_keys;
+  catalog_.visit_statuses(
+      [&](const TransferStatus& file) { unlogged_keys[file.id] = format_file_key(file); },
+      {.direction = Direction::kPush, .states = {TransferState::kVisible}, .is_deleted = true});
+  for (LogPosition position; !unlogged_keys.empty();) {
+    const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
+    position = segment.end;
+    for (const DeletionRecord& record : segment.records) {
+      for (const TransferId& id : record.ids) unlogged_keys.erase(id);
+    }
+    if (!segment.is_at_end) continue;
+    const std::map batch(unlogged_keys.begin(),
+                         std::ranges::next(unlogged_keys.begin(), kMaximumBatchSize, unlogged_keys.end()));
+    std::set<std::string> keys;
+    for (const auto& [id, key] : batch) keys.insert(key);
+    const std::set<std::string> absent_keys = store_->find_absent_objects(keys);
+    DeletionRecord record{.is_finished = true};  // Without keys, so no backup removes its copy.
+    for (const auto& [id, key] : batch) {
+      if (absent_keys.contains(key)) {
+        record.ids.push_back(id);
+      } else {
+        unlogged_keys.erase(id);
+      }
+    }
+    if (!record.ids.empty()) deletions_->append_record(position, std::move(record));
+  }
+}
+
 LogPosition PublishedFiles::apply_new_deletions() const {
   LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
                        .epoch = catalog_.read_position(kEpochSource)};
+  if (const auto registry = store_->find_log_registry();
+      registry && position.epoch < registry->get_epoch()->number)
+    restate_lost_deletions();
   for (bool is_at_end = false; !is_at_end;) {
     const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
     is_at_end = segment.is_at_end;

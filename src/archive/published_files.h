@@ -28,8 +28,9 @@ class PublishedFiles {
   PublishedFiles(Catalog& catalog, std::shared_ptr<ObjectStore> store)
       : catalog_(catalog), store_(std::move(store)) {}
 
-  void mark_absent_files(std::span<TransferStatus> files) const;      // Sets is_deleted.
-  void mark_incomplete_files(std::span<TransferStatus> files) const;  // Also of those that are too short.
+  void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
+  // Also of those that are too short, or whose path has the file of another push.
+  void mark_incomplete_files(std::span<TransferStatus> files) const;
   // The matches that exist, or with query.is_deleted the others.
   FilePage list_files(CatalogQuery query) const;
   // One for each stream. Throws kNotFound if the newest push of a stream has vanished from the store.
@@ -62,6 +63,7 @@ class PublishedFiles {
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
+  void restate_lost_deletions() const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;

@@ -1,0 +1,58 @@
+#include "archive/log_recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "object_store/directory/directory_store.h"
+#include "simulation/seeded_random.h"
+#include "status/status_text.h"
+#include "store/store_process.h"
+
+namespace obt {
+namespace {
+
+// An unnoticed restore has given two pushes one path. The store has the file of `stored`.
+struct RestatementTest : testing::Test {
+  static TransferStatus create_status(std::uint64_t number, std::string_view content) {
+    return {.id = {number, number},
+            .orbital_node = 1,
+            .stream = "s",
+            .name = "model.pt",
+            .content = Content{.size_bytes = content.size(), .sha256 = compute_sha256(as_bytes(content))},
+            .state = TransferState::kVisible,
+            .sequence = 1,
+            .node_name = "sat"};
+  }
+
+  RestatementTest() { store->create_record(format_file_key(stored), as_bytes("step 2")); }
+
+  std::vector<bool> list_missing_flags(const std::vector<TransferStatus>& statuses) const {
+    std::vector<bool> flags;
+    std::ranges::transform(create_restatements(files, statuses), std::back_inserter(flags),
+                           &PublicationOutcome::is_missing);
+    return flags;
+  }
+
+  const ClusterConfig cluster{.archive = {.store = "/store"}, .nodes = {{.name = "sat", .id = 1}}};
+  const TransferStatus lost = create_status(1, "step 1");
+  const TransferStatus stored = create_status(2, "step 2");
+  SimulatedFileSystem disk{1};
+  SeededRandom random{1};
+  std::shared_ptr<ObjectStore> store = create_directory_store({"/store", "test"}, disk, random);
+  StoreProcess process{disk};
+  ProblemRegistry problems;
+  Catalog catalog{*process.store, cluster, process.loop, problems};
+  PublishedFiles files{catalog, store};
+};
+
+TEST_F(RestatementTest, FileOfALoggedPushDoesNotPassForALostOne) {
+  catalog.set_status(stored);
+  process.scheduler.run_for(2s);
+  EXPECT_EQ(list_missing_flags({lost}), std::vector{true});
+}
+
+TEST_F(RestatementTest, DigestDecidesBetweenTwoRestatedPushes) {
+  EXPECT_EQ(list_missing_flags({lost, stored}), (std::vector{true, false}));
+}
+
+}  // namespace
+}  // namespace obt
