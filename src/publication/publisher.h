@@ -69,6 +69,13 @@ class PublisherClient {
   }
   // The sequence number of a visible push whose file the store has lost, or 0.
   virtual std::uint64_t get_missing_sequence(const TransferId& /*id*/) const { return 0; }
+  // The sequence number of the push's predecessor, after load_outcomes() for the push; or 0.
+  virtual std::uint64_t get_predecessor_sequence(const Manifest& /*manifest*/) const { return 0; }
+  // Whether an outcome has that sequence number. It blocks.
+  virtual bool is_sequence_used(const std::string& /*node_name*/, const std::string& /*stream*/,
+                                std::uint64_t /*sequence*/) const {
+    return false;
+  }
   // Whether this process is the one that should finish the interrupted batches of the node's log.
   virtual bool is_owner(NodeId /*orbital_node*/) const { return true; }
   virtual bool is_decommissioned(NodeId /*orbital_node*/) const { return false; }

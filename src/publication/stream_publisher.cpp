@@ -13,15 +13,6 @@ constexpr std::size_t kMaximumLocalProposals = 256;
 constexpr std::size_t kMaximumRemoteProposals = 32;
 constexpr int kMaximumSkippedObstacles = 64;
 
-// The sequence number of a `position` that `cursor` has passed, or 0 if it is in another chain. Each index of
-// a chain consumes one sequence number.
-std::uint64_t compute_passed_sequence(const StreamCursor& cursor, const ChainPosition& position) {
-  if (!position || position.chain != cursor.position.chain || position.index > cursor.position.index)
-    return 0;
-  return subtract_saturating(cursor.last_sequence - cursor.reserved_count,
-                             cursor.position.index - position.index);
-}
-
 }  // namespace
 
 StreamPublisher::StreamPublisher(PublisherContext& context, NodeLogState& node, StreamCursor& cursor,
@@ -321,6 +312,31 @@ std::vector<Candidate> StreamPublisher::list_ordered_candidates(StagingLoad& loa
   return candidates;
 }
 
+// The sequence number that a push behind the cursor had if its record is lost, or 0. Each push of a stream
+// consumes one number.
+std::uint64_t StreamPublisher::infer_lost_sequence(const Manifest& manifest) const {
+  const ChainPosition& position = manifest.position;
+  const std::uint64_t cursor_sequence = cursor_.last_sequence - cursor_.reserved_count;
+  if (!position) return 0;
+  if (position.chain == cursor_.position.chain) {
+    return position.index > cursor_.position.index
+               ? 0
+               : subtract_saturating(cursor_sequence, cursor_.position.index - position.index);
+  }
+  if (context_.is_inbox || context_.object_store.find_log_registry()->get_epoch()->number == 0) return 0;
+  const Manifest* first = &manifest;
+  std::uint64_t sequence = 1;
+  for (; sequence < cursor_sequence && first->predecessor; ++sequence) {
+    if (const std::uint64_t known_sequence = context_.client.get_predecessor_sequence(*first)) {
+      sequence += known_sequence;
+      break;
+    }
+    if (!transfers_.contains(*first->predecessor)) return 0;
+    first = &get_manifest(*first->predecessor);
+  }
+  return sequence < cursor_sequence ? sequence : 0;
+}
+
 // Decisions that need no sequence number go first, or a backlog would displace them.
 void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candidates, StagingLoad& load) {
   std::vector<Candidate> unordered;
@@ -339,7 +355,7 @@ void StreamPublisher::prepend_unordered_candidates(std::vector<Candidate>& candi
     }
     const std::uint64_t sequence = transfer.missing_sequence;
     // The store may have the push's file, and have lost only its record.
-    const std::uint64_t passed_sequence = compute_passed_sequence(cursor_, transfer.manifest.position);
+    const std::uint64_t passed_sequence = infer_lost_sequence(transfer.manifest);
     if (sequence == 0 && passed_sequence > 0) {
       const std::optional<bool> is_same_file = compare_with_reserved_file(transfer, passed_sequence);
       if (!is_same_file.has_value()) break;

@@ -92,6 +92,7 @@ class StreamPublisher {
     bool is_matching_files = false;  // A push that is to be abandoned may turn out to be visible.
   };
 
+  std::uint64_t infer_lost_sequence(const Manifest& manifest) const;
   void supersede_transfers();
   void start_lookup();
   void finish_lookup(const TransferId& id);

@@ -108,8 +108,11 @@ std::optional<bool> StreamPublisher::compare_with_reserved_file(Transfer& transf
   const auto is_same_file = std::make_shared<bool>();
   context_.environment.loop.submit_work(
       WorkLane::kArchive,
-      [&store = context_.object_store, descriptor, is_same_file] {
-        *is_same_file = has_object(store, descriptor);
+      [&context = context_, descriptor, is_same_file, is_superseded = transfer.is_superseded,
+       node_name = node_.name, stream = manifest.stream, sequence] {
+        // The file of another push can have the same name and content.
+        *is_same_file = has_object(context.object_store, descriptor) &&
+                        !(is_superseded && context.client.is_sequence_used(node_name, stream, sequence));
       },
       [&context = context_, id = manifest.id, sequence, is_same_file](const std::optional<Error>& error) {
         if (!context.pending_streams.contains(id)) return;

@@ -248,7 +248,20 @@ void PublicationDriver::load_outcomes(const std::vector<TransferId>& ids,
     }
     callback();
   };
-  indexer_.index_logs([=, this] { catalog_.load_statuses(ids, release_decided_transfers); });
+  std::vector<TransferId> loaded_ids = ids;
+  for (const TransferId& id : ids) {
+    const CustodyEntry* entry = ledger_.find_entry(id);
+    if (entry && entry->manifest && entry->manifest->predecessor)
+      loaded_ids.push_back(*entry->manifest->predecessor);
+  }
+  indexer_.index_logs([=, this] { catalog_.load_statuses(loaded_ids, release_decided_transfers); });
+}
+
+bool PublicationDriver::is_sequence_used(const std::string& node_name, const std::string& stream,
+                                         std::uint64_t sequence) const {
+  const CatalogQuery query{
+      .node_name = node_name, .direction = Direction::kPush, .stream = stream, .sequence = sequence};
+  return !catalog_.list_statuses(query).statuses.empty();
 }
 
 // The monitor reports a store that is closed or unavailable.

@@ -55,6 +55,11 @@ class PublicationDriver final : private PublisherClient {
   std::uint64_t get_missing_sequence(const TransferId& id) const override {
     return catalog_.find_status(id).value_or(TransferStatus()).sequence;
   }
+  std::uint64_t get_predecessor_sequence(const Manifest& manifest) const override {
+    return catalog_.find_status(manifest.predecessor.value()).value_or(TransferStatus()).sequence;
+  }
+  bool is_sequence_used(const std::string& node_name, const std::string& stream,
+                        std::uint64_t sequence) const override;
   bool is_owner(NodeId orbital_node) const override {
     return peers_.select_gateway(orbital_node) == context_.self;
   }
