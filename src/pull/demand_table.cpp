@@ -5,6 +5,9 @@ namespace {
 
 // A node repeats its demand, so ranges that it has lost since its signal are sent after this time.
 constexpr Duration kSignalPrecedenceTime = 500ms;
+constexpr Duration kTickInterval = 500ms;
+constexpr Duration kMaximumTickInterval = 1s;
+constexpr Duration kSocketDrainTime = 200ms;  // For the datagrams that arrived during a stall.
 
 }  // namespace
 
@@ -19,12 +22,24 @@ DemandTable::DemandTable(NodeContext& context, PeerTable& peers, Ledger& ledger,
   ledger_.subscribe(kSendEvents, std::bind_front(&DemandTable::offer_entry, this));
   claims.signal_observers.add_observer(std::bind_front(&DemandTable::handle_signal, this));
   peers.contact_observers.add_observer(std::bind_front(&DemandTable::handle_contact_state, this));
+  if (context_.is_station(context_.self)) handle_tick();
+}
+
+MonotonicTime DemandTable::get_stall_end_time() const {
+  const MonotonicTime now = context_.get_time();
+  return now - last_tick_time_.value_or(now) > kMaximumTickInterval ? now : stall_end_time_;
+}
+
+void DemandTable::handle_tick() {
+  stall_end_time_ = get_stall_end_time();
+  last_tick_time_ = context_.get_time();
+  tick_timer_.arm_after(kTickInterval);
 }
 
 void DemandTable::set_demand(NodeId peer, const Demand& demand) {
   if (demand.items.size() > kMaximumDemandItems || !context_.is_orbital(demand.orbital_node)) return;
   const Key key{demand.orbital_node, peer};
-  IndexedDemand previous = std::exchange(demands_[key], {demand});
+  IndexedDemand previous = std::exchange(demands_[key], {demand, context_.get_time()});
   std::map<TransferId, std::size_t> affected = previous.indices;
   bool has_new_ranks = false;
   for (std::size_t index = 0; index < demand.items.size(); ++index) {
@@ -72,7 +87,10 @@ IntervalSet DemandTable::get_demanded_ranges(const CustodyEntry& entry, NodeId p
   const DemandItem* item = find_item(entry, peer);
   if (item == nullptr || !entry.descriptor || !are_tags_compatible(item->payload_tag, entry.payload_tag))
     return {};
-  const std::vector<DigestPrefix>& held_digests = demands_.at({entry.orbital_node, peer}).demand.held_digests;
+  const IndexedDemand& indexed = demands_.at({entry.orbital_node, peer});
+  // During a stall, the node may have got these ranges from another station. It repeats a current demand.
+  if (indexed.receive_time < get_stall_end_time() + kSocketDrainTime) return {};
+  const std::vector<DigestPrefix>& held_digests = indexed.demand.held_digests;
   if (item->is_reply_demanded && !held_digests.empty()) {
     const Content* content = entry.find_content();
     if (content == nullptr || std::ranges::count(held_digests, get_digest_prefix(content->sha256)) > 0)

@@ -28,11 +28,14 @@ class DemandTable {
  private:
   struct IndexedDemand {
     Demand demand;
+    MonotonicTime receive_time;
     std::map<TransferId, std::size_t> indices;
   };
   using Key = std::pair<NodeId, NodeId>;  // Orbital node and peer.
 
   const DemandItem* find_item(const CustodyEntry& entry, NodeId peer) const;
+  MonotonicTime get_stall_end_time() const;
+  void handle_tick();
   void offer_entry(const CustodyEntry& entry);
   void handle_signal(NodeId peer, const CustodySignal& signal);
   void handle_contact_state(NodeId peer, ContactState state);
@@ -43,6 +46,10 @@ class DemandTable {
   ReplyTable& replies_;
   std::map<Key, IndexedDemand> demands_;
   EntryTable<std::optional<MonotonicTime>> orbital_signal_times_{ledger_};
+  // A station detects stalls of its process by the delay of tick_timer_.
+  std::optional<MonotonicTime> last_tick_time_;
+  MonotonicTime stall_end_time_ = MonotonicTime::min();
+  Timer tick_timer_{context_.loop, [this] { handle_tick(); }};
 };
 
 // The whole segments of the payload that begin within `ranges`.
