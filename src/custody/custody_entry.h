@@ -56,7 +56,7 @@ struct PeerProgress {
   bool is_custodian() const { return !claim.is_empty() || !unconfirmed.empty(); }  // Or may be one.
 
   void resolve_ranges(const IntervalSet& ranges);  // Removes them from `unconfirmed` and its parts.
-  OBT_FIELDS(claim, lost)
+  OBT_FIELDS(claim, lost, implied)
   OBT_VERSION_1_FIELDS(claim)
 };
 
