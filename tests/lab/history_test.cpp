@@ -71,11 +71,27 @@ TEST(HistoryTest, ReplacedShardIsKeptAfterTheLossOfATicket) {
   }
 }
 
-TEST(OpenHistoryTest, KnownIssueSpilledChunksOfAForgottenPushStay) {
-  const SimulationCase simulation_case =
-      read_history(kHistoryDirectory / "../open_histories/spill_of_push_that_no_node_knows.history");
-  const std::optional<std::string> violation = find_first_violation(simulation_case);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "was never deleted");
+TEST(SpillHistoryTest, RemedyForOrphanedChunksMatchesTheirKeys) {
+  std::string remedy;
+  std::set<std::string> keys;
+  const auto inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    const SimulatedNode& gateway = nodes.at(context.cluster.list_nodes(Role::kArchive).back());
+    if (!gateway.is_running()) return;
+    const NodeSnapshot snapshot = gateway.get_engine().get_snapshot();
+    for (const ProblemGroup& group : snapshot.nodes.front().problems) {
+      if (group.kind == "orphaned_spill") remedy = group.examples.at(0).remedy;
+    }
+    const Path root = context.cluster.archive.store;
+    gateway.get_store_disk().visit_files(root / "spill/archive-1", [&](const Path& path, const SparseBytes&) {
+      keys.insert(path.lexically_relative(root));
+    });
+  };
+  run_simulation(read_history(kHistoryDirectory / "spill_of_push_that_no_node_knows.history"),
+                 {.inspect_nodes = inspect_nodes});
+  ASSERT_THAT(remedy, testing::ContainsRegex("delete spill/archive-1/[0-9a-f]{16,}\\* "));
+  const std::string prefix = remedy.substr(0, remedy.find('*')).substr(remedy.find("spill/"));
+  EXPECT_THAT(keys,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::StartsWith(prefix))));
 }
 
 std::string record_event_log(const SimulationCase& simulation_case) {

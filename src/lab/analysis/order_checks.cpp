@@ -154,7 +154,7 @@ class OrderChecker {
 
   // The rollback that brought back the row, on a disk that was lost between first_loss and the later
   // submission. Its inbox lacks the later files. For a push it also takes a wrong clock, and the file must be
-  // marked.
+  // marked. Gateways order whole chains, so it suffices that the disk has the chain of that push.
   const ObservedFault* find_disk_return(std::size_t row_index, std::size_t later_index,
                                         const ObservedFault& first_loss) const {
     const Duration file_time = find_first_file(row_index)->time;
@@ -167,13 +167,19 @@ class OrderChecker {
     const auto is_disk_loss = [&](const ObservedFault& fault) {
       return fault.type == FaultType::kDiskLoss && fault.node == node_ && &fault >= &first_loss;
     };
+    const auto contains_row = [&](Duration snapshot_time) {
+      const Duration submission_time = run_.scenario.transfers[row_index].time;
+      return snapshot_time > submission_time ||
+             (direction_ == Direction::kPush && snapshot_time > 0s &&
+              !run_.faults.find_fault(node_, {FaultType::kCrash, FaultType::kDiskLoss},
+                                      {snapshot_time, submission_time}));
+    };
     return run_.faults.find_fault([&](const ObservedFault& rollback) {
       const auto is_reverted_loss = [&](const ObservedFault& loss) {
         return is_disk_loss(loss) && &loss < &rollback && rollback.snapshot_time <= loss.start &&
                loss.start <= run_.observation.transfers[later_index].reply_time;
       };
-      return is_disk_loss(rollback) && rollback.start <= file_time &&
-             rollback.snapshot_time > run_.scenario.transfers[row_index].time &&
+      return is_disk_loss(rollback) && rollback.start <= file_time && contains_row(rollback.snapshot_time) &&
              run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
   }

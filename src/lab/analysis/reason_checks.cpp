@@ -32,6 +32,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
      {.causes = {kDiskError, kStoreError, kPause, kPartition, kPacketLoss}, .is_persistent = true}},
     {"message_rejected", {.causes = {kKeyChange}, .is_persistent = true}},
     {"newest_file_vanished", {.causes = {kFileLoss}, .is_persistent = true}},
+    {"orphaned_spill", {.causes = {kDiskLoss}, .is_persistent = true}},
     {"peer_incompatible", {.causes = {kKeyChange}, .is_persistent = true}},
     {"plan_missing", {.causes = {kDiskLoss, kCrash, kPartition, kPause, kStoreError}, .is_persistent = true}},
     {"plan_rejected", {.causes = {kKeyChange}, .is_persistent = true}},

@@ -22,14 +22,6 @@ void visit_pending_statuses(const SimulatedNodes& nodes,
   }
 }
 
-bool lacks_base(const SimulatedNode& gateway, const TransferId& id) {
-  const NodeSnapshot snapshot = gateway.get_engine().get_snapshot();
-  return std::ranges::any_of(snapshot.nodes.front().problems, [&](const ProblemGroup& group) {
-    return group.kind == "base_missing" &&
-           std::ranges::count(group.examples, to_string(id), &Problem::subject) > 0;
-  });
-}
-
 bool has_fault_hit_base(const SimulationContext& context, const TransferStatus& file) {
   if (!file.content || !file.content->base) return false;
   const std::vector<ObservedTransfer>& transfers = context.observation.transfers;
@@ -62,11 +54,13 @@ void DrainMonitor::free_full_inboxes() {
       if (status.direction == Direction::kPull && status.content)
         pull_bytes = std::max(pull_bytes, status.content->size_bytes);
     });
-    // A deleted inbox file takes space as long as a pending delta needs it.
+    // The base of a pending delta takes space of its own, unless it is a link to a file in the inbox.
+    std::set<const SparseBytes*> inbox_files;
+    node.get_disk().visit_files(node.get_config().data_directory / "inbox",
+                                [&](const Path&, const SparseBytes& bytes) { inbox_files.insert(&bytes); });
     node.get_disk().visit_files(node.get_config().data_directory / "bases/inbox",
-                                [&](const Path& path, const SparseBytes& bytes) {
-                                  if (node.get_disk().get_status(path)->link_count == 1)
-                                    pull_bytes += bytes.get_size();
+                                [&](const Path&, const SparseBytes& bytes) {
+                                  if (!inbox_files.contains(&bytes)) pull_bytes += bytes.get_size();
                                 });
     if (node.count_inbox_bytes() + pull_bytes <= *storage_bytes / 2) continue;
     publications_.delete_files(id, Direction::kPull);
@@ -139,7 +133,7 @@ void DrainMonitor::abandon_missing_deltas() {
     if (!gateway.is_responsive()) continue;
     Catalog& catalog = gateway.get_engine().get_catalog();
     for (const TransferStatus& file : catalog.list_missing_files(SIZE_MAX, /*node_name=*/"")) {
-      if (!lacks_base(gateway, file.id) || !has_fault_hit_base(context_, file) ||
+      if (!gateway.lists_problem("base_missing", to_string(file.id)) || !has_fault_hit_base(context_, file) ||
           !context_.index_faults().has_converged({{}, context_.get_time()}, file.orbital_node) ||
           !abandoned_deltas_.insert(file.id).second)
         continue;

@@ -29,7 +29,7 @@ class ObjectAudit {
   ObjectAudit(const SimulationContext& context, const SimulatedNodes& nodes)
       : context_(context), nodes_(nodes) {}
 
-  std::optional<LeakedObject> find_staged_object() const {
+  void add_staged_objects(std::vector<LeakedObject>& leaks) const {
     for (const auto& [id, node] : nodes_) {
       if (!node.is_running()) continue;
       // Its deletion can have failed, or have been undone by a restore.
@@ -38,17 +38,15 @@ class ObjectAudit {
           faults_.find_fault(kObjectStore, {FaultType::kDiskLoss, FaultType::kStoreError});
       const NodeConfig& config = node.get_config();
       if (auto file = find_remaining_file(node.get_disk(), config.data_directory / kStagingKey))
-        return LeakedObject{*file, may_await_cleanup};
+        leaks.push_back({*file, may_await_cleanup});
       for (const std::string& name : list_names(store_disk_, root_ / kStagingKey)) {
         if (name.starts_with(config.name + "+"))
-          return LeakedObject{fmt::format("the staged object {} was never discarded", name),
-                              may_await_cleanup};
+          leaks.push_back({fmt::format("the staged object {} was never discarded", name), may_await_cleanup});
       }
     }
-    return std::nullopt;
   }
 
-  std::optional<LeakedObject> find_superseded_base() const {
+  void add_superseded_bases(std::vector<LeakedObject>& leaks) const {
     // A delayed gateway can write a base after its collection.
     const bool may_await_cleanup = faults_.find_fault([&](const ObservedFault& fault) {
       return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
@@ -59,21 +57,18 @@ class ObjectAudit {
       for (const std::string& stream : list_names(store_disk_, directory)) {
         const std::vector<std::string> names = list_names(store_disk_, directory / stream);
         if (names.size() > kMaximumBasesPerStream && !may_need_old_bases(node, stream))
-          return LeakedObject{fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
-                                          fmt::join(names, " ")),
-                              may_await_cleanup};
+          leaks.push_back({fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
+                                       fmt::join(names, " ")),
+                           may_await_cleanup});
       }
     }
-    return std::nullopt;
   }
 
-  std::optional<LeakedObject> find_spilled_chunk() const {
-    std::optional<LeakedObject> leak;
+  void add_spilled_chunks(std::vector<LeakedObject>& leaks) const {
     store_disk_.visit_files(root_ / kSpillKey, [&](const Path& path, const SparseBytes&) {
-      if (!may_need_chunks(parse_chunk_name(path.filename()).value().descriptor))
-        leak = {fmt::format("the spilled chunk {} was never deleted", path.string())};
+      if (!may_need_chunk(path))
+        leaks.push_back({fmt::format("the spilled chunk {} was never deleted", path.string())});
     });
-    return leak;
   }
 
  private:
@@ -101,9 +96,10 @@ class ObjectAudit {
     });
   }
 
-  // They may be all that remains of a missing file, or of a push that its node and every gateway have
-  // forgotten.
-  bool may_need_chunks(const PayloadDescriptor& descriptor) const {
+  // It may be all that remains of a missing file. Or its node and the gateway that wrote it have lost the
+  // push, and a gateway reports the chunk.
+  bool may_need_chunk(const Path& path) const {
+    const PayloadDescriptor descriptor = parse_chunk_name(path.filename()).value().descriptor;
     const std::optional<std::size_t> row_index = context_.find_row_index(descriptor.id);
     const auto is_lost_file = [&](const ObservedFile& file) {
       return parse_transfer_name(file.name) == row_index && is_missing_or_forgotten(file);
@@ -112,12 +108,18 @@ class ObjectAudit {
       return node.is_running() && node.get_config().role != Role::kStation &&
              node.get_engine().get_catalog().read_status(descriptor.id);
     };
-    const auto has_lost_disk = [&](NodeId node) {
-      return faults_.find_fault(node, {FaultType::kDiskLoss}) != nullptr;
+    const auto is_loss_of_writer = [&](const ObservedFault& fault) {
+      return (fault.type == FaultType::kDiskLoss || fault.destroys_machine()) && fault.node != kObjectStore &&
+             context_.scenario.get_node(fault.node).name == path.parent_path().filename();
+    };
+    const auto reports_chunk = [&](const SimulatedNode& node) {
+      return node.is_running() &&
+             node.lists_problem("orphaned_spill", path.parent_path().lexically_relative(root_));
     };
     return std::ranges::any_of(context_.observation.files, is_lost_file) ||
-           (has_lost_disk(descriptor.orbital_node) &&
-            std::ranges::any_of(context_.cluster.list_nodes(Role::kArchive), has_lost_disk) &&
+           (faults_.find_fault(descriptor.orbital_node, {FaultType::kDiskLoss}) &&
+            faults_.find_fault(is_loss_of_writer) &&
+            std::ranges::any_of(nodes_, reports_chunk, &SimulatedNodes::value_type::second) &&
             std::ranges::none_of(nodes_, knows_transfer, &SimulatedNodes::value_type::second));
   }
 
@@ -143,12 +145,14 @@ std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes) {
   return std::nullopt;
 }
 
-std::optional<LeakedObject> find_leaked_object(const SimulationContext& context,
-                                               const SimulatedNodes& nodes) {
+std::vector<LeakedObject> list_leaked_objects(const SimulationContext& context, const SimulatedNodes& nodes) {
   const ObjectAudit audit(context, nodes);
-  if (auto object = audit.find_staged_object()) return object;
-  if (auto base = audit.find_superseded_base()) return base;
-  return audit.find_spilled_chunk();
+  std::vector<LeakedObject> leaks;
+  audit.add_staged_objects(leaks);
+  audit.add_superseded_bases(leaks);
+  audit.add_spilled_chunks(leaks);
+  std::ranges::stable_sort(leaks, {}, &LeakedObject::may_await_cleanup);
+  return leaks;
 }
 
 }  // namespace obt

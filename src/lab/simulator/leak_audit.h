@@ -12,6 +12,7 @@ struct LeakedObject {
 
 std::optional<std::string> find_leaked_payload(const SimulatedNodes& nodes);
 // Staged objects, spilled ranges and superseded bases.
-std::optional<LeakedObject> find_leaked_object(const SimulationContext& context, const SimulatedNodes& nodes);
+// Those with may_await_cleanup come last.
+std::vector<LeakedObject> list_leaked_objects(const SimulationContext& context, const SimulatedNodes& nodes);
 
 }  // namespace obt

@@ -51,6 +51,7 @@ void RestoreClient::request_restore(std::size_t index) {
                           file->sequence, file->name),
       .idempotency_key = fmt::format("restore-{}", index + 1)};
   ++pending_count_;
+  request_periods_[index].start = context_.get_time();
   client_.send_request(restore.ordered_by == kNoNode ? restore.node : restore.ordered_by,
                        [=, this](SimulatedNode& node, const SimulatedClient::Completion& completion) {
                          submit_restore(node, index, submission, completion);
@@ -67,9 +68,29 @@ void RestoreClient::submit_restore(SimulatedNode& node, std::size_t index, const
                      to_string(reply.state));
         completion();
         replies_[index] = reply;
+        request_periods_.at(index).end = context_.get_time();
         --pending_count_;
       },
       [=, this, &node](const Error&) { submit_restore(node, index, submission, completion); });
+}
+
+// Whether both the store and the gateway that accepted the ground request have lost it, and no node lists it.
+bool RestoreClient::is_ticket_forgotten(std::size_t index) const {
+  const PushRestore& restore = context_.settings.restores[index];
+  const FaultIndex faults = context_.index_faults();
+  const Period period = request_periods_.at(index);
+  const auto destroys_gateway = [&](const ObservedFault& fault) {
+    return fault.node == restore.ordered_by && fault.destroys_machine();
+  };
+  const auto lists_request = [&](const SimulatedNode& node) {
+    return node.is_running() && node.get_engine().get_catalog().read_status(replies_.at(index).id);
+  };
+  return faults.find_record_loss(
+             format_log_key(Direction::kPull, context_.scenario.get_node(restore.node).name), period,
+             context_.get_time()) &&
+         (faults.find_disk_loss(restore.ordered_by, period, context_.get_time()) ||
+          faults.find_fault(destroys_gateway)) &&
+         std::ranges::none_of(nodes_, lists_request, &SimulatedNodes::value_type::second);
 }
 
 void RestoreClient::check_outcomes() const {
@@ -78,11 +99,17 @@ void RestoreClient::check_outcomes() const {
     const PushRestore& restore = context_.settings.restores[index];
     const SimulatedNode& node = nodes_.at(restore.node);
     if (publications_.was_restored(restore.node, restore.row_index) || !node.is_running()) continue;
-    const std::optional<TransferStatus> status = node.get_engine().get_catalog().read_status(reply.id);
+    const auto lists_size_refusal = [&, id = reply.id](const SimulatedNode& other) {
+      const auto status =
+          other.is_running() ? other.get_engine().get_catalog().read_status(id) : std::nullopt;
+      return status && status->reason.code == ReasonCode::kStorageExhausted &&
+             node.get_config().storage_bytes;
+    };
+    const bool has_lost_disk = faults.find_fault(restore.node, {FaultType::kDiskLoss}, {restore.time});
     const bool is_too_large =
-        status && status->reason.code == ReasonCode::kStorageExhausted && node.get_config().storage_bytes;
-    const bool is_request_lost = restore.ordered_by == kNoNode &&
-                                 faults.find_fault(restore.node, {FaultType::kDiskLoss}, {restore.time});
+        has_lost_disk ? std::ranges::any_of(nodes_, lists_size_refusal, &SimulatedNodes::value_type::second)
+                      : lists_size_refusal(node);
+    const bool is_request_lost = restore.ordered_by == kNoNode ? has_lost_disk : is_ticket_forgotten(index);
     if (is_too_large || is_request_lost || may_lack_published_file(context_, restore.row_index)) continue;
     context_.add_violation(
         Promise::kNoSilentDrop, restore.row_index,

@@ -18,6 +18,7 @@ class RestoreClient {
   void check_outcomes() const;  // Call it once the fleet has drained.
 
  private:
+  bool is_ticket_forgotten(std::size_t index) const;
   void request_restore(std::size_t index);
   void submit_restore(SimulatedNode& node, std::size_t index, const Submission& submission,
                       const SimulatedClient::Completion& completion);
@@ -26,6 +27,7 @@ class RestoreClient {
   const SimulatedNodes& nodes_;
   SimulatedClient& client_;
   const PublicationMonitor& publications_;
+  std::map<std::size_t, Period> request_periods_;
   std::size_t pending_count_ = 0;  // Of the requests without a reply.
   std::map<std::size_t, TransferStatus> replies_;
 };

@@ -84,6 +84,13 @@ void SimulatedNode::receive_datagram(NodeId sender, Bytes datagram) {
   });
 }
 
+bool SimulatedNode::lists_problem(std::string_view kind, const std::string& subject) const {
+  const NodeSnapshot snapshot = get_engine().get_snapshot();
+  return std::ranges::any_of(snapshot.nodes.front().problems, [&](const ProblemGroup& group) {
+    return group.kind == kind && std::ranges::count(group.examples, subject, &Problem::subject) > 0;
+  });
+}
+
 void SimulatedNode::block_in_job(Duration duration) {
   is_blocked_ = true;
   loop_->pause();

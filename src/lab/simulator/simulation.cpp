@@ -100,10 +100,11 @@ class Simulation final : private NodeObserver {
   }
 
   // Nodes also run their hourly and daily cleanups when they start, so one restart stands for that wait.
+  // It could hide any other defect, so find_remaining_work() names such a leak only if nothing else remains.
   void start_periodic_cleanup(const std::string& remaining_work) {
     if (has_started_cleanup_) return;
-    const std::optional<LeakedObject> leak = find_leaked_object(context_, nodes_);
-    if (!leak || !leak->may_await_cleanup || leak->description != remaining_work) return;
+    const std::vector<LeakedObject> leaks = list_leaked_objects(context_, nodes_);
+    if (leaks.empty() || !leaks[0].may_await_cleanup || leaks[0].description != remaining_work) return;
     has_started_cleanup_ = true;
     for (auto& [id, node] : nodes_) {
       if (node.is_responsive() && node.get_config().role != Role::kStation)
@@ -133,9 +134,11 @@ class Simulation final : private NodeObserver {
     if (!context_.settings.must_drain) return std::nullopt;
     if (auto payload = find_leaked_payload(nodes_); payload || !context_.observation.has_all_faults)
       return payload;
-    if (auto object = find_leaked_object(context_, nodes_)) return object->description;
+    const std::vector<LeakedObject> leaks = list_leaked_objects(context_, nodes_);
+    if (!leaks.empty() && !leaks[0].may_await_cleanup) return leaks[0].description;
     if (auto file = file_deleter_.find_undeleted_file()) return file;
-    return statuses_.find_missing_event();
+    if (auto event = statuses_.find_missing_event()) return event;
+    return leaks.empty() ? std::nullopt : std::optional(leaks[0].description);
   }
 
   void handle_trace_event(SimulatedNode& node, const TraceEvent& event) override {

@@ -1,5 +1,5 @@
 // Removes the spilled chunks of final transfers that no running gateway removes: those of retired and stopped
-// gateways, and those that this gateway wrote before it lost its disk.
+// gateways, and those that this gateway wrote before it lost its disk. It reports those of unknown transfers.
 #pragma once
 
 #include "core/retried_job.h"
@@ -8,10 +8,6 @@
 #include "status/catalog.h"
 
 namespace obt {
-
-// Blocks. Returns the transfers that are not final, and whose chunks therefore stay.
-std::set<TransferId> remove_final_chunks(ObjectStore& store, const Catalog& catalog,
-                                         const std::set<std::string>& skipped_gateways = {});
 
 class SpillCleaner {
  public:
@@ -22,7 +18,13 @@ class SpillCleaner {
   void schedule_cleanup();
 
  private:
+  // The bytes of each transfer's chunks, by the name of the gateway that wrote them.
+  using ChunkSizes = std::map<std::string, std::map<TransferId, std::uint64_t>>;
+
   JobAttempt prepare_cleanup();
+  // Blocks. Returns the chunks that stay, because their transfers are not final.
+  ChunkSizes remove_final_chunks(const std::set<std::string>& skipped_gateways) const;
+  void report_orphaned_chunks(ChunkSizes chunk_sizes);
 
   const NodeContext& context_;
   const PeerTable& peers_;
@@ -30,6 +32,7 @@ class SpillCleaner {
   ObjectStore& store_;
   const std::function<bool()> is_catalog_current_;
   std::set<TransferId> pending_ids_;  // They had chunks at the last listing.
+  std::set<std::string> problem_subjects_;
   RetriedJob job_;
 };
 

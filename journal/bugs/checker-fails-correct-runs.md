@@ -1,0 +1,21 @@
+# The simulator failed runs that are within the limits
+
+Found by a sweep of abb133d, and traced by a model. Each paragraph names its seeds, and the history that is its test.
+
+**Order.** 62045025 and 62061569, `chain_returns_with_wrong_clock`. While no gateway listens, a node pushes from disk A, then from an empty disk B,
+and returns to a snapshot of A with its clock behind. The gateway gets the same manifests and reports as if B had come first, so it adopts A's chain
+and marks the file with `order_proven: false`. That is the documented limit, but the checker required the snapshot to contain the push. Gateways order
+chains, so it now suffices that the snapshot has the push's chain. The wrong clock and the mark are still required. In these seeds one station heard
+both disks, and could have proved their order; stations keep no such record, and two different stations could not.
+
+**Refused restore.** 62071776, `refused_restore_before_wipe`. The checker looked for the refusal only on the node, which had been wiped since. After a
+disk loss it now asks the gateways too.
+
+**Lost request.** 62072112 and 62097814, `restore_request_lost_with_store_and_gateway`. A ground request was lost with both its record and its
+gateway's disk. That is `forgotten_fact`, which the checker knew for shards but not for restores.
+
+**Full inbox.** 62082757, `restore_pins_push_base`. The simulated user frees the inbox when pulls need over half of the storage. It did not count a
+delta's base that was a link to a pushed checkpoint.
+
+**Leak audit.** A tester (a model) found it too lenient. The loss of any gateway excused a chunk, and now only that of its writer does. The restart
+that stands for the hourly cleanup could also remove a leak without an excuse, or finish a deletion. It now happens only if nothing else remains.
