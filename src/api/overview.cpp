@@ -51,7 +51,9 @@ Problem create_transfer_problem(const TransferStatus& status, std::string_view t
 
 std::string_view describe_failure_remedy(const TransferStatus& status) {
   if (status.reason.code == ReasonCode::kNodeDecommissioned) return "Start its node again, or";
-  if (status.direction == Direction::kPush) return "Push the same file again, or";
+  if (status.direction == Direction::kPush)
+    return status.content ? "Push the same file again, or"
+                          : "No other push can replace one without a manifest, so";
   return parse_restore_path(status.name) ? "Pull a file that `obt ls` lists, and"
                                          : "Put the same file again, or";
 }

@@ -161,9 +161,14 @@ void MessageRouter::handle_envelope(const MessageOrigin& sender, const Envelope&
 
 void MessageRouter::open_envelope(NodeId station, Envelope envelope) {
   const MessageTag tag = std::exchange(envelope.tag, {});
-  if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag))
-    return reject_message(
-        station, fmt::format("its envelope is not authenticated by {}", context_.get_name(envelope.origin)));
+  if (!verify_message_tag(context_.keys, envelope.origin, encode_value(envelope), tag)) {
+    if (!envelope.is_posted)
+      return reject_message(station, fmt::format("its envelope is not authenticated by {}",
+                                                 context_.get_name(envelope.origin)));
+    ++context_.counters
+          .invalid_messages;  // No problem: the station may have kept it since before a key change.
+    return;
+  }
   if (context_.is_orbital(envelope.origin)) {
     relays_[envelope.origin] = {station, context_.loop.get_time() + kPathTimeout};
   }

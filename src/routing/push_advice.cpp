@@ -13,7 +13,8 @@ constexpr std::uint64_t kMinimumMeasuredPushBytes = 32 * kMebibyte;  // Syncs do
 constexpr std::size_t kMeasuredPushCount = 4;
 constexpr Duration kIngestLatency = 1s;
 constexpr std::size_t kMaximumCandidatePassCount = 4096;
-constexpr std::size_t kMaximumEtaPassCount = 256;
+constexpr std::size_t kInitialEtaPassCount = 256;
+constexpr double kEtaCapacityFactor = 2;  // Covers kShortPassSizeFactor, and smaller passes later.
 // A push that barely fits, or that has no other pass soon, waits long if its first pass is short or fails.
 constexpr double kShortPassProbability = 0.3;
 constexpr double kShortPassSizeFactor = 1.1;
@@ -43,18 +44,31 @@ class Advisor {
           std::clamp(pass.start - request_.ingest_time, request_.now, request_.now + request_.window));
     std::vector<Candidate> candidates;
     for (const WallTime time : times) {
+      // The work is the product of the two counts.
+      if (candidates.size() * eta_pass_count_ > kMaximumCandidatePassCount * kInitialEtaPassCount) break;
       const WallTime ready_time = time + request_.ingest_time;
       const double size_bytes = estimate_backlog_bytes(ready_time) + request_.payload_bytes;
       const auto pass =
           std::ranges::find_if(passes_, [&](const Pass& other) { return other.end > ready_time; });
-      candidates.push_back({time, compute_eta(ready_time, size_bytes),
-                            compute_eta(ready_time, size_bytes * kShortPassSizeFactor),
-                            pass == passes_.end() ? std::nullopt : compute_eta(pass->end, size_bytes)});
+      candidates.push_back(
+          {time, compute_eta(ready_time, size_bytes, eta_pass_count_),
+           compute_eta(ready_time, size_bytes * kShortPassSizeFactor, eta_pass_count_),
+           pass == passes_.end() ? std::nullopt : compute_eta(pass->end, size_bytes, eta_pass_count_)});
     }
     return candidates;
   }
 
  private:
+  std::size_t count_required_passes() const {
+    for (std::size_t count = kInitialEtaPassCount;; count *= 2) {
+      const std::vector<Pass> passes = list_upcoming_passes(plan_, request_.node, request_.now, count);
+      if (passes.size() < count ||
+          compute_eta(request_.now, kEtaCapacityFactor * (request_.backlog_bytes + request_.payload_bytes),
+                      count))
+        return count;
+    }
+  }
+
   double estimate_backlog_bytes(WallTime time) const {
     double capacity_bytes = 0;
     for (const Pass& pass : passes_)
@@ -63,12 +77,12 @@ class Advisor {
                     request_.backlog_bytes - capacity_bytes * kPayloadFraction * (1 - kTypicalLossFraction));
   }
 
-  std::optional<WallTime> compute_eta(WallTime ready_time, double size_bytes) const {
+  std::optional<WallTime> compute_eta(WallTime ready_time, double size_bytes, std::size_t pass_count) const {
     const std::unique_ptr<Scheduler> scheduler = create_scheduler(cluster_, request_.node);
     scheduler->set_plan(std::make_shared<ContactPlan>(
-        0, plan_.list_upcoming_pass_rows(request_.node, ready_time, kMaximumEtaPassCount)));
+        0, plan_.list_upcoming_pass_rows(request_.node, ready_time, pass_count)));
     const TransferDemand demand{.size_bytes = request_.payload_bytes,
-                                .remaining_bytes = static_cast<std::uint64_t>(size_bytes),
+                                .remaining_bytes = static_cast<std::uint64_t>(std::min(size_bytes, 0x1p63)),
                                 .file_bytes = request_.size_bytes};
     return scheduler->compute_schedule(ready_time, Direction::kPush, {&demand, 1}).bookings.front().eta;
   }
@@ -77,6 +91,7 @@ class Advisor {
   const ContactPlan& plan_;
   const AdviceRequest& request_;
   std::vector<Pass> passes_;
+  std::size_t eta_pass_count_ = count_required_passes();
 };
 
 }  // namespace

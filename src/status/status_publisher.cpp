@@ -84,7 +84,7 @@ TransferStatus StatusPublisher::describe_entry(const CustodyEntry& entry) const 
   // The schedule accounts for a station's storage, and may meet the deadline through another station.
   const bool is_blocked =
       has_unknown_duration(status.reason.code) && status.reason.code != ReasonCode::kWaitingForStationStorage;
-  if (is_blocked || status.state == TransferState::kFailed || is_behind_failure(status)) {
+  if (is_blocked || status.state == TransferState::kFailed || is_behind_blocked_transfer(status)) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
   }
@@ -105,7 +105,7 @@ void StatusPublisher::publish_final_status(TransferStatus status, WallTime final
   set_final_time(status, final_time);
   if (status.state == TransferState::kAbandoned && status.abandoned_by.empty())
     attribution_observers.notify_observers(status);
-  track_failure(status);
+  track_blockage(status);
   spdlog::log(status.state == TransferState::kVisible ? spdlog::level::debug : spdlog::level::info,
               "event=transfer_final id={} state={} sequence={}", to_string(status.id),
               to_string(status.state), status.sequence);
@@ -193,17 +193,23 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
   if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 
-void StatusPublisher::track_failure(const TransferStatus& status) {
+void StatusPublisher::track_blockage(const TransferStatus& status) {
   const std::pair key(StreamKey(status.orbital_node, status.direction, status.stream), status.id);
-  const bool has_changed = status.state == TransferState::kFailed ? failed_transfers_.insert(key).second
-                                                                  : failed_transfers_.erase(key) > 0;
-  if (has_changed) schedule_updates(status.orbital_node);
+  using enum ReasonCode;
+  const ReasonCode code = status.reason.code;
+  const bool is_blocked =
+      status.state == TransferState::kFailed ||
+      (!is_final(status.state) &&
+       (code == kStoreUnavailable || code == kWaitingForSilentNode || code == kWaitingForBase));
+  const bool has_changed =
+      is_blocked ? blocked_transfers_.insert(key).second : blocked_transfers_.erase(key) > 0;
+  if (has_changed && !is_behind_blocked_transfer(status)) schedule_updates(status.orbital_node);
 }
 
-bool StatusPublisher::is_behind_failure(const TransferStatus& status) const {
+bool StatusPublisher::is_behind_blocked_transfer(const TransferStatus& status) const {
   const StreamKey stream(status.orbital_node, status.direction, status.stream);
-  const auto oldest = failed_transfers_.lower_bound({stream, {}});
-  return oldest != failed_transfers_.end() && oldest->first == stream && oldest->second < status.id;
+  const auto oldest = blocked_transfers_.lower_bound({stream, {}});
+  return oldest != blocked_transfers_.end() && oldest->first == stream && oldest->second < status.id;
 }
 
 void StatusPublisher::publish_status(const TransferId& id) {
@@ -216,7 +222,7 @@ void StatusPublisher::publish_status(const TransferId& id) {
       deadlines_.emplace(*status.deadline, id).second) {
     deadline_timer_.arm_after(0s);
   }
-  track_failure(status);
+  track_blockage(status);
   const bool is_tentative = entry->is_tentative;
   update_observers.notify_observers(status);
   catalog_.set_status(std::move(status), is_tentative);

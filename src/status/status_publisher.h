@@ -26,7 +26,8 @@ class StatusPublisher {
   void schedule_updates() { scan_.start(); }
   void schedule_updates(NodeId orbital_node) { scan_.start(orbital_node); }
   TransferStatus describe_entry(const CustodyEntry& entry) const;
-  bool is_behind_failure(const TransferStatus& status) const;  // Of an earlier transfer in its stream.
+  // Whether an earlier transfer of its stream has failed, or cannot be published for an unknown time.
+  bool is_behind_blocked_transfer(const TransferStatus& status) const;
   // `status` has its final state. Sets the fields that follow from it.
   void publish_final_status(TransferStatus status, WallTime final_time);
   // Returns the id of the refusal. A push that repeats its stream's latest refusal only updates that one.
@@ -53,7 +54,7 @@ class StatusPublisher {
  private:
   using StreamKey = std::tuple<NodeId, Direction, std::string>;
 
-  void track_failure(const TransferStatus& status);
+  void track_blockage(const TransferStatus& status);
   void publish_status(const TransferId& id);
   void publish_updates();
   void handle_deadlines();
@@ -66,7 +67,7 @@ class StatusPublisher {
   Describer describer_;
   std::set<TransferId> stale_ids_;
   std::set<TransferId> background_ids_;
-  std::set<std::pair<StreamKey, TransferId>> failed_transfers_;
+  std::set<std::pair<StreamKey, TransferId>> blocked_transfers_;
   std::map<std::string, TransferId> refused_push_ids_;  // The latest of each stream.
   std::multimap<TransferId, StatusCallback> waiting_callers_;
   std::set<std::pair<WallTime, TransferId>> deadlines_;

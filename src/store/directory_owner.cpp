@@ -29,12 +29,20 @@ std::optional<NodeId> read_owner(FileSystem& file_system, const Path& path) {
 
 void claim_data_directory(FileSystem& file_system, const Path& directory, NodeId id, std::string_view name) {
   const Path path = directory / "node_id";
+  const Path copy_path = directory / "node_id.copy";
   const std::optional<NodeId> owner = read_owner(file_system, path);
-  if (!owner) return replace_file_durably(file_system, path, as_bytes(format_owner(id)));
-  if (owner != id) {
+  const std::optional<NodeId> copied_owner = read_owner(file_system, copy_path);
+  if (owner != id && copied_owner != id && (owner || copied_owner)) {
     throw Error(ErrorCode::kInvalidArgument,
-                "{}: this data_directory belongs to the node with id {}, but {} has id {}", path.string(),
-                *owner, name, id);
+                "{}: this data_directory belongs to the node with id {}, but {} has id {}",
+                (owner ? path : copy_path).string(), owner ? *owner : *copied_owner, name, id);
+  }
+  try {
+    if (owner != id) replace_file_durably(file_system, path, as_bytes(format_owner(id)));
+    if (copied_owner != id) replace_file_durably(file_system, copy_path, as_bytes(format_owner(id)));
+  } catch (const Error& error) {
+    if (!file_system.get_status(path)) throw;
+    spdlog::warn("the node's id has only one copy: {}", error.what());  // It must start on a full disk.
   }
 }
 

@@ -167,6 +167,26 @@ TEST_P(SimulatedStatusTest, NamesHeavyLossUntilTheStationHasAGoodPass) {
   EXPECT_THAT(final_problems, IsEmpty());
 }
 
+TEST_P(SimulatedStatusTest, PushWithoutAManifestCanOnlyBeAbandoned) {
+  for (const Duration time : {0s, 7s, 9s}) add_push(1000, time);
+  add_pass(kStation, 1s, 3s);
+  add_pass(kStation, 6s, 10s);
+  scenario.contacts.back().uplink = {};
+  drop_packets({kSatellite, kStation}, 6s, 9s);
+  add_pass(kStation, 15s, 60s);
+  scenario.events = {{11s, EventAction::kRollback, kSatellite, 1s}};
+  scenario.events.front().snapshot_time = 5s;
+  checks[50s] = [this] {
+    const FleetView fleet{get_engine(kArchive).get_snapshot(), list_roles(*cluster),
+                          [](NodeId) { return ""; }};
+    const auto groups = build_overview(fleet, get_engine(kArchive).get_catalog()).problems.get_groups();
+    const auto group = std::ranges::find(groups, "blocked_stream", &ProblemGroup::kind);
+    ASSERT_NE(group, groups.end());
+    EXPECT_THAT(group->examples.front().remedy, testing::StartsWith("No other push can replace"));
+  };
+  run_fleet();
+}
+
 TEST_P(SimulatedStatusTest, NamesALinkThatIsSlowerThanThePlan) {
   add_passes(1);
   scenario.contacts[0].downlink = BitRate::from_mbps(3);

@@ -52,6 +52,22 @@ TEST(HostileStationTest, CannotDeclareATransferFinal) {
   EXPECT_EQ(count_invalid_messages(fleet, kSatellite), 1);
 }
 
+TEST(HostileStationTest, PostedEnvelopeWithAnotherKeyIsCountedButIsNoProblem) {
+  HostileFleet fleet(kStation);
+  for (const bool is_posted : {true, false}) {
+    const Envelope envelope{.origin = kGateway,
+                            .destination = kSatellite,
+                            .is_posted = is_posted,
+                            .message = encode_message(CommandList{})};
+    ASSERT_TRUE(fleet.send_message(kSatellite, encode_message(envelope)));
+    fleet.run_for(2s);
+    EXPECT_EQ(std::ranges::count(fleet.get_engine(kSatellite).get_problems().list_problems(0),
+                                 "message_rejected", &ProblemGroup::kind),
+              is_posted ? 0 : 1);
+  }
+  EXPECT_EQ(count_invalid_messages(fleet, kSatellite), 2);
+}
+
 TEST(HostileStationTest, CannotOrderAPull) {
   HostileFleet fleet(kStation);
   Manifest order = create_manifest(Bytes(10, 1));

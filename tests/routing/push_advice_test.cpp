@@ -27,5 +27,18 @@ TEST(PushAdviceTest, CountsTheMeasuredTimeOfPushAndTheDecodingOfTheFile) {
   EXPECT_NEAR(to_seconds(advice.eta.value() - pass_start), 50, 2);
 }
 
+TEST(PushAdviceTest, HasAnEtaForAPushThatNeedsHundredsOfPasses) {
+  const WallTime now(1'800'000'000s);
+  std::vector<Contact> rows;
+  for (WallTime start = now; start < now + 2000min; start += 1min)
+    rows.push_back({1, 2, start, start + 6s, BitRate::from_mbps(8), BitRate::from_mbps(1)});
+  const ClusterConfig cluster{.nodes = {{.id = 1}, {.id = 2, .role = Role::kStation}}};
+  const ContactPlan plan(0, rows);
+  AdviceRequest request{.node = 1, .now = now, .window = 5min, .payload_bytes = 3'000'000'000};
+  EXPECT_GT(advise_push(cluster, plan, request).eta, now + 500min);
+  request.payload_bytes *= 10;
+  EXPECT_FALSE(advise_push(cluster, plan, request).eta);
+}
+
 }  // namespace
 }  // namespace obt
