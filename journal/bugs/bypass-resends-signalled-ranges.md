@@ -6,10 +6,17 @@ Listed by the `journal` tester, a model. Commit 5bb2b66 had added it to the thir
 
 **Cause.** The signal of a station that cannot forward is provisional, and the orbital node sends those ranges to a station that can.
 
-**Fix.** None for a station that is cut off or has almost stopped forwarding. The node cannot know whether that ends in a minute or never. Without
-the resend, the stream would wait for that station without a bound, and its ranges would have one ground copy. That is a choice, not one of the four
-limits, so the promise has its earlier wording again and this is a known issue.
+**Why no fix is possible** while a cut-off station must not block a stream. Take two histories in which `gs-01` is cut off at 1 s, and signals a push at
+15 s. The partition lasts 90 s in one and 500 s in the other. Every node sees the same until 91 s, so the node does the same in its pass over `gs-02` at 60 s.
+Any timeout has such a pair.
+
+| Option | Result |
+|---|---|
+| Resend (chosen) | The file is visible before 70 s in both, and crosses twice in both. |
+| Never bypass or revoke a cut-off station (built) | No resend in the first. In the second the file waits 501 s, with one ground copy. |
+| A cut-off station signals nothing | The same bytes cross twice, under another name. A cut just after a signal still has the dilemma. |
+| A cut-off station refuses data | It wastes the pass, also when the partition ends in time. |
 
 **Cost.** Link time, which is counted as repair.
 
-**Test.** `OpenHistoryTest.KnownIssueRangesThatACutOffStationSignalledAreSentAgain`, which expects the failure.
+**Test.** `OpenHistoryTest.KnownIssueRangesThatACutOffStationSignalledAreSentAgain`, which expects the failure, and `CutOffStationDoesNotBlockItsStream`.

@@ -1,14 +1,36 @@
-# Open: faults that cost time
+# Faults that cost time; three are open
 
 Known from the journal, and listed by a model that read it at the start of the round. None loses data or gives a wrong answer.
-No fix was tried. The first three have expected failures in `tests/system/test_degraded_passes.py`.
+The tests are in `tests/system/test_degraded_passes.py`.
 
-| How it shows | Cause | What a fix needs |
+## Fixed
+
+| How it showed | Cause | Fix | Cost |
+|---|---|---|---|
+| A node whose clock was 30 s off wasted a short pass without an uplink. | It sent blind by its own clock. | It also uses the windows by the clock of the last station that it heard. Replacing its own would let one station's wrong clock waste passes. | It transmits in both windows. The offset is not stored, and `transmit = "planned"` ignores it. |
+| A gateway with a slow disk kept its nodes while it spilled or held over 256 MiB. | The probe's commit waited for the store, and idle data counted as load. | The probe commits locally. Load is what was stored in about 30 s, is complete, or is being freed. | Under more load, a commit must still take 3 s. |
+
+## Open: an uplink of 9.6 kbit/s with a deep buffer is planned at 20 Mbit/s
+
+With a pull waiting, the station fills the buffer before its first report. The contact closes after 2 s, and the node sends blind. Its test is an expected failure.
+
+A slow start was built: an uplink may have four unreported packets, and more for each reported one. No growth met both requirements, so it was not kept.
+
+| Packets added for each reported one | The contact stays open | `EfficiencyTest.FillsBothDirections`, which requires 0.955 |
 |---|---|---|
-| An uplink of 9.6 kbit/s with a deep buffer is planned at 20 Mbit/s, and a pull waits. The contact closes after 2 s, and the node sends blind. | The station sends at the planned rate until its first report, and feedback queues behind that. | A slow start, which would cost time in every pass |
-| A node whose clock is 30 s off wastes a short pass without an uplink. | It sends blind by its own clock. | An offset that is learned from stations, whose clocks can be wrong too |
-| A gateway with a slow disk keeps its nodes while it spills or holds over 256 MiB, until a commit takes 3 s. | Its own load or the store can explain slow commits. | The disk's latency apart from both |
-| With 500,000 pending transfers, a whole schedule or a key rotation blocks the event loop, and a contact may close once. | Each is one callback. | Incremental versions. There is no test: virtual time does not show it. |
+| No limit | 0 of 20 seeds | Passes |
+| 1 | 1 of 1 | 0.941; three more tests fail |
+| 4 | 20 of 20 | 0.952 |
+| 8 | 6 of 20 | 0.953 |
+| 32 | 0 of 1 | Passes |
+
+A growth of 4 is a fix if that cost is accepted. It was not run on real processes.
+
+## Open, without tests
+
+- With 500,000 pending transfers, a whole schedule, a custodian's restart or a key rotation blocks the event loop, and a contact may close once. Virtual time
+  does not show it. No fix was tried. Signing in batches must also withhold each manifest until it has its new signature.
+- One run of the 40 GB gateway benchmark [timed out](../part-staging.md). It was not repeated: the machine had 57 GB of free disk.
 
 Two more entries are limits of estimates, not faults:
 

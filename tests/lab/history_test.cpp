@@ -42,9 +42,9 @@ TEST(LongHistoryTest, WipedGatewayWaitsForASilentStationADayLater) {
 
 SimulationCase parse_history(std::string_view text) { return read_history({"test.history", text}); }
 
-// Expected to fail: the node bypasses a station that is cut off from the archive.
-TEST(OpenHistoryTest, KnownIssueRangesThatACutOffStationSignalledAreSentAgain) {
-  const Report report = run_simulation(parse_history(R"(
+// gs-1 takes the push while it is cut off. Until the partition ends, no node can know its duration.
+Report simulate_cut_off_station(int partition_seconds) {
+  return run_simulation(parse_history(R"(
 settings seed=1 duration=100 drain=600 must_drain=true
 drain_passes
 node name=sat-1 role=orbital
@@ -54,8 +54,17 @@ node name=archive-1 role=archive
 contact node=sat-1 station=gs-1 start=15 end=18 downlink_mbps=4 uplink_mbps=2 delay=0.03
 contact node=sat-1 station=gs-2 start=60 end=70 downlink_mbps=4 uplink_mbps=2 delay=0.03
 transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=600000
-event action=partition time=1 node=gs-1 duration=90
-)"));
+event action=partition time=1 node=gs-1 duration=)" +
+                                      std::to_string(partition_seconds)));
+}
+
+TEST(OpenHistoryTest, CutOffStationDoesNotBlockItsStream) {
+  EXPECT_LT(simulate_cut_off_station(/*partition_seconds=*/500).metrics.push_latency.value().p99, 70s);
+}
+
+// Expected to fail: the previous test requires that resend, in a history that is identical until 91 s.
+TEST(OpenHistoryTest, KnownIssueRangesThatACutOffStationSignalledAreSentAgain) {
+  const Report report = simulate_cut_off_station(/*partition_seconds=*/90);
   EXPECT_TRUE(report.violations.empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.metrics.downlink.repair_bytes, 0), "repair_bytes");
 }
