@@ -6,7 +6,7 @@ showed the first on real processes.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A new disk started with its clock behind, while a decommissioned station held an older push. The station returned, and the node restarted with the right time. The older file was published last. 0.3.0 recovers it. | A chain of a lost disk was adopted if the head's survey had not found it and the clock dated it later. | That rule is gone. It stood in for a proof that only the gateway's memory had, so the gateway now logs the node's report while a survey delays the link. |
-| A push on a new disk whose clock was a day behind, followed by a restart before the first contact, was `recovered` although its stream had no other file. 0.3.0 does the same. | The clock's veto excluded the whole chain. | It makes the adoption conditional. The chain enters each stream in which no file can be later than its own. |
+| A push on a new disk whose clock was a day behind, followed by a restart before the first contact, was `recovered` although its stream had no other file. 0.3.0 does the same. | The clock's veto excluded the whole chain. | It makes the adoption conditional. The chain enters each stream in which no push that the ground knows can be later than its own. |
 
 `stream_order.pml` has the conditional adoption. It chooses freely between the two kinds, so it covers every clock, and asserts that no file of a conditional one
 is ever late.
@@ -14,6 +14,10 @@ is ever late.
 **Limit.** If that stream does have a file of the other disk, the push is still `recovered`. Two histories leave the same bytes on every node: (1) disk A
 publishes `a`, then disk B accepts `b` with its clock behind; (2) disk B accepts `b` with the right time, A replaces it and publishes `a`, then B returns. Publishing `b`
 in the second would make an older checkpoint the newest (`SimulatedDiskLossTest.PushOnADiskThatComesBackIsNotPublishedLate`).
+
+**Open.** The `clocks` tester, a model, showed the price of the second fix. If A has a push that has not reached the ground, and B returns for one pass, B's older file is
+published, and A's is `recovered` when A returns again. 0.3.0 recovers B's instead. During B's pass that history equals the fixed one. The fix stays, because this takes three disk
+changes instead of one, and no file is out of order. `test_old_disk_that_returns_briefly_displaces_no_newer_push` is expected to fail.
 
 **Cost.** Up to one more record for each disk loss. A file that crossed only passes without an uplink between two disk losses is `recovered`, as in 0.3.0. If
 its node is decommissioned instead, it waits for that node or for `abandon --predecessors`, as its reason says. A gateway of 0.3.0 reads a conditional adoption as

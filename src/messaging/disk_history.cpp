@@ -26,7 +26,8 @@ void DiskHistory::add_boot(const Boot& boot) {
 }
 
 void DiskHistory::set_directory_fingerprint(std::uint64_t fingerprint) {
-  has_unlisted_witnesses |= directory_fingerprint ? directory_fingerprint != fingerprint : !is_unchecked;
+  has_unlisted_witnesses |=
+      directory_fingerprint ? is_unchecked && directory_fingerprint != fingerprint : !is_unchecked;
   directory_fingerprint = fingerprint;
 }
 

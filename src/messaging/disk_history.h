@@ -43,7 +43,7 @@ struct DiskHistory {
   std::optional<BootId> old_disk_boot_id;  // The last boot that learned that a later disk had been in use.
   std::optional<std::uint64_t> directory_fingerprint;  // It changes when the files are copied.
   // Since the disk last learned that it was old: the witnesses that have answered it, and whether others
-  // may have, because it is a copy or an earlier release has used it.
+  // may have, because it is a copy from before its first contact or an earlier release has used it.
   std::vector<NodeId> witnesses;
   bool has_unlisted_witnesses = false;
 

@@ -132,6 +132,10 @@ void DiskMonitor::handle_reply(const MessageOrigin& origin, const DiskReportRepl
     history_.has_unlisted_witnesses = false;
     if (handle_old_disk_) handle_old_disk_(context_.boot_id);
   }
+  // A gateway hears every disk of a node, and its own witnesses are always in contact.
+  if (is_same_disk && remembered.boot_id != context_.boot_id &&
+      (context_.is_gateway(origin.node) || context_.is_gateway(context_.self)))
+    history_.has_unlisted_witnesses = false;
   const bool is_new_witness = std::ranges::count(history_.witnesses, origin.node) == 0;
   if (is_new_witness) history_.witnesses.push_back(origin.node);
   if (std::exchange(history_.is_unchecked, false) || is_new_loss || is_new_witness) save_history();

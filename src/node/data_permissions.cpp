@@ -15,6 +15,8 @@ Path get_staging_path(const NodeConfig& node) { return node.data_directory / "st
 
 void remove_permissions(const Path& path, fs::perms permissions) {
   std::error_code ignored_error;  // A mount point or its lost+found may belong to root.
+  // Even a chmod without an effect changes the directory's fingerprint.
+  if ((fs::status(path, ignored_error).permissions() & permissions) == fs::perms::none) return;
   fs::permissions(path, permissions, fs::perm_options::remove, ignored_error);
 }
 

@@ -1,4 +1,6 @@
 // Operators' commands, decommissions and drains, while gateways and the store fail.
+#include <gtest/gtest-spi.h>
+
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -218,6 +220,22 @@ TEST_P(SimulatedCommandTest, PassWithoutAnUplinkEndsADecommissionDespiteAPartiti
   scenario.events = {{.time = 5s, .action = kClockSkew, .target = kArchive, .clock_offset = 1h},
                      {6s, kPartition, kStation, 24s}};
   expect_all_visible();
+}
+
+// An expected failure: journal/bugs/clock-skew-ends-decommission.md.
+TEST_P(SimulatedCommandTest, PassOverAPartitionedStationEndsADecommissionAfterAGatewayRestart) {
+  add_push(1000);
+  add_push(10 * kBytesPerSecond, 12s);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 24s);
+  add_pass(kStation, 50s, 65s);
+  drop_packets({kStation, kSatellite}, 10s, 40s);
+  simulation_case.decommissions = {{kArchive, 10s, kSatellite}};
+  TransferState state = TransferState::kQueued;
+  run_at(45s, kArchive, [&](Engine& engine) { state = get_last_status(engine).state; });
+  scenario.events = {{6s, kPartition, kStation, 24s}, {26s, kKill, kArchive, 1s}};
+  expect_all_visible();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, TransferState::kQueued), "state");
 }
 
 TEST_P(SimulatedCommandTest, PassBeforeADecommissionDoesNotEndIt) {

@@ -102,3 +102,31 @@ def test_file_between_two_disk_losses_keeps_its_order_after_a_gateway_wipe(clust
     assert "order_proven" not in cluster.get_status(push)
     cluster.publish_file("c")
     assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
+
+
+@pytest.mark.xfail(strict=True, reason="an old disk that returns looks like a new one whose clock was behind")
+def test_old_disk_that_returns_briefly_displaces_no_newer_push(cluster, tmp_path):
+    directory = cluster.get_data_directory("sat-01")
+
+    def swap_disks():
+        cluster.kill_nodes("sat-01")
+        directory.rename(tmp_path / "removed")
+        (tmp_path / "spare").rename(directory)
+        (tmp_path / "removed").rename(tmp_path / "spare")
+        cluster.start_nodes("sat-01")
+
+    (tmp_path / "spare").mkdir()
+    cluster.kill_nodes("gs-01")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("sat-01")
+    old = cluster.submit_file("old")
+    swap_disks()
+    cluster.start_nodes("gs-01")
+    cluster.publish_file("a", "other")
+    cluster.kill_nodes("gs-01")
+    new = cluster.submit_file("new")
+    swap_disks()
+    cluster.start_nodes("gs-01")
+    wait_for_outcome(cluster, old)
+    swap_disks()
+    assert wait_for_outcome(cluster, new) == "visible"

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
 from lab_support import run_obt, wait_until
+from test_chain_order import add_second_station
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
@@ -188,7 +189,10 @@ def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
     assert is_accepted(cluster, "sat-01", token)
 
 
-def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(cluster, tmp_path):
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
+    cluster, tmp_path, is_overwritten
+):
     cluster.kill_nodes("sat-01")
     for node in ("gs-01", "archive-1"):
         cluster.wipe_node(node)
@@ -200,11 +204,14 @@ def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(clu
     shutil.copytree(cluster.get_data_directory("sat-01"), tmp_path / "image")
     cluster.start_nodes("sat-01")
     cluster.run_command("sat-01", "token", "revoke", "revoked")
-    cluster.wipe_node("sat-01")
+    cluster.kill_nodes("sat-01")
+    cluster.get_data_directory("sat-01").rename(tmp_path / "original")
     cluster.start_nodes("gs-01")
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     cluster.wipe_node("sat-01")
-    (tmp_path / "image").rename(cluster.get_data_directory("sat-01"))
+    if is_overwritten:
+        (tmp_path / "original").rename(cluster.get_data_directory("sat-01"))
+    shutil.copytree(tmp_path / "image", cluster.get_data_directory("sat-01"), dirs_exist_ok=True)
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     assert not is_accepted(cluster, "sat-01", token)
 
@@ -226,3 +233,22 @@ def test_disk_is_old_each_time_that_it_returns(cluster, tmp_path):
         swap_disks()
         swap_disks()
         assert not is_accepted(cluster, "sat-01", token)
+
+
+def test_moved_directory_keeps_its_tokens_if_a_station_remembers_a_much_older_disk(cluster, tmp_path):
+    add_second_station(cluster)
+    cluster.start_nodes("gs-01")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    cluster.processes["gs-01"].send_signal(signal.SIGSTOP)
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("gs-02")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-02")
+    token = create_token(cluster, "sat-01", "job")
+    cluster.submit_file("a")  # Commits the witness's answer.
+    cluster.kill_nodes("sat-01")
+    cluster.get_data_directory("sat-01").rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", cluster.get_data_directory("sat-01"))
+    cluster.start_nodes("sat-01")
+    cluster.processes["gs-01"].send_signal(signal.SIGCONT)
+    wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
+    assert is_accepted(cluster, "sat-01", token)
