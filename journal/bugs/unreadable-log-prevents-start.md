@@ -9,10 +9,13 @@ A temporary error quarantined intact pushes (`transient_read_error_loses_pushes`
 (`read_error_reuses_payload_file`). While it stayed unreadable, no compaction succeeded (`unreadable_log_stops_compaction`).
 
 **Fix.** A process repeats the entries of small earlier logs in its first commit, so their loss costs no record and no wait. For any other file, nothing tells a
-temporary fault from a lasting one except time. Starts and compactions fail until they have done so in 10 distinct minutes. Then the file is linked into the
+temporary fault from a lasting one except time. Starts fail until they have done so in 10 distinct minutes. Then the file is linked into the
 quarantine and replaced by an empty one, so its records never return.
 
 **Cost.** The first commit grows by up to 32 KiB of entries. A lasting fault in the newest log or the snapshot stops the node for about 10 minutes. A fault that
 ends later than that loses the file's commits; their payloads stay in the quarantine. 0.3.0 ignores the new entry and files.
+
+**Open.** Compactions gave such a file up too. The `intake` tester, a model, showed that a running node then lost accepted pushes at its next restart
+(`compaction_discards_live_records`), so that part was undone. Compactions fail, and logs accumulate, until the node restarts. A fix needs the records in memory.
 
 **Tests.** `tests/store/unreadable_file_test.cpp`.

@@ -203,9 +203,9 @@ void Journal::start_compaction() {
   const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes(), time = loop_.get_wall_time()] {
-        replay_or_quarantine(file_system_, files_, reserve_, time,
-                             [&] { *live_bytes = files_.compact_logs(number, reserve_); });
+      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] {
+        // It never gives up an unreadable file, because this process still acts on that file's records.
+        *live_bytes = files_.compact_logs(number, reserve_);
         reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
       },
       [this, number, live_bytes](const std::optional<Error>& error) {
