@@ -13,7 +13,7 @@ Found by the `custody` tester, a model, at the start of the round.
 Until then it evicts, as a compressible one always did.
 
 The `disks` tester, a model, showed that such an upload got a concurrent push refused (`oversized_push_refuses_others`). Now an upload whose ratio so far projects a
-payload that is too large, for the storage or for its deadline, is refused as soon as another push needs its reservation. It still evicts, and drops optional bases
+payload that is too large, for the storage or for its deadline, is refused as soon as another push needs its reservation. If its client has paused, its input is closed after 10 s (`upload_cases`, by the `intake` tester, a model). It still evicts, and drops optional bases
 (`refused_push_takes_storage`): no sample proves that the rest will not compress, and a node must do both before it refuses a push. That costs one delta and no data.
 
 **Tests.** `tests/system/test_full_disks.py`.

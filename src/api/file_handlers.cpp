@@ -301,7 +301,14 @@ HttpResponse prune_files(const ApiCall& call) {
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
-    published_files.visit_reappeared_files(query, delete_batch);
+    published_files.visit_reappeared_files(query, [&](std::vector<TransferStatus> files) {
+      // Their deletion is recorded already. A removal that is denied must not add a record with each request.
+      std::erase_if(files, [&](const TransferStatus& file) {
+        return !is_dry_run && !deletion_error.run_step(
+                                  [&] { call.node.open_file_store()->remove_object(format_file_key(file)); });
+      });
+      if (!files.empty()) delete_batch(std::move(files));
+    });
     published_files.visit_expired_files(query, rule, delete_batch);
   }
   deletion_error.throw_if_set();

@@ -52,7 +52,7 @@ TransferStatus ingest_body(const ApiCall& call, InputStream& body, const std::sh
     std::optional<UploadPermit> permit;
     if (call.request.body_bytes.value_or(UINT64_MAX) > kSmallUploadBytes)
       source = std::bind_front(&UploadPermit::read_body, &permit.emplace(call.request), source);
-    writer->write_file(source, request_storage);
+    writer->write_file(source, request_storage, call.request.close_input);
   });
   if (refusal) return *std::move(refusal);
   auto status = call.node.call_engine<TransferStatus>(

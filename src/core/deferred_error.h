@@ -11,13 +11,16 @@ namespace obt {
 class DeferredError {
  public:
   // Thread-safe. Keeps the first error that may concern only this step: kIo or kUnauthorized. Throws others.
-  void run_step(const auto& step) {
+  // Returns whether the step succeeded.
+  bool run_step(const auto& step) {
     try {
       step();
+      return true;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kIo && error.get_code() != ErrorCode::kUnauthorized) throw;
       const std::scoped_lock lock(mutex_);
       if (!error_) error_ = error;
+      return false;
     }
   }
 

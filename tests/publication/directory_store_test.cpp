@@ -99,6 +99,14 @@ TEST_F(DirectoryStoreTest, ConcurrentRemovalsOfOneObjectSucceed) {
   }
 }
 
+TEST_F(DirectoryStoreTest, RemovalSucceedsIfTheParentDirectoryVanishes) {
+  publish_directory(kKey);
+  const Path parent = (Path("/store") / kKey).parent_path();
+  disk.create_directory(parent / "other");  // So the listing does not select the parent for the removal.
+  file_system.after_listing = [&](const Path&) { disk.remove_path(parent); };
+  EXPECT_NO_THROW(store->remove_object(kKey));
+}
+
 TEST_F(DirectoryStoreTest, DetectsAnyChangeToAnUnpackedDirectory) {
   for (const auto& apply_change : list_changes()) {
     const auto writer = write_directory(kKey);

@@ -160,7 +160,10 @@ def test_oversized_upload_does_not_displace_a_push_that_fits(fleet, tmp_path):
         push_path(fleet, write_random_file(tmp_path / "file", 80 * MEBIBYTE))
 
 
-def test_oversized_upload_returns_its_disk_space_to_a_push_that_fits(mount_disk, fleet, tmp_path):
+@pytest.mark.parametrize("chunk_bytes", [MEBIBYTE // 4, 0], ids=["slow", "paused"])
+def test_oversized_upload_returns_its_disk_space_to_a_push_that_fits(
+    mount_disk, fleet, tmp_path, chunk_bytes
+):
     mount_disk(fleet.get_data_directory("sat-01"), 160)
     fleet.start_nodes("sat-01")
 
@@ -173,8 +176,8 @@ def test_oversized_upload_returns_its_disk_space_to_a_push_that_fits(mount_disk,
         wait_until(lambda: get_used_bytes() > 50 * MEBIBYTE)
         push = executor.submit(push_path, fleet, write_random_file(tmp_path / "file", 100 * MEBIBYTE))
         # At 1 MiB/s the upload would need 30 s to reach its own refusal.
-        while not select.select([upload.sock], [], [], 0.25)[0]:
-            upload.send(os.urandom(MEBIBYTE // 4))
+        while not push.done() and not select.select([upload.sock], [], [], 0.25)[0]:
+            upload.send(os.urandom(chunk_bytes))
         assert b"another push needs it" in upload.getresponse().read()
         assert push.result()["state"] == "queued"
 

@@ -158,32 +158,50 @@ def test_lost_pull_fails_wait_is_requested_again_and_returns_with_its_disk(fleet
     fleet.run_command("archive-1", "wait", pull["id"])
 
 
-def test_search_for_lost_pulls_outlasts_its_gateway(fleet):
+@pytest.mark.parametrize("returns_disk", [False, True])
+def test_search_for_lost_pulls_outlasts_its_gateway(fleet, returns_disk):
     def pull_data_set():
         arguments = ("set/", "--stream", "s", "--to", "sat-01", "--wait")
         return fleet.run_json("archive-1", "pull", *arguments)["transfers"][0]
+
+    def is_lost(pull):
+        return fleet.get_status(pull)["reason_code"] == "lost_with_disk"
+
+    def swap_disk():
+        fleet.kill_nodes(*fleet.processes.keys() & {"sat-01"})
+        disk, spare = fleet.get_data_directory("sat-01"), fleet.directory / "spare"
+        spare.mkdir(exist_ok=True)
+        unmounted = disk.rename(fleet.directory / "unmounted")
+        spare.rename(disk)
+        unmounted.rename(spare)
+        fleet.start_nodes("sat-01")
 
     fleet.start_nodes(*fleet.nodes)
     for index in range(10):
         put_shard(fleet, b"content", f"set/{index}")
     oldest_pull = pull_data_set()
     records = {path: path.read_bytes() for path in fleet.store.glob("pulls/sat-01/*")}
-    newest_pull = [pull_data_set() for _ in range(3)][-1]
+    later_pull = [pull_data_set() for _ in range(10)][1]
+    if returns_disk:
+        swap_disk()
+        wait_until(lambda: is_lost(oldest_pull))
+        fleet.kill_nodes("sat-01", "archive-1")
+        remove_path(fleet.store / "inbox_searches")  # That search is complete.
+        fleet.start_nodes("archive-1")
     for path in records:
         path.unlink()
         os.mkfifo(path)  # The search blocks here.
-    fleet.wipe_node("sat-01")
-    fleet.start_nodes("sat-01")
-    wait_until(lambda: fleet.get_status(newest_pull)["reason_code"] == "lost_with_disk")
-    for _ in range(7):
+    swap_disk()
+    wait_until(lambda: is_lost(later_pull) != returns_disk)
+    for _ in range(0 if returns_disk else 7):
         pull_data_set()
-    assert fleet.get_status(oldest_pull)["reason_code"] != "lost_with_disk"
+    assert is_lost(oldest_pull) == returns_disk
     fleet.kill_nodes("archive-1")
     for path, record in records.items():
         path.unlink()
         path.write_bytes(record)
     fleet.start_nodes("archive-1")
-    wait_until(lambda: fleet.get_status(oldest_pull)["reason_code"] == "lost_with_disk")
+    wait_until(lambda: is_lost(oldest_pull) != returns_disk)
 
 
 def test_lost_pulls_are_found_while_a_station_is_silent(fleet):

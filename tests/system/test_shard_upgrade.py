@@ -124,11 +124,14 @@ def test_copy_of_the_release_refuses_an_upgraded_store(cluster, tmp_path):
     put_shard(cluster, "a", node="archive-1")
     put_shard(cluster, "a", node="archive-2")
     cluster.run_tool("archive", "copy", tmp_path / "backup", expected_status=1)
+    copy_archive(cluster, tmp_path / "upgraded", binary=OBT)
+    upgraded_tree = read_tree(tmp_path / "upgraded/shards")
     assert (
         "format version 3"
-        in cluster.run_tool("archive", "copy", tmp_path / "empty", expected_status=1).stderr
+        in cluster.run_tool("archive", "copy", tmp_path / "upgraded", expected_status=1).stderr
     )
     assert read_tree(tmp_path / "backup/shards") == expected_tree
+    assert read_tree(tmp_path / "upgraded/shards") == upgraded_tree
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)

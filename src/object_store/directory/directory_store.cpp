@@ -204,7 +204,7 @@ class DirectoryStore final : public ObjectStore {
       if (error.get_code() != ErrorCode::kStorageExhausted) throw;
       file_system_.remove_path(path);  // A full file system has no block for the rename's directory entry.
     }
-    file_system_.sync_directory(path.parent_path());
+    if (!sync_if_present(path.parent_path())) return remove_object(key);
     layouts_.remove_layouts(key);
   }
 

@@ -36,8 +36,12 @@ std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& an
     const bool is_lost = std::ranges::count(answer.unknown_ids, id) > 0;
     if (is_lost != listed_lost_ids.contains(id)) changes[id] = is_lost;
   }
-  searches_.front().has_changes |= !changes.empty();
-  if (answer.unknown_ids.empty() && changes.empty())
+  Search& search = searches_.front();
+  const bool has_differences = !answer.unknown_ids.empty() || !changes.empty();
+  search.has_changes |= !changes.empty();
+  search.has_differences |= has_differences;
+  // A repetition first passes the returned pulls that the interrupted search has corrected.
+  if (!has_differences && (!search.is_repetition || search.has_differences || !queried_batch_.is_from_log))
     queried_batch_.position = {.is_at_end = !queried_batch_.is_from_log};
   read_earlier_outcomes();
   return changes;

@@ -45,6 +45,7 @@ class InboxLossDetector {
     bool is_repetition = false;
     bool has_changes = false;
     bool has_marker = false;
+    bool has_differences = false;  // The node lacks a pull, or has one that is listed as lost.
   };
   struct OutcomeBatch {
     SearchPosition position;  // After the batch.

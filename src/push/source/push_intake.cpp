@@ -7,8 +7,9 @@ constexpr Duration kStoragePollInterval = 20ms;
 // How long a push waits for storage: for a recount of the inbox, and during a pass for releases.
 constexpr Duration kStorageTimeout = 200ms;
 constexpr Duration kStorageTimeoutInContact = 3s;
-constexpr Duration kReleaseTimeout = 30s;  // While the node is freeing disk space.
-constexpr Duration kDeletionTimeout = 3s;  // For the files of a preempted upload.
+constexpr Duration kReleaseTimeout = 30s;     // While the node is freeing disk space.
+constexpr Duration kDeletionTimeout = 3s;     // For the files of a preempted upload.
+constexpr Duration kPreemptionTimeout = 10s;  // For its next request. Its client may have paused.
 // An upload starts only with this much disk space, so that a small one needs no further request.
 constexpr std::uint64_t kInitialDiskBytes = kMebibyte;
 // Storage for this many further pushes takes precedence over stale ones that were sent blind.
@@ -87,7 +88,7 @@ void PushIntake::extend_push(const Writer& writer, std::uint64_t total_bytes,
 }
 
 void PushIntake::commit_push(const Writer& writer, const StatusCallback& callback) {
-  for (const std::string& cause : {writer->get_storage_error(), uploads_.at(writer).preemption_cause}) {
+  for (const std::string& cause : {uploads_.at(writer).preemption_cause, writer->get_storage_error()}) {
     if (cause.empty()) continue;
     refuse_for_storage(uploads_.at(writer).manifest, cause, callback);
     return cancel_push(writer);
@@ -229,6 +230,10 @@ bool PushIntake::serve_storage_request(const StorageRequest& request) {
   }
   if (size_bytes <= kMaximumPayloadBytes) {
     preempt_uploads(request, additional_bytes);
+    for (const auto& [writer, upload] : uploads_) {
+      if (!upload.preemption_cause.empty() && context_.get_time() - request.start_time > kPreemptionTimeout)
+        writer->interrupt_writing();
+    }
     if (is_preemption_running() && context_.get_time() - request.start_time < kReleaseTimeout) return false;
   }
   const bool is_in_pass = !peers_.get_open_peers().empty() || !peers_.get_blind_peers().empty();

@@ -9,7 +9,10 @@ constexpr std::uint64_t kMaximumFileBytesPerRequest = 32 * kMebibyte;
 
 }  // namespace
 
-void PushWriter::write_file(const ByteSource& source, const StorageRequester& request_storage) {
+void PushWriter::write_file(const ByteSource& source, const StorageRequester& request_storage,
+                            std::function<void()> close_source) {
+  set_source_closer(std::move(close_source));
+  const std::shared_ptr<void> closer_reset(nullptr, [this](void*) { set_source_closer({}); });
   request_storage_ = request_storage;
   if (request_storage) payload_->set_space_requester(std::bind_front(&PushWriter::request_disk_space, this));
   try {
@@ -18,11 +21,22 @@ void PushWriter::write_file(const ByteSource& source, const StorageRequester& re
   } catch (const Refusal&) {
     return;
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    if (!set_source_closer({}) && error.get_code() != ErrorCode::kStorageExhausted) throw;
     storage_error_ = error.what();
     return;
   }
   describe_payload(content_, file_, payload_bytes_, payload_->get_sha256());
+}
+
+bool PushWriter::set_source_closer(std::function<void()> close_source) {
+  const std::scoped_lock lock(interruption_mutex_);
+  close_source_ = std::move(close_source);
+  return is_interrupted_;
+}
+
+void PushWriter::interrupt_writing() {
+  const std::scoped_lock lock(interruption_mutex_);
+  if (close_source_ && !std::exchange(is_interrupted_, true)) close_source_();
 }
 
 std::uint64_t PushWriter::project_payload_bytes(std::uint64_t size_bytes) const {

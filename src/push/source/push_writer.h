@@ -1,6 +1,8 @@
 // Encodes one submitted file into its payload. It blocks, so a thread other than the loop's runs it.
 #pragma once
 
+#include <mutex>
+
 #include "manifest/manifest.h"
 #include "push/bases/base_copy.h"
 #include "store/custody_store.h"
@@ -33,7 +35,10 @@ class PushWriter {
 
   // Reads `source` to its end, unless request_storage refuses or the disk is full. request_storage may be
   // empty if the submission had a size, and neither is_compressible nor may_compress.
-  void write_file(const ByteSource& source, const StorageRequester& request_storage = {});
+  void write_file(const ByteSource& source, const StorageRequester& request_storage = {},
+                  std::function<void()> close_source = {});
+  // Any thread may call it. It ends a running write_file() through close_source, which makes `source` throw.
+  void interrupt_writing();
   // Valid during a call of request_storage.
   std::uint64_t get_required_disk_bytes() const { return required_disk_bytes_; }
   // The payload's size if a file of size_bytes shrinks like the part that has been read.
@@ -51,6 +56,7 @@ class PushWriter {
  private:
   struct Refusal : std::exception {};
 
+  bool set_source_closer(std::function<void()> close_source);  // Returns whether it was interrupted.
   EncodedFile copy_file(const ByteSource& source);
   EncodedFile encode_file(const ByteSource& source);
   void reserve_storage(std::size_t file_bytes, std::size_t payload_bytes);
@@ -68,6 +74,9 @@ class PushWriter {
   std::uint64_t required_disk_bytes_ = 0;
   std::string storage_error_;
   EncodedFile file_;
+  std::mutex interruption_mutex_;  // Guards the remaining members.
+  std::function<void()> close_source_;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace obt
