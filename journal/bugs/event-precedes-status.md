@@ -8,6 +8,8 @@ Found by the `record` tester, a model.
 
 **Fix.** A stored publication takes precedence.
 
+The `core` tester, a model, then found that listings, counts and waits still used the pending status. They now skip it, and the gateway reads that log within a second.
+
 **Cost.** One database read for the status of a pending push.
 
 **Test.** `CatalogTest.StoredPublicationPrecedesAPendingStatus`.

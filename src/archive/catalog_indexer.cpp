@@ -178,6 +178,8 @@ JobAttempt CatalogIndexer::prepare_indexing() {
 void CatalogIndexer::handle_tick() {
   tick_timer_.arm_after(kTickInterval);
   if (!is_complete()) return index_job_.schedule_attempt();
+  for (const NodeId orbital_node : catalog_.list_outdated_nodes())
+    publisher_.refresh_known_node(orbital_node);
   if (catalog_.get_missing_count() != checked_missing_count_) check_job_.schedule_attempt();
 }
 

@@ -53,23 +53,27 @@ std::uint64_t StorageBudget::get_capacity_bytes() const {
   return std::min(pinned_bytes_ + std::max(limit_bytes / 8, kMinimumTransitBytes), disk_bytes);
 }
 
+std::uint64_t StorageBudget::get_usable_bytes() const {
+  return std::min(get_capacity_bytes(), subtract_saturating(get_disk_capacity_bytes(), unbudgeted_bytes_));
+}
+
 std::uint64_t StorageBudget::get_used_bytes() const {
   return context_.store.get_used_bytes() + external_file_bytes_ + reserved_.get_total() +
          uploads_.get_total() + (cache_ ? cache_->get_required_bytes() : 0);
 }
 
 std::uint64_t StorageBudget::get_free_bytes() const {
-  return subtract_saturating(get_capacity_bytes(), get_used_bytes());
+  return subtract_saturating(get_usable_bytes(), get_used_bytes());
 }
 
 std::uint64_t StorageBudget::get_obtainable_bytes() const {
-  return subtract_saturating(get_capacity_bytes() + get_evictable_bytes(), get_used_bytes());
+  return subtract_saturating(get_usable_bytes() + get_evictable_bytes(), get_used_bytes());
 }
 
 bool StorageBudget::evict_until_free(std::uint64_t size_bytes) {
   if (size_bytes > get_free_bytes() &&
       (size_bytes > get_obtainable_bytes() ||
-       !evict_ranges(subtract_saturating(get_used_bytes() + size_bytes, get_capacity_bytes()))))
+       !evict_ranges(subtract_saturating(get_used_bytes() + size_bytes, get_usable_bytes()))))
     return false;
   if (cache_) cache_->limit_disposable_bytes(subtract_saturating(get_free_bytes(), size_bytes));
   return true;

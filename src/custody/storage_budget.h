@@ -44,6 +44,8 @@ class StorageBudget {
   bool reclaim_disk_space(std::uint64_t size_bytes);
 
   void set_pinned_bytes(std::uint64_t size_bytes) { pinned_bytes_ = size_bytes; }
+  // Disk space that is not free, although it does not count towards storage_bytes.
+  void set_unbudgeted_bytes(std::uint64_t size_bytes) { unbudgeted_bytes_ = size_bytes; }
   void set_cache(StorageCache& cache) { cache_ = &cache; }
   // Storage in use outside the custody store: files on the disk, and reservations.
   void set_external_file_bytes(std::uint64_t size_bytes) { external_file_bytes_ = size_bytes; }
@@ -59,6 +61,7 @@ class StorageBudget {
   ByteTotal& get_evictable_total(Direction direction) {
     return direction == Direction::kPull ? evictable_pulls_ : evictable_pushes_;
   }
+  std::uint64_t get_usable_bytes() const;
   bool evict_ranges(std::uint64_t required_bytes);
 
   NodeContext& context_;
@@ -68,6 +71,7 @@ class StorageBudget {
   const bool is_station_ = context_.is_station(context_.self);
   std::uint64_t pinned_bytes_ = 0;
   std::uint64_t external_file_bytes_ = 0;
+  std::uint64_t unbudgeted_bytes_ = 0;
   ByteTotal reserved_;
   ByteTotal uploads_;
   std::uint64_t disk_capacity_before_uploads_ = 0;

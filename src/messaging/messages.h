@@ -48,7 +48,8 @@ enum class MessageType {
   kGatewayComparison,
   kPlanChunk,
   kShardCheck,
-  kMaximum = kShardCheck,
+  kWithheldPullList,
+  kMaximum = kWithheldPullList,
 };
 
 inline constexpr std::size_t kMaximumIdsPerMessage = 512;

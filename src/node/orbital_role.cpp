@@ -86,7 +86,7 @@ void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallbac
   const TransferId& id = request.id;
   CustodyEntry* entry = agent_.ledger.find_entry(id);
   if (entry != nullptr && entry->direction == Direction::kPush) {
-    for (CustodyEntry* other = find_predecessor(*entry); other != nullptr; other = find_predecessor(*other)) {
+    for (CustodyEntry* other : list_predecessors(*entry)) {
       if (other->is_closed()) continue;
       registry_.record_abandoning_token(*other, request.token_name);
       abandon_push(*other);
@@ -100,8 +100,15 @@ void OrbitalRole::abandon_predecessors(const Abandonment& request, StatusCallbac
   statuses_.reply_when_durable(id, std::move(callback));
 }
 
-CustodyEntry* OrbitalRole::find_predecessor(const CustodyEntry& push) {
-  return push.manifest->predecessor ? agent_.ledger.find_entry(*push.manifest->predecessor) : nullptr;
+// The manifests' links end at a push whose abandonment the archive has confirmed.
+std::vector<CustodyEntry*> OrbitalRole::list_predecessors(const CustodyEntry& push) {
+  std::vector<CustodyEntry*> entries = agent_.ledger.list_entries(agent_.context.self);
+  std::erase_if(entries, [&](const CustodyEntry* other) {
+    return other->direction != Direction::kPush || other->manifest->stream != push.manifest->stream ||
+           other->submission_index >= push.submission_index;
+  });
+  std::ranges::sort(entries, std::greater(), &CustodyEntry::submission_index);
+  return entries;
 }
 
 void OrbitalRole::abandon_push(CustodyEntry& entry) {

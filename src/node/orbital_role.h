@@ -60,7 +60,7 @@ class OrbitalRole final : public TransferEndpoint {
   }
   NodeId get_gateway(NodeId orbital_node) const { return agent_.peers.select_gateway(orbital_node); }
 
-  CustodyEntry* find_predecessor(const CustodyEntry& push);
+  std::vector<CustodyEntry*> list_predecessors(const CustodyEntry& push);  // The newest first.
   void abandon_push(CustodyEntry& entry);
   void supersede_push(CustodyEntry& entry, const std::string& token_name);
   void handle_final_notice(const MessageOrigin& origin, const FinalNotice& notice);

@@ -138,6 +138,7 @@ const Manifest* StationRole::select_manifest(const CustodyEntry& entry, NodeId p
 
 IntervalSet StationRole::select_ranges(const CustodyEntry& entry, NodeId peer) const {
   if (entry.direction == Direction::kPush) return forwarder_.select_ranges(entry, peer);
+  if (shard_cache_.is_withheld(entry)) return {};
   return demands_.get_demanded_ranges(entry, peer) & agent_.ledger.get_held_ranges(entry);
 }
 

@@ -72,6 +72,10 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
 
 Publisher::~Publisher() = default;
 
+void Publisher::refresh_known_node(NodeId orbital_node) {
+  if (nodes_.contains(orbital_node)) nodes_.at(orbital_node)->refresh_outcomes([] {});
+}
+
 // A node that is added to the running cluster reads its log from the start.
 NodePublisher& Publisher::get_node(NodeId orbital_node) {
   if (const auto node = nodes_.find(orbital_node); node != nodes_.end()) return *node->second;

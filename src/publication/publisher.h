@@ -134,6 +134,7 @@ class Publisher {
   void set_recovering(bool is_recovering);
   void read_up_to(const Receipt& receipt);  // Another gateway has it. Receipts of other logs are ignored.
 
+  void refresh_known_node(NodeId orbital_node);          // Reads its log, if it is in the cluster.
   NodePublisher& get_node(NodeId orbital_node);          // The node must be in the cluster.
   std::map<std::string, std::uint64_t> list_log_ends();  // By the name of each orbital node.
   Obstacle find_obstacle(const TransferId& id) const;

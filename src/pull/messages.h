@@ -46,6 +46,15 @@ struct PrefetchList {
   OBT_FIELDS(orbital_node, items)
 };
 
+// From a gateway to a station: pulls whose cached data must not overtake their abandonment in the next
+// contact.
+struct WithheldPullList {
+  static constexpr MessageType kType = MessageType::kWithheldPullList;
+  std::vector<TransferId> ids;
+
+  OBT_FIELDS(ids)
+};
+
 // What an orbital node lacks to continue a pull.
 enum class PullObstacle { kTicket, kEarlierTicket, kContent, kReadableShard, kMaximum = kReadableShard };
 

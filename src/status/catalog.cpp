@@ -47,6 +47,7 @@ void Catalog::set_status(TransferStatus status, bool is_tentative) {
     status.node_name = infer_node_name(cluster_, {.orbital_node = status.orbital_node});
   const auto lock = acquire_lock();
   if (is_final(status.state)) {
+    published_ids_.erase(status.id);
     record_uncommitted_change(status.id).serial = recent_statuses_.get_last_serial() + 1;
   } else if (is_tentative) {
     ++record_uncommitted_change(status.id).commit_count;
@@ -210,7 +211,8 @@ std::map<TransferId, TransferStatus> Catalog::list_unwritten_matches(const Catal
     auto entry = before ? pending_statuses_.lower_bound(*before) : pending_statuses_.end();
     for (std::size_t count = 0; count < kScanBatchSize && entry != pending_statuses_.begin(); ++count) {
       before = (--entry)->first;
-      if (matches_query(entry->second, query)) matches.insert(*entry);
+      if (matches_query(entry->second, query) && !published_ids_.contains(entry->first))
+        matches.insert(*entry);
     }
     has_more = entry != pending_statuses_.begin();
   }
@@ -246,9 +248,21 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
   return page;
 }
 
+std::set<NodeId> Catalog::list_outdated_nodes() const {
+  const auto lock = acquire_lock();
+  std::set<NodeId> nodes;
+  for (const TransferId& id : published_ids_) {
+    if (pending_statuses_.contains(id)) nodes.insert(pending_statuses_.at(id).orbital_node);
+  }
+  return nodes;
+}
+
 CatalogCounts Catalog::get_counts() const {
   const auto lock = acquire_lock();
   CatalogCounts total = pending_counts_;
+  for (const TransferId& id : published_ids_) {
+    if (pending_statuses_.contains(id)) --total.by_state[pending_statuses_.at(id).state];
+  }
   total.deleted_count = written_counts_.deleted_count;
   for (const CatalogCounts* counts : {&unwritten_counts_, &written_counts_}) {
     for (const auto& [state, count] : counts->by_state) total.by_state[state] += count;
@@ -263,7 +277,8 @@ std::optional<TransferStatus> Catalog::wait_for_outcome(const TransferId& id, Du
     const auto waiter = waiters_.emplace(id, &condition);
     condition.wait_for(lock, timeout, [&] {
       const auto entry = pending_statuses_.find(id);
-      return entry == pending_statuses_.end() || has_outcome(entry->second.state);
+      return entry == pending_statuses_.end() || has_outcome(entry->second.state) ||
+             published_ids_.contains(id);
     });
     waiters_.erase(waiter);
   }

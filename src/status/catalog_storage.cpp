@@ -178,6 +178,10 @@ void Catalog::apply_change(const CatalogChange& change) {
     CatalogCounts counts = database.read_counts();
     const auto lock = acquire_lock();
     written_counts_ = std::move(counts);
+    for (const CatalogRow& row : change.rows) {
+      if (!row.status.path.empty() && pending_statuses_.contains(row.status.id))
+        published_ids_.insert(row.status.id);
+    }
   });
 }
 

@@ -198,6 +198,46 @@ TEST_P(SimulatedPullCommandTest, PredecessorsOfAnAbandonedPushCanBeAbandoned) {
   EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
 }
 
+TEST_P(SimulatedPullCommandTest, AbandoningPredecessorsContinuesBeyondAReleasedPush) {
+  add_push(10 * kBytesPerSecond);
+  add_push(1000);
+  add_push(1000, 10s);
+  add_pass(kStation, 3s, 6s);
+  scenario.duration = 15s;
+  scenario.events = {{2s, kAbandon, kSatellite}};
+  scenario.events.back().transfer_index = 1;
+  simulation_case.stream_releases = {{kSatellite, 12s, 2}};
+  TransferState state{};
+  actions.emplace_back(14s, kSatellite, [&](Engine& engine) { state = get_status(engine, 0).state; });
+  run_fleet();
+  EXPECT_EQ(state, TransferState::kAbandoned);
+}
+
+TEST_P(SimulatedPullCommandTest, LongStreamThatWaitsForStorageDelaysNoOtherStream) {
+  scenario.nodes[kSatellite - 1].storage_bytes = 400'000;
+  for (int index = 0; index < 1100; ++index) {
+    add_pull(0s, index < 2 ? 200'000 : 10);
+    scenario.transfers.back().priority = 1;
+  }
+  add_pull(15s, 90'000, kArchive, "other");
+  add_pass(kStation, 1s, 20s);
+  EXPECT_EQ(run_fleet().rows.back().state, RowState::kVisible);
+}
+
+TEST_P(SimulatedPullCommandTest, CachedDataDoesNotOvertakeAnAbandonment) {
+  constexpr std::size_t kPullCount = 150;
+  for (std::size_t index = 0; index < kPullCount; ++index) add_pull(0s, 10'000);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 30s);
+  scenario.contacts.back().loss_fraction = 0.08;
+  simulation_case.stream_releases = {{kArchive, 15s, kPullCount - 1}};
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    EXPECT_EQ(
+        std::ranges::count_if(run_fleet().rows, [](const RowOutcome& row) { return row.visible_time > 15s; }),
+        1);
+  }
+}
+
 TEST_P(SimulatedPullCommandTest, AbandoningThePredecessorsOfAFinalPullIsAnError) {
   add_pull(0s, 1000);
   add_pull(0s, 1000);

@@ -195,6 +195,9 @@ TEST_F(CatalogTest, StoredPublicationPrecedesAPendingStatus) {
   outcome.path = "/new/objects/sat/a/00000001/file";
   catalog->apply_change({.rows = {{outcome}}});
   EXPECT_EQ(catalog->read_status({1, 0}).value().state, TransferState::kVisible);
+  catalog->set_status(make_status(1, TransferState::kQueued));
+  EXPECT_TRUE(catalog->list_statuses({.states = {TransferState::kQueued}}).statuses.empty());
+  EXPECT_EQ(catalog->get_counts().by_state[TransferState::kQueued], 0);
 }
 
 TEST_F(CatalogTest, PagesListEveryMatchOnce) {

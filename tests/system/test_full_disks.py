@@ -236,6 +236,39 @@ def test_compressed_pull_waits_until_the_disk_holds_payload_and_file(mount_disk,
     fleet.wait_for_file(pull)
 
 
+def put_compressible_shard(fleet, name, size_bytes):
+    path = fleet.directory / "source"
+    path.write_bytes(os.urandom(size_bytes).translate(bytes(range(64)) * 4))
+    fleet.run_command("archive-1", "put", path, name)
+
+
+def test_admitted_compressed_pulls_share_their_decoding_space(mount_disk, fleet):
+    mount_disk(fleet.get_data_directory("sat-01"), 160)
+    fleet.start_nodes("archive-1", "sat-01")
+    for index in range(12):
+        put_compressible_shard(fleet, f"corpus/{index}", 7 * MEBIBYTE)
+    options = ("--stream", "s", "--to", "sat-01", "--deadline", "1h", "--if-infeasible", "refuse")
+    pulls = fleet.run_json("archive-1", "pull", "corpus/", *options)["transfers"]
+    fleet.start_nodes("gs-01")
+    for pull in pulls:
+        fleet.run_command("archive-1", "wait", pull["id"])
+
+
+def test_push_leaves_the_decoding_space_of_an_admitted_pull(mount_disk, fleet, tmp_path):
+    disk = fleet.get_data_directory("sat-01")
+    mount_disk(disk, 200)
+    fleet.start_nodes(*fleet.nodes)
+    foreign_file = write_random_file(disk / "inbox/s/00000001/foreign")  # It postpones the decoding.
+    put_compressible_shard(fleet, "shard", 60 * MEBIBYTE)
+    pull = fleet.run_json("sat-01", "pull", "shard", "--stream", "s", "--deadline", "1h")
+    wait_until(lambda: fleet.get_status(pull, "sat-01")["custody_bytes"])
+    fleet.kill_nodes("gs-01")
+    push_path(fleet, write_random_file(tmp_path / "file", 90 * MEBIBYTE), expected_status=3)
+    foreign_file.unlink()
+    fleet.start_nodes("gs-01")
+    fleet.wait_for_file(pull)
+
+
 def test_file_passes_through_a_smaller_station_disk(mount_disk, fleet, tmp_path):
     mount_disk(fleet.get_data_directory("gs-01"), 40)
     fleet.start_nodes(*fleet.nodes)

@@ -6,8 +6,9 @@ import shutil
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
-from command_support import push_path
+from command_support import list_transfers, push_path
 from lab_support import find_free_port, wait_until
+from test_compression import write_checkpoint
 
 KEY = ("--idempotency-key", "key")
 
@@ -268,3 +269,20 @@ def test_restore_of_a_sequence_number_beyond_the_pending_pushes_is_refused(fleet
     wait_until(lambda: fleet.get_status(push).get("stream"))
     assert request_pull(fleet, "objects/sat-01/s/1", expected_status=None)["state"] != "refused"
     request_pull(fleet, "objects/sat-01/s/2", "--wait", node="sat-01", expected_status=3)
+
+
+def test_pull_is_not_admitted_before_its_predecessor_has_a_size(fleet, tmp_path):
+    fleet.start_nodes(*fleet.nodes)
+    put_shard(fleet, b"content")
+    fleet.wait_for_file(push_path(fleet, write_checkpoint(tmp_path, 1, weight_count=30_000_000), stream="s"))
+    fleet.kill_nodes("gs-01")
+    request_pull(fleet, "objects/sat-01/s/1", node="sat-01")
+    request_pull(fleet, "shard", "--deadline", "1h", node="sat-01")
+    fleet.start_nodes("gs-01")
+
+    def check_admission():
+        restore, pull = list_transfers(fleet, "sat-01", "--stream", "sat-01", "--limit", 0)
+        assert restore["size_bytes"] or pull["deadline_status"] != "on_track"
+        return pull["state"] == "visible"
+
+    wait_until(check_admission)

@@ -33,6 +33,14 @@ ShardCache::ShardCache(NodeContext& context, PeerTable& peers, MessageRouter& ro
       [this](NodeId orbital_node) { schedule_update(orbital_node, 0s); });
   router_.add_handler<Demand>(std::bind_front(&ShardCache::handle_demand, this));
   router_.add_handler<PrefetchList>(std::bind_front(&ShardCache::handle_prefetch_list, this));
+  router_.add_handler<WithheldPullList>([this](const MessageOrigin& origin, const WithheldPullList& list) {
+    if (!context_.is_gateway(origin.node)) return;
+    for (const TransferId& id : list.ids) {
+      const CustodyEntry* entry = ledger_.find_entry(id);
+      if (entry != nullptr && entry->direction == Direction::kPull)
+        nodes_[entry->orbital_node].withheld_ids.insert(id);
+    }
+  });
   peers_.contact_observers.add_observer(std::bind_front(&ShardCache::handle_contact_state, this));
   peers_.ownership_observers.add_observer([this] {
     for (const auto& [orbital_node, node] : nodes_) schedule_update(orbital_node, 0s);
@@ -54,6 +62,11 @@ IntervalSet ShardCache::select_evictable_ranges(const CustodyEntry& entry) const
   const IntervalSet& held = ledger_.get_held_ranges(entry);
   return peers_.is_open(entry.orbital_node) ? held - demands_.get_demanded_ranges(entry, entry.orbital_node)
                                             : held;
+}
+
+bool ShardCache::is_withheld(const CustodyEntry& entry) const {
+  const auto node = nodes_.find(entry.orbital_node);
+  return node != nodes_.end() && node->second.withheld_ids.contains(entry.id);
 }
 
 void ShardCache::handle_demand(const MessageOrigin& origin, const Demand& demand) {
@@ -111,7 +124,8 @@ void ShardCache::handle_contact_state(NodeId peer, ContactState state) {
   const auto position = nodes_.find(peer);
   if (position == nodes_.end()) return;
   NodeState& node = position->second;
-  node.has_direct_demand = false;
+  // A restored store may have forgotten the command.
+  if (std::exchange(node.has_direct_demand, false)) node.withheld_ids.clear();
   schedule_update(peer, 0s);
   if (state == ContactState::kOpen) {
     if (context_.get_time() - node.beacon_time > kBeaconDemandLifetime)
@@ -134,6 +148,7 @@ void ShardCache::handle_contact_change(const CustodyEntry& entry) {
 void ShardCache::handle_release(const CustodyEntry& entry) {
   const auto position = nodes_.find(entry.orbital_node);
   if (entry.direction != Direction::kPull || position == nodes_.end()) return;
+  position->second.withheld_ids.erase(entry.id);
   for (std::vector<DemandItem>* items : {&position->second.node_items, &position->second.offered_items}) {
     std::erase_if(*items, [&](const DemandItem& item) { return item.id == entry.id; });
   }

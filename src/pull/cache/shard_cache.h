@@ -16,6 +16,7 @@ class ShardCache {
              PayloadDeduplicator& deduplicator);
 
   IntervalSet select_evictable_ranges(const CustodyEntry& entry) const;
+  bool is_withheld(const CustodyEntry& entry) const;
   void release_unknown_pulls(NodeId peer, const CustodySignal& signal);
 
  private:
@@ -23,6 +24,7 @@ class ShardCache {
     std::vector<DemandItem> node_items;     // From the orbital node, directly or through another station.
     std::vector<DemandItem> offered_items;  // From a gateway: pulls that the node has not yet adopted.
     bool has_direct_demand = false;         // In this contact. It supersedes the demand in beacons.
+    std::set<TransferId> withheld_ids;      // Until the end of a contact in both directions.
     MonotonicTime beacon_time;
     NodeId gateway = kNoNode;
     Demand sent_demand;

@@ -231,12 +231,17 @@ void Inbox::accept_reply(CustodyEntry& entry, const Manifest& reply) {
     refuse_pull(entry, {ReasonCode::kObjectMissing, explain_unknown_push(reply.name)});
     return advance_stream(stream);
   }
-  // Data flows before the pull's turn. Only a refusal needs the sizes of all earlier pulls of the stream.
+  if (!may_admit(entry, !awaits_ticket(*entry.manifest))) return update_pull(entry);
+  revise_request(entry, entry.manifest->ticket);
+  advance_stream(stream);
+}
+
+// Data flows before the pull's turn. Only a deadline needs the sizes of all earlier pulls of the stream.
+bool Inbox::may_admit(const CustodyEntry& entry, bool has_turn) const {
   const Manifest& request = *entry.manifest;
-  const bool may_admit = !awaits_ticket(request) || request.if_infeasible != InfeasiblePolicy::kRefuse;
-  if (may_admit && !request.content && entry.find_content() != nullptr)
-    return revise_request(entry, request.ticket);
-  update_pull(entry);
+  return !request.content && entry.find_content() != nullptr &&
+         (has_turn || request.if_infeasible != InfeasiblePolicy::kRefuse) &&
+         (!request.deadline || queue_.find_first_unsized(request.stream) == &entry);
 }
 
 void Inbox::advance_stream(const std::string& stream) {
@@ -246,6 +251,10 @@ void Inbox::advance_stream(const std::string& stream) {
   };
   while (const std::optional<TransferId> id = tickets_.take_next_pull(stream, is_dequeued))
     order_pull(*ledger_.find_entry(*id), tickets_.get_queue(stream).get_last_number());
+  for (CustodyEntry* pull = queue_.find_first_unsized(stream);
+       pull != nullptr && may_admit(*pull, !awaits_ticket(*pull->manifest));
+       pull = queue_.find_first_unsized(stream))
+    revise_request(*pull, pull->manifest->ticket);
 }
 
 // The schedule, and this class after a restart, take the stream's order from submission_index.
@@ -265,12 +274,13 @@ void Inbox::revise_request(CustodyEntry& entry, const std::optional<Ticket>& tic
   std::optional<Reason> reason;
   if (!entry.manifest->content && entry.find_content() != nullptr) {
     new_content = bases_.select_payload(*entry.manifest, *entry.find_content());
-    // The gateway reports the loss again if it concerns the selected payload.
-    if (find_fallback_content(*new_content)) failures_.erase(entry.id);
     reason = find_size_refusal(*new_content, storage_bytes_);
     Manifest sized_request = *entry.manifest;
     sized_request.content = new_content;
     if (!reason) reason = find_deadline_refusal(sized_request, new_content->payload_bytes);
+    if (!reason && !may_admit(entry, /*has_turn=*/true)) new_content.reset();
+    // The gateway reports the loss again if it concerns the selected payload.
+    if (new_content && find_fallback_content(*new_content)) failures_.erase(entry.id);
   }
   registry_.revise_manifest(entry, [&](Manifest& request) {
     request.ticket = ticket;

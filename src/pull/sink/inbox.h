@@ -73,6 +73,7 @@ class Inbox final : private PublisherClient {
   void handle_booking(const TransferId& id);
   std::optional<Reason> find_deadline_refusal(const Manifest& request, std::uint64_t payload_bytes);
   void accept_reply(CustodyEntry& entry, const Manifest& reply);
+  bool may_admit(const CustodyEntry& entry, bool has_turn) const;
   void advance_stream(const std::string& stream);
   void order_pull(CustodyEntry& entry, std::uint64_t ticket_number);
   void revise_request(CustodyEntry& entry, const std::optional<Ticket>& ticket);

@@ -67,35 +67,54 @@ std::uint64_t InboxSpace::get_unreserved_bytes(std::uint64_t cancelled_bytes) co
 
 std::uint64_t InboxSpace::count_missing_disk_bytes(const CustodyEntry& entry,
                                                    const std::set<TransferId>& cancelled_ids,
-                                                   std::uint64_t base_bytes) const {
+                                                   std::uint64_t base_bytes, bool is_data_due) const {
   const Content* content = entry.find_content();
   if (content == nullptr) return 0;
-  const auto get_disk_bytes = [this](const TransferId& id) {
-    return reservations_.get_bytes(id) + decoding_reservations_.get_bytes(id);
-  };
   std::uint64_t obtainable_bytes = storage_.get_disk_capacity_bytes() + storage_.get_evictable_bytes() +
-                                   base_bytes + get_disk_bytes(entry.id);
-  for (const TransferId& id : cancelled_ids) obtainable_bytes += get_disk_bytes(id);
-  return subtract_saturating(storage_.get_used_bytes() + decoding_reservations_.get_total() +
-                                 std::max(content->size_bytes, content->payload_bytes) +
-                                 get_decoding_bytes(entry),
+                                   base_bytes + reservations_.get_bytes(entry.id);
+  std::uint64_t decoding_bytes =
+      decoding_reservations_.get_total() - decoding_reservations_.get_bytes(entry.id);
+  for (const TransferId& id : cancelled_ids) {
+    obtainable_bytes += reservations_.get_bytes(id);
+    decoding_bytes = subtract_saturating(decoding_bytes, decoding_reservations_.get_bytes(id));
+  }
+  const auto largest = std::find_if(admitted_pulls_.rbegin(), admitted_pulls_.rend(),
+                                    [&](const auto& pull) { return !cancelled_ids.contains(pull.second); });
+  decoding_bytes = std::max({decoding_bytes, (is_data_due ? decoding_bytes : 0) + get_decoding_bytes(entry),
+                             largest == admitted_pulls_.rend() ? 0 : largest->first});
+  return subtract_saturating(storage_.get_used_bytes() + get_reservation_bytes(*content) + decoding_bytes,
                              obtainable_bytes);
+}
+
+void InboxSpace::set_admitted(const CustodyEntry& entry, bool is_admitted) {
+  set_admitted_bytes(entry.id, is_admitted ? get_decoding_bytes(entry) : 0);
+}
+
+void InboxSpace::set_admitted_bytes(const TransferId& id, std::uint64_t decoding_bytes) {
+  admitted_pulls_.erase({admitted_decoding_bytes_.get_bytes(id), id});
+  admitted_decoding_bytes_.set_bytes(id, decoding_bytes);
+  if (decoding_bytes > 0) admitted_pulls_.emplace(decoding_bytes, id);
+  storage_.set_unbudgeted_bytes(admitted_pulls_.empty() ? 0 : admitted_pulls_.rbegin()->first);
 }
 
 bool InboxSpace::had_reservation(const CustodyEntry& entry) const {
   return entry.has_admitted_reservation || !ledger_.get_held_ranges(entry).empty();
 }
 
-bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes) {
+bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes, bool is_data_due) {
   const std::uint64_t reserved_bytes = reservations_.get_bytes(entry.id);
-  if (size_bytes <= reserved_bytes) return true;
+  const std::uint64_t decoding_bytes = is_data_due ? get_decoding_bytes(entry) : 0;
+  if (size_bytes <= reserved_bytes && decoding_bytes <= decoding_reservations_.get_bytes(entry.id))
+    return true;
+  size_bytes = std::max(size_bytes, reserved_bytes);
   const bool is_resumed = reserved_bytes == 0 && had_reservation(entry);
   const std::uint64_t extra_bytes = size_bytes - reserved_bytes;
-  if (!is_resumed && (extra_bytes > get_unreserved_bytes() || count_missing_disk_bytes(entry) > 0 ||
+  if (!is_resumed && (extra_bytes > get_unreserved_bytes() ||
+                      count_missing_disk_bytes(entry, {}, /*base_bytes=*/0, is_data_due) > 0 ||
                       !storage_.evict_until_free(extra_bytes)))
     return false;
   reservations_.set_bytes(entry.id, size_bytes);
-  decoding_reservations_.set_bytes(entry.id, get_decoding_bytes(entry));
+  decoding_reservations_.set_bytes(entry.id, decoding_bytes);
   update_usage(entry);
   storage_.evict_for_unbudgeted_bytes(decoding_reservations_.get_total());
   return true;
@@ -104,6 +123,7 @@ bool InboxSpace::reserve_file(const CustodyEntry& entry, std::uint64_t size_byte
 void InboxSpace::cancel_reservation(const TransferId& id) {
   reservations_.set_bytes(id, 0);
   decoding_reservations_.set_bytes(id, 0);
+  set_admitted_bytes(id, 0);
   storage_.set_reservation(id, 0);
 }
 

@@ -28,7 +28,13 @@ class InboxSpace {
              const Catalog& catalog);
 
   // Returns whether the pull has, or now gets, a reservation of size_bytes.
-  bool reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes);
+  // Pulls whose data is not yet due share the disk space for decoding.
+  bool reserve_file(const CustodyEntry& entry, std::uint64_t size_bytes, bool is_data_due = true);
+  void set_admitted(const CustodyEntry& entry,
+                    bool is_admitted);  // Then pushes leave its decoding space free.
+  const std::map<TransferId, std::uint64_t>& get_decoding_reservations() const {
+    return decoding_reservations_.get_parts();
+  }
   bool had_reservation(const CustodyEntry& entry) const;  // Before a restart.
   void cancel_reservation(const TransferId& id);
   bool is_reserved(const TransferId& id) const { return reservations_.get_bytes(id) > 0; }
@@ -39,7 +45,7 @@ class InboxSpace {
   // removed.
   std::uint64_t count_missing_disk_bytes(const CustodyEntry& entry,
                                          const std::set<TransferId>& cancelled_ids = {},
-                                         std::uint64_t base_bytes = 0) const;
+                                         std::uint64_t base_bytes = 0, bool is_data_due = true) const;
   std::uint64_t get_reserved_bytes(const TransferId& id) const { return reservations_.get_bytes(id); }
   const std::map<TransferId, std::uint64_t>& get_reservations() const { return reservations_.get_parts(); }
 
@@ -65,6 +71,7 @@ class InboxSpace {
 
   std::uint64_t get_stored_bytes() const;  // Of visible files and bases.
   std::uint64_t get_peak_push_bytes() const;
+  void set_admitted_bytes(const TransferId& id, std::uint64_t decoding_bytes);
   void update_usage(const CustodyEntry& entry);
   void check_files_after(const InboxFile& last_checked_file);
   void forget_file(const InboxFile& file);
@@ -75,6 +82,8 @@ class InboxSpace {
   StorageBudget& storage_;
   ByteTotal reservations_;
   ByteTotal decoding_reservations_;  // Disk space in addition to those.
+  ByteTotal admitted_decoding_bytes_;
+  std::set<std::pair<std::uint64_t, TransferId>> admitted_pulls_;  // The same, by size.
   std::set<InboxFile> files_;
   std::map<std::string, HeldBase> restored_checkpoints_;  // By path.
   std::uint64_t file_bytes_ = 0;

@@ -19,6 +19,7 @@ void PullQueue::update_pull(CustodyEntry& entry, PullNeeds needs) {
   set_head_membership(stream, false);
   const Position position{stream, awaits_ticket(*entry.manifest), entry.submission_index, entry.id};
   pulls_[entry.id] = positions_.emplace(position, Pull{&entry, needs}).first;
+  if (!entry.manifest->content) unsized_positions_.insert(position);
   set_head_membership(stream, true);
   unanswered_.set_membership(entry, needs.needs_reply);
   pull_observers.notify_observers(entry);
@@ -29,6 +30,7 @@ void PullQueue::remove_pull(const CustodyEntry& entry) {
   if (!pull) return;
   unanswered_.set_membership(*pull.mapped()->second.entry, false);
   set_head_membership(entry.manifest->stream, false);
+  unsized_positions_.erase(pull.mapped()->first);
   positions_.erase(pull.mapped());
   set_head_membership(entry.manifest->stream, true);
   pull_observers.notify_observers(entry);
@@ -61,17 +63,27 @@ CustodyEntry* PullQueue::find_first_unordered(const std::string& stream) const {
   return find_after({.stream = stream, .awaits_ticket = true});
 }
 
+CustodyEntry* PullQueue::find_first_unsized(const std::string& stream) const {
+  const auto position = unsized_positions_.lower_bound({stream});
+  return position == unsized_positions_.end() || position->stream != stream ? nullptr
+                                                                            : positions_.at(*position).entry;
+}
+
 // Merges the streams by rank, and visits no pull behind one that cannot receive.
-std::vector<CustodyEntry*> PullQueue::list_receivable(std::size_t limit) {
+std::vector<CustodyEntry*> PullQueue::list_receivable(std::size_t limit, const PullPredicate& needs_data,
+                                                      const PullPredicate& stops_stream) {
   const RankMap& heads = heads_.get_entries();
   auto next_head = heads.begin();
   RankMap candidates;
   std::vector<CustodyEntry*> entries;
-  while (entries.size() < limit) {
+  std::map<std::string_view, std::size_t> complete_counts;  // By stream.
+  for (std::size_t incomplete_count = 0; incomplete_count < limit;) {
     if (next_head != heads.end() && (candidates.empty() || next_head->first < candidates.begin()->first))
       candidates.insert(*next_head++);
     if (candidates.empty()) break;
     const CustodyEntry* entry = entries.emplace_back(candidates.extract(candidates.begin()).mapped());
+    std::size_t& count = needs_data(*entry) ? incomplete_count : complete_counts[entry->manifest->stream];
+    if (++count == limit || stops_stream(*entry)) continue;
     const auto next = std::next(pulls_.at(entry->id));
     if (next != positions_.end() && next->first.stream == entry->manifest->stream &&
         next->second.needs.can_receive)

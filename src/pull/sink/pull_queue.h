@@ -21,6 +21,7 @@ struct PullNeeds {
 class PullQueue {
  public:
   using RankFunction = std::function<SendRank(const CustodyEntry&)>;
+  using PullPredicate = std::function<bool(const CustodyEntry&)>;
 
   explicit PullQueue(const RankFunction& get_rank)
       : get_rank_(get_rank), heads_(get_rank), unanswered_(get_rank) {}
@@ -35,10 +36,12 @@ class PullQueue {
   CustodyEntry* find_last_pull(const std::string& stream) const;
   CustodyEntry* find_last_ordered(const std::string& stream) const;
   CustodyEntry* find_first_unordered(const std::string& stream) const;
+  CustodyEntry* find_first_unsized(const std::string& stream) const;  // Its request has no content.
   const PullNeeds& get_needs(const TransferId& id) const { return pulls_.at(id)->second.needs; }
 
-  // Both are in send order.
-  std::vector<CustodyEntry*> list_receivable(std::size_t limit);
+  // Both are in send order. The limit applies to the pulls that need data, and in each stream to the others.
+  std::vector<CustodyEntry*> list_receivable(std::size_t limit, const PullPredicate& needs_data,
+                                             const PullPredicate& stops_stream);
   std::vector<CustodyEntry*> add_unanswered(const std::vector<CustodyEntry*>& entries, std::size_t limit);
 
   ObserverList<const CustodyEntry&> pull_observers;  // The pull was added, moved or removed.
@@ -81,6 +84,7 @@ class PullQueue {
 
   RankFunction get_rank_;
   PositionMap positions_;
+  std::set<Position> unsized_positions_;
   std::unordered_map<TransferId, PositionMap::iterator> pulls_;
   RankIndex heads_;  // The first pull of each stream, if it can receive.
   RankIndex unanswered_;

@@ -32,39 +32,59 @@ PullReserver::PullReserver(EventLoop& loop, Ledger& ledger, StatusPublisher& sta
       space_(space),
       status_timer_(loop, [this] { update_blocked_statuses(); }) {
   inbox_.reserve_admitted_pull = [this](const CustodyEntry& entry) {
+    const bool was_stream_stopped = unreserved_ids_.contains(entry.manifest->stream);
     select_pulls(/*lookahead_bytes=*/0);
+    if (was_stream_stopped && !unreserved_ids_.contains(entry.manifest->stream))
+      select_pulls(/*lookahead_bytes=*/0);
     return explain_storage_wait(entry);
   };
   for (const auto& [id, entry] : ledger_.get_entries()) {
     if (entry.direction == Direction::kPull && !entry.is_closed() && entry.manifest->content &&
-        space_.had_reservation(entry))
-      space_.reserve_file(entry, get_storage_bytes(entry));
+        space_.had_reservation(entry)) {
+      space_.reserve_file(entry, get_storage_bytes(entry), !ledger_.get_held_ranges(entry).empty());
+      space_.set_admitted(entry, entry.has_admitted_reservation);
+    }
   }
 }
 
 // A long queue reserves nothing beyond lookahead_bytes, which leaves the storage to pushes and urgent pulls.
 std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_bytes) {
-  const std::vector<CustodyEntry*> entries = inbox_.get_queue().list_receivable(kMaximumConsideredPulls);
+  const std::vector<CustodyEntry*> entries = inbox_.get_queue().list_receivable(
+      kMaximumConsideredPulls,
+      [this](const CustodyEntry& entry) {
+        return !ledger_.has_whole_payload(entry) && !space_.find_file(entry.manifest->content->sha256);
+      },
+      std::bind_front(&PullReserver::is_unreserved, this));
   auto urgent_count = std::ranges::count_if(entries, std::bind_front(&PullReserver::needs_storage_now, this));
   std::vector<CustodyEntry*> selected;
   std::map<std::string, TransferId> unreserved_ids;
   std::set<std::string_view> deferred_streams;  // Their later pulls must not take what an earlier one needs.
   std::set<Sha256Digest> selected_digests;
+  std::set<std::string_view> paused_streams;  // Their next pull waits until another has been decoded.
   for (CustodyEntry* entry : entries) {
     const Manifest& request = *entry->manifest;
+    const bool has_data = !ledger_.get_held_ranges(*entry).empty();
     const bool is_due = lookahead_bytes > 0 || urgent_count > 0 || space_.is_reserved(entry->id) ||
-                        is_unreserved(*entry) || !ledger_.get_held_ranges(*entry).empty();
-    if (urgent_count > 0 && needs_storage_now(entry)) --urgent_count;
+                        is_unreserved(*entry) || has_data;
+    const bool is_urgent = urgent_count > 0;
+    if (is_urgent && needs_storage_now(entry)) --urgent_count;
     if (unreserved_ids.contains(request.stream)) continue;
-    if (!is_due || deferred_streams.contains(request.stream)) {
+    const bool is_deferred = !is_due || deferred_streams.contains(request.stream);
+    if (!is_deferred && !has_data && lookahead_bytes > 0 && !paused_streams.contains(request.stream) &&
+        !space_.reserve_file(*entry, get_storage_bytes(*entry)) && will_free_decoding_space(*entry) &&
+        space_.reserve_file(*entry, get_storage_bytes(*entry), /*is_data_due=*/false))
+      paused_streams.insert(request.stream);
+    const bool is_paused = !has_data && paused_streams.contains(request.stream);
+    const bool is_data_due = !is_paused && (has_data || lookahead_bytes > 0 || is_unreserved(*entry));
+    if (is_deferred || (is_paused && !is_urgent && !space_.is_reserved(entry->id))) {
       deferred_streams.insert(request.stream);
-      selected.push_back(entry);
-    } else if (!space_.reserve_file(*entry, get_storage_bytes(*entry)) &&
+      if (!is_paused) selected.push_back(entry);
+    } else if (!space_.reserve_file(*entry, get_storage_bytes(*entry), is_data_due) &&
                !(unreserved_ids.size() < kMaximumReclaimAttempts && reclaim_storage(*entry))) {
       // A reservation for the compressed size alone must not keep other pulls waiting.
       if (space_.is_reserved(entry->id)) cancel_reservation(*entry);
       unreserved_ids[request.stream] = entry->id;
-    } else if (!inbox_.copy_if_held(*entry) &&
+    } else if (!inbox_.copy_if_held(*entry) && !is_paused &&
                (is_blocked(*entry) || selected_digests.insert(request.content->sha256).second)) {
       lookahead_bytes = subtract_saturating(
           lookahead_bytes, request.content->payload_bytes - schedule_.count_crossed_bytes(*entry));
@@ -72,6 +92,7 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
     }
     save_reservation(*entry);
   }
+  has_paused_stream_ = !paused_streams.empty();
   set_unreserved_ids(std::move(unreserved_ids));
   return selected;
 }
@@ -104,6 +125,18 @@ bool PullReserver::needs_storage_now(const CustodyEntry* entry) const {
 bool PullReserver::is_blocked(const CustodyEntry& entry) const {
   return ledger_.has_whole_payload(entry) &&
          (inbox_.find_store_error(entry.id) || loop_.get_time() - entry.activity_time > kPublicationTime);
+}
+
+// The first pull of a stream ends without `entry` unless it is blocked.
+bool PullReserver::will_free_decoding_space(const CustodyEntry& entry) const {
+  return std::ranges::any_of(
+      space_.get_decoding_reservations() | std::views::keys, [&](const TransferId& id) {
+        const CustodyEntry& other = *ledger_.find_entry(id);
+        const bool goes_first =
+            !ledger_.get_held_ranges(other).empty() || schedule_.get_rank(other) <= schedule_.get_rank(entry);
+        return id != entry.id && goes_first && inbox_.get_queue().find_predecessor(other) == nullptr &&
+               !is_blocked(other) && !inbox_.find_failure(other);
+      });
 }
 
 bool PullReserver::is_unreserved(const CustodyEntry& entry) const {
@@ -161,6 +194,7 @@ void PullReserver::cancel_reservation(CustodyEntry& entry) {
 
 void PullReserver::save_reservation(CustodyEntry& entry) {
   const bool is_kept = entry.is_admitted && space_.is_reserved(entry.id);
+  space_.set_admitted(entry, is_kept);
   if (std::exchange(entry.has_admitted_reservation, is_kept) != is_kept) ledger_.save_entry(entry);
 }
 

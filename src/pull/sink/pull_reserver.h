@@ -14,12 +14,13 @@ class PullReserver {
   std::vector<CustodyEntry*> select_pulls(std::uint64_t lookahead_bytes);
   bool admit_fragment(const CustodyEntry& entry, const PayloadDescriptor& descriptor);
 
-  bool is_short_of_storage() const { return !unreserved_ids_.empty(); }
+  bool is_short_of_storage() const { return !unreserved_ids_.empty() || has_paused_stream_; }
   std::optional<Reason> explain_storage_wait(const CustodyEntry& entry) const;
 
  private:
   bool needs_storage_now(const CustodyEntry* entry) const;
   bool is_blocked(const CustodyEntry& entry) const;
+  bool will_free_decoding_space(const CustodyEntry& entry) const;
   bool is_unreserved(const CustodyEntry& entry) const;
   bool reclaim_storage(const CustodyEntry& entry);
   void cancel_reservation(CustodyEntry& entry);
@@ -35,6 +36,7 @@ class PullReserver {
   InboxSpace& space_;
   std::map<std::string, TransferId> unreserved_ids_;  // By stream: its first pull that does not fit.
   std::set<std::string> stale_streams_;               // Their statuses predate a change of unreserved_ids_.
+  bool has_paused_stream_ = false;
   Timer status_timer_;
 };
 

@@ -228,6 +228,11 @@ void PullSource::submit_request(const CustodyEntry& entry) {
   }
   apply_decommission(entry);
   update_offer(entry);
+  if (!entry.is_abandonment_requested || entry.is_closed()) return;
+  for (const auto& [peer, progress] : entry.peers) {
+    if (context_.is_station(peer) && peers_.is_open(peer))
+      router_.send_message(peer, WithheldPullList{{entry.id}}, kPiggybackDelay);
+  }
 }
 
 // A pull's node decides its abandonment. A decommissioned node cannot, so the log does.
