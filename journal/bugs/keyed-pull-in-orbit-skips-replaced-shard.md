@@ -13,10 +13,14 @@ Without a reply, the node's state is the same whether or not the shard was repla
 stores the question, and asks it in its next contact. So it does for a pull whose request has left and whose content it has not heard yet. As for any pull,
 the version that counts is the one that the archive has when the request reaches it.
 
+The `clocks` tester, a model, found that the question outlasted an abandonment, so the shard arrived after all. It is now asked only once the pull is visible.
+Like any accepted request, it outlasts the revocation of its token.
+
 Two alternatives were rejected. An error, or a wait for the next contact, would stop every restarted job whose files are already in the inbox. A new
 conditional transfer would give each retry another id.
 
 **Cost.** A repeated pull takes one round trip, and up to 3 s at the end of a contact or with a gateway of 0.3.0. Between contacts it writes one record.
 `--wait` does not wait for the deferred check.
 
-**Tests.** `test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once` and `test_keyed_pull_between_contacts_requests_a_replaced_shard`.
+**Tests.** `test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once`, `test_keyed_pull_between_contacts_requests_a_replaced_shard` and
+`test_abandonment_cancels_the_check_of_a_repeated_pull`.

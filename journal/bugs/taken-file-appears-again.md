@@ -13,6 +13,9 @@ So the marker alone shows an exposure, and changes atomically with it. Its name 
 A marker beside the staged object was rejected, because a discard by a gateway of 0.3.0 would leave it. `RENAME_WHITEOUT` was rejected, because overlayfs lacks it and a
 paused gateway would expose the whiteout.
 
+The `clocks` tester, a model, found that a push with the inner directory's name stalled a gateway of 0.3.0 that took over its batch. The two names now always differ
+(`DirectoryStoreTest.StagesNothingAtThePathThatEarlierReleasesRead`).
+
 **What remains.** In these pairs the node sees the same state, and a commit in the second history would release the last copies of a file that no one has:
 
 | The file was taken | The file is lost |

@@ -107,6 +107,12 @@ TEST_F(DirectoryStoreTest, RemovalSucceedsIfTheParentDirectoryVanishes) {
   EXPECT_NO_THROW(store->remove_object(kKey));
 }
 
+TEST_F(DirectoryStoreTest, StagesNothingAtThePathThatEarlierReleasesRead) {
+  const StagedObject object = write_directory("objects/sat/s/00000001/object")->finish_object();
+  EXPECT_FALSE(disk.get_status("/store/staging/x/object"));
+  EXPECT_TRUE(store->expose_object(object, StagingOrigin::kUnknown));
+}
+
 TEST_F(DirectoryStoreTest, DetectsAnyChangeToAnUnpackedDirectory) {
   for (const auto& apply_change : list_changes()) {
     const auto writer = write_directory(kKey);

@@ -253,6 +253,26 @@ def test_keyed_pull_between_contacts_requests_a_replaced_shard(fleet):
     assert read_inbox(fleet) == [b"unchanged", b"wrong", b"corrected"]
 
 
+def test_abandonment_cancels_the_check_of_a_repeated_pull(fleet):
+    fleet.start_nodes(*fleet.nodes)
+    foreign_file = fleet.get_data_directory("sat-01") / "inbox/sat-01"
+    foreign_file.write_text("This foreign file keeps the pull pending.")
+    put_shard(fleet, b"wrong")
+    pull = request_pull(fleet, "shard", *KEY, node="sat-01")
+    wait_until(lambda: fleet.get_status(pull, "sat-01")["sha256"])
+    fleet.kill_nodes("gs-01")
+    assert request_pull(fleet, "shard", *KEY, node="sat-01")["awaits_shard_check"]
+    fleet.run_command("sat-01", "abandon", pull["id"])
+    wait_until(lambda: fleet.get_status(pull, "sat-01")["state"] == "abandoned")
+    foreign_file.unlink()
+    put_shard(fleet, b"corrected")
+    put_shard(fleet, b"other", name="other")
+    fleet.start_nodes("gs-01")
+    for _ in range(2):  # The second one follows whatever the node has submitted during the first.
+        request_pull(fleet, "other", "--wait", node="sat-01")
+    assert read_inbox(fleet) == [b"other", b"other"]
+
+
 @pytest.mark.parametrize("name", ["corpus/", "corpus/shard"])
 def test_ground_request_accepts_the_longest_key(fleet, name):
     fleet.start_nodes("archive-1")

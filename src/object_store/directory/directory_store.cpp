@@ -239,8 +239,10 @@ class DirectoryStore final : public ObjectStore {
   }
   Path get_staged_tar_path(const std::string& name) const { return get_staging_path(name + ".tar"); }
   Path get_staged_directory(const StagedObject& object) const {
-    const Path path = get_staging_path(object.staging_name);
-    return is_published_key(object.descriptor.key) ? path / "object" : path;
+    Path path = get_staging_path(object.staging_name);
+    if (!is_published_key(object.descriptor.key)) return path;
+    // A gateway of release 0.3.0 must find nothing at staging/STAGING_NAME/NAME.
+    return path / (get_object_name(object.descriptor.key) == "object" ? "object-directory" : "object");
   }
   Path get_marker_path(const StagedObject& object) const {
     const Path path = get_staging_path(object.staging_name);

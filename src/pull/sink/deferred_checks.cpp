@@ -64,7 +64,7 @@ void DeferredChecks::send_batch() {
   if (batch_ids_.empty()) {
     for (const TransferId& id : waiting_ids_.select_next(ShardCheck::kMaximumNameCount)) {
       const std::optional<TransferStatus> pull = catalog_.find_status(id);
-      if (!pull || pull->content || is_final(pull->state)) batch_ids_.insert(id);
+      if (!pull || is_final(pull->state)) batch_ids_.insert(id);  // Until then, it may be abandoned.
     }
   }
   ShardCheck query;

@@ -1,4 +1,4 @@
-// Keeps the repeated pulls whose shards the node could not check, and checks them in its next contact.
+// Keeps the repeated pulls whose shards the node could not check, and checks them in a later contact.
 #pragma once
 
 #include "core/round_robin_set.h"

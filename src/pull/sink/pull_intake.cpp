@@ -107,7 +107,8 @@ void PullIntake::accept_request(Request request) {
     return deferred_checks_.remove_check(pull->id);
   }
   // A request that has not left the node gets its content after this repetition.
-  if (!pull || (!pull->content && !inbox_.has_sent_request(pull->id)))
+  if (!pull || pull->state == TransferState::kAbandoned ||
+      (!pull->content && !inbox_.has_sent_request(pull->id)))
     return inbox_.submit_pull(submission, request.callback);
   deferred_checks_.add_check(pull->id, submission);
   inbox_.submit_pull(submission, [callback = std::move(request.callback)](TransferStatus status) {
@@ -118,7 +119,7 @@ void PullIntake::accept_request(Request request) {
 
 void PullIntake::request_if_replaced(Submission submission) {
   const std::optional<TransferStatus> pull = find_repeated_shard_pull(submission);
-  if (!pull || !is_replaced(*pull, submission)) return;
+  if (!pull || pull->state != TransferState::kVisible || !is_replaced(*pull, submission)) return;
   submission.idempotency_key = format_successor_key(pull->id);
   inbox_.submit_pull(submission, [](const TransferStatus&) {});
 }
