@@ -56,6 +56,16 @@ std::vector<Receipt> LogRegistry::list_unverified_receipts(const std::string& lo
 void LogRegistry::mark_verified(const Receipt& receipt) {
   const std::scoped_lock lock(mutex_);
   unverified_receipts_.erase(receipt);
+  if (receipt.position.epoch != epoch_->number || receipt.position.next_index == 0) return;
+  Receipt& newest = verified_receipts_.try_emplace(receipt.log, receipt).first->second;
+  if (receipt.is_newer_than(newest)) newest = receipt;
+}
+
+std::uint64_t LogRegistry::get_verified_end(const std::string& log, std::uint64_t epoch) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = verified_receipts_.find(log);
+  if (entry == verified_receipts_.end() || entry->second.position.epoch != epoch) return 0;
+  return entry->second.position.next_index;
 }
 
 }  // namespace obt

@@ -40,6 +40,8 @@ class LogRegistry {
   void request_routine_verification();  // Of the newest receipt, and of one other log's in turn.
   std::vector<Receipt> list_unverified_receipts(const std::string& log = "") const;  // "": of every log.
   void mark_verified(const Receipt& receipt);
+  // The highest next_index of the log's verified receipts in `epoch`, or 0.
+  std::uint64_t get_verified_end(const std::string& log, std::uint64_t epoch) const;
 
  private:
   mutable std::mutex mutex_;
@@ -49,6 +51,7 @@ class LogRegistry {
   std::string newest_log_;
   std::string last_verified_log_;
   std::set<Receipt> unverified_receipts_;
+  std::map<std::string, Receipt> verified_receipts_;  // The newest of each log.
 };
 
 }  // namespace obt

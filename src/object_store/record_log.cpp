@@ -115,6 +115,7 @@ LogSegment<Bytes> RecordLog::read_encoded_records(LogPosition position) const {
     throw Error(ErrorCode::kMalformedData, "record {} is damaged", store_.format_location(format_key(index)));
   }
   registry_->raise_receipt({key_, segment.end});
+  is_gap |= index < registry_->get_verified_end(key_, epoch->number);
   if (!segment.is_at_end || !(is_gap || index < accepted.end_index || has_later_record(index)))
     return segment;
 

@@ -103,6 +103,14 @@ TEST_P(RecordLogTest, ReceiptOfAnotherNodeBlocksAppendsToARestoredLog) {
   EXPECT_THROW(reader.log.check_position(reader.position), Error);
 }
 
+TEST_P(RecordLogTest, VerifiedReceiptShowsAGapToAReaderThatHadFoundTheEnd) {
+  EXPECT_THAT(reader.read_numbers(), ElementsAre());
+  writer.append_numbers(0, 8);
+  remove_records(0, 5);
+  reader.registry.request_verification({GetParam(), writer.position});
+  reader.expect_loss(0);
+}
+
 TEST_P(RecordLogTest, StopsAtAGapUntilAnEpochAcceptsItAndDetectsTheNextLoss) {
   writer.append_numbers(0, 40);
   remove_records(0, 2);
