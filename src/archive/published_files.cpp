@@ -398,13 +398,14 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   for (bool has_freed_space = false; segment.records.empty() || segment.is_restarted ||
                                      segment.records.front().ids != record.ids ||
                                      segment.records.front().keys != record.keys;) {
-    end = apply_new_deletions();
-    require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
     try {
+      end = apply_new_deletions();    // In a new epoch it can append a record too.
+      require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
       segment = deletions_->append_record(end, record);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kStorageExhausted || std::exchange(has_freed_space, true)) throw;
       // A full store accepts no restore either. After a crash here, the files count as vanished.
+      require_unpulled_files(files);
       remove_objects(*store_, record.keys);
     }
   }
