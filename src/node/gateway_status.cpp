@@ -25,7 +25,11 @@ void GatewayRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
     }
     const bool lacks_capacity = source_status->reason.code == ReasonCode::kDeadlineInfeasible &&
                                 status.deadline > agent_.get_wall_time();
-    if (is_in_contact || lacks_capacity || source_status->reason.code == ReasonCode::kWaitingForNodeStorage) {
+    // The node only repeats the archive's reply, which may have changed since.
+    const bool is_outdated =
+        source_status->reason.code == ReasonCode::kObjectMissing && entry.find_content() != nullptr;
+    if ((is_in_contact && !is_outdated) || lacks_capacity ||
+        source_status->reason.code == ReasonCode::kWaitingForNodeStorage) {
       status.state =
           source_status->state == TransferState::kActive ? TransferState::kActive : TransferState::kQueued;
       status.reason = source_status->reason;

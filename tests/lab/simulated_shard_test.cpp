@@ -57,6 +57,27 @@ TEST_P(SimulatedShardTest, PullsForALaterPassGetTheRecompressedPayloads) {
   }
 }
 
+TEST_P(SimulatedShardTest, GatewayDoesNotRepeatThatAShardIsMissingAfterItsPut) {
+  add_text_pulls(1, 1000, kNoNode);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 29s, 35s);
+  simulation_case.shard_puts = {{.time = 6s}};
+  std::size_t sample_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() != 30s) return;
+    nodes.at(kArchive).get_engine().get_catalog().visit_pending_statuses([&](const TransferStatus& status) {
+      EXPECT_NE(status.reason.code, ReasonCode::kObjectMissing) << status.reason.text;
+      ++sample_count;
+    });
+  };
+  // Some samples fall between the start of the contact and the node's first new report.
+  for (Duration start = 29400ms; start < 30s; start += 25ms) {
+    scenario.plan.back().start = scenario.contacts.back().start = start;
+    expect_all_visible();
+  }
+  EXPECT_GT(sample_count, 0);
+}
+
 TEST_P(SimulatedShardTest, RequestsFromOrbitGetTheRecompressedPayloadsInALaterPass) {
   add_text_pulls(20, 40'000, kNoNode);
   add_pass(kStation, 500ms, 900ms);
