@@ -1,6 +1,6 @@
 # The simulator failed runs that are within the limits
 
-Found by a sweep of abb133d, and traced by a model. Each paragraph names its seeds, and the history that is its test.
+Found by sweeps of abb133d and later builds, and traced by a model. Each paragraph names its seeds, and the history that is its test.
 
 **Order.** 62045025 and 62061569, `chain_returns_with_wrong_clock`. While no gateway listens, a node pushes from disk A, then from an empty disk B,
 and returns to a snapshot of A with its clock behind. The gateway gets the same manifests and reports as if B had come first, so it adopts A's chain
@@ -19,3 +19,15 @@ delta's base that was a link to a pushed checkpoint.
 
 **Leak audit.** A tester (a model) found it too lenient. The loss of any gateway excused a chunk, and now only that of its writer does. The restart
 that stands for the hourly cleanup could also remove a leak without an excuse, or finish a deletion. It now happens only if nothing else remains.
+
+**Order of pulls.** 1063004367, `lost_pull_follows_returned_disk`. A lost disk's request goes before one that the node knows, which is wrong if an old
+disk has returned. The checker excused that, but not that the returned pull's successor, which must follow it, is then overtaken too.
+
+**Returned bases.** 62142299, `restore_returns_collected_bases`. A restore that loses no record brings collected bases back, without a sign. The
+hourly listing removes them, so the restart now stands for it here too.
+
+**Early end.** 1063000211, `abandonment_of_missing_file_reaches_node`. The run ended one second after a gateway had abandoned a missing file, before
+its node could know. The drain now continues until it does, and fails if that stalls.
+
+**Replaced shard.** 64001689, `retry_after_replacement_of_delivered_shard`. A file appeared before its shard was replaced. The checker compared it
+with the reply to a later retry, which had pulled the new version.

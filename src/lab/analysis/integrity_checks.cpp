@@ -15,7 +15,10 @@ Sha256Digest select_expected_digest(const RunIndex& run, std::size_t row_index, 
   if (!has_loss) {
     if (run.scenario.transfers[row_index].time > observed.replacement_time)
       return *observed.replacement_sha256;
-    if (observed.reply && observed.reply->content) return observed.reply->content->sha256;
+    // A file can precede both the replacement and the reply to a retry, which is then a second transfer.
+    if (observed.reply && observed.reply->content &&
+        file.time >= std::min(observed.reply_time, observed.replacement_time))
+      return observed.reply->content->sha256;
     for (const StatusPeriod& period : run.statuses) {
       if (period.start <= file.time && period.status->content &&
           run.find_row_index(period.status->id) == row_index)

@@ -136,8 +136,11 @@ class OrderChecker {
     const Duration end_time = earlier_file ? earlier_file->time : later_file.time;
     if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time)))
       return true;
-    if (earlier_file)
-      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, later_index, *loss));
+    if (earlier_file) {
+      return is_exempt(Limit::kSilence, earlier_index, find_disk_return(earlier_index, later_index, *loss)) ||
+             is_exempt(Limit::kSilence, earlier_index,
+                       find_predecessor_return(earlier_index, later_index, *loss));
+    }
     const std::set<NodeId> holders = list_manifest_holders(earlier_index, {loss->start, later_file.time});
     if (holders.empty()) return is_exempt(Limit::kForgottenFact, earlier_index, loss);
     return std::ranges::all_of(holders, [&](NodeId holder) {
@@ -182,6 +185,22 @@ class OrderChecker {
       return is_disk_loss(rollback) && rollback.start <= file_time && contains_row(rollback.snapshot_time) &&
              run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
+  }
+
+  // The same for a pull that the row must follow, and that the later row has overtaken too.
+  const ObservedFault* find_predecessor_return(std::size_t row_index, std::size_t later_index,
+                                               const ObservedFault& loss) const {
+    if (direction_ == Direction::kPush) return nullptr;
+    const auto get_position = [this](std::size_t index) {
+      return std::pair(find_first_file(index)->time, find_first_file(index)->sequence);
+    };
+    for (const std::size_t index : row_indexes_) {
+      if (index >= row_index || !find_first_file(index) || get_position(index) < get_position(later_index) ||
+          run_.find_submission_loss(index, loss.start) != &loss)
+        continue;
+      if (const ObservedFault* rollback = find_disk_return(index, later_index, loss)) return rollback;
+    }
+    return nullptr;
   }
 
   // The fault that removed the logged order of a row that its node has lost, if no gateway remembers it

@@ -47,10 +47,12 @@ class ObjectAudit {
   }
 
   void add_superseded_bases(std::vector<LeakedObject>& leaks) const {
-    // A delayed gateway can write a base after its collection.
+    // A delayed gateway can write a base after its collection. A restore that loses no record returns it
+    // unnoticed.
     const bool may_await_cleanup = faults_.find_fault([&](const ObservedFault& fault) {
+      if (fault.node == kObjectStore) return fault.type == FaultType::kDiskLoss && fault.damaged_logs.empty();
       return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
-             fault.node != kObjectStore && context_.scenario.get_node(fault.node).role == Role::kArchive;
+             context_.scenario.get_node(fault.node).role == Role::kArchive;
     });
     for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
       const Path directory = root_ / "bases" / context_.cluster.get_node(node).name;

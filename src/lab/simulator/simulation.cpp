@@ -137,6 +137,7 @@ class Simulation final : private NodeObserver {
     const std::vector<LeakedObject> leaks = list_leaked_objects(context_, nodes_);
     if (!leaks.empty() && !leaks[0].may_await_cleanup) return leaks[0].description;
     if (auto file = file_deleter_.find_undeleted_file()) return file;
+    if (auto file = statuses_.find_unreported_abandonment()) return file;
     if (auto event = statuses_.find_missing_event()) return event;
     return leaks.empty() ? std::nullopt : std::optional(leaks[0].description);
   }

@@ -26,6 +26,23 @@ bool StatusMonitor::has_unsettled_problem() const {
   });
 }
 
+std::optional<std::string> StatusMonitor::find_unreported_abandonment() const {
+  for (const NodeId id : context_.cluster.list_nodes(Role::kOrbital)) {
+    const SimulatedNode& node = nodes_.at(id);
+    if (!node.is_running()) continue;
+    for (const TransferStatus& file : node.get_engine().get_catalog().list_missing_files(SIZE_MAX)) {
+      for (const NodeId gateway : context_.cluster.list_nodes(Role::kArchive)) {
+        if (!nodes_.at(gateway).is_running()) continue;
+        const auto status = nodes_.at(gateway).get_engine().get_catalog().read_status(file.id);
+        if (status && get_reported_state(*status) == TransferState::kAbandoned)
+          return fmt::format("{} still reports the abandoned {} as failed", node.get_config().name,
+                             file.name);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> StatusMonitor::find_missing_event() const {
   std::optional<std::string> description;
   for (const auto& entry : consumers_) {

@@ -15,6 +15,8 @@ class StatusMonitor {
   // Whether a node lists a problem that must end with its cause, and has had too little time to clear it.
   bool has_unsettled_problem() const;
   std::optional<std::string> find_missing_event() const;
+  // A missing file that a gateway has abandoned, and that its orbital node still reports as failed.
+  std::optional<std::string> find_unreported_abandonment() const;
 
  private:
   struct EventConsumer {
