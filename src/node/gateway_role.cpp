@@ -45,7 +45,7 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
                 std::bind_front(&FailureDetector::find_failure, &failures_),
                 std::bind_front(&PullSource::find_abandoned_prefix, &pulls_)),
       mirror_(agent_.context, agent_.peers, agent_.router, agent_.ledger, storage_monitor_, agent_.claims,
-              agent_.auditor, catalog_, statuses_, sources_) {
+              agent_.auditor, catalog_, statuses_, sources_, agent_.signals) {
   agent_.ledger.subscribe(kSendEvents, std::bind_front(&GatewayRole::offer_to_owner, this));
   topology_.reachability_observers.add_observer([this] { statuses_.schedule_updates(); });
   agent_.peers.ownership_observers.add_observer([this] { owner_scan_.start(); });

@@ -23,7 +23,8 @@ bool is_logged(const TransferStatus& status) {
 
 FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                          const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor,
-                         Catalog& catalog, StatusPublisher& statuses, SourceTracker& sources)
+                         Catalog& catalog, StatusPublisher& statuses, SourceTracker& sources,
+                         SignalSender& signals)
     : context_(context),
       peers_(peers),
       router_(router),
@@ -44,6 +45,15 @@ FleetMirror::FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& 
   });
   sources.report_observers.add_observer(std::bind_front(&FleetMirror::query_inherited_transfers, this));
   claims.signal_observers.add_observer(std::bind_front(&FleetMirror::erase_unknown_transfers, this));
+  // A signal does not distinguish a push without a manifest from an unknown one, so its status is repeated.
+  signals.query_observers.add_observer([this](NodeId peer, const CustodyQuery& query) {
+    if (!context_.is_gateway(peer)) return;
+    for (const TransferId& id : query.ids) {
+      const CustodyEntry* entry = ledger_.find_entry(id);
+      if (entry == nullptr || entry->get_manifest_revision() != 0) continue;
+      if (const std::optional<TransferStatus> status = catalog_.find_status(id)) schedule_status(*status);
+    }
+  });
 }
 
 void FleetMirror::schedule_status(const TransferStatus& status) {
@@ -108,6 +118,7 @@ void FleetMirror::handle_status_list(const MessageOrigin& origin, const StatusLi
     if (!context_.is_orbital(status.orbital_node)) continue;
     const CustodyEntry* entry = ledger_.find_entry(status.id);
     const bool is_from_owner = peers_.select_gateway(status.orbital_node) == origin.node;
+    if (is_from_owner) unconfirmed_ids_.erase(status.id);
     if (!is_final(status.state)) {
       if (entry != nullptr) status.idempotency_key = entry->idempotency_key;
       pending_observers.notify_observers(status);
@@ -154,6 +165,7 @@ void FleetMirror::handle_gateway_contact(NodeId gateway, ContactState state) {
 // The owner may have lost a transfer with its disk, or a restored store its outcome, and no event shows that.
 void FleetMirror::audit_mirrored_statuses() {
   if (unaudited_ids_.empty()) {
+    std::erase_if(unconfirmed_ids_, [this](const TransferId& id) { return !is_mirrored_only(id); });
     catalog_.visit_pending_statuses([this](const TransferStatus& status) {
       if (ledger_.find_entry(status.id) == nullptr) unaudited_ids_.push_back(status.id);
     });
@@ -187,9 +199,11 @@ void FleetMirror::query_inherited_transfers(NodeId orbital_node) {
 void FleetMirror::erase_unknown_transfers(NodeId node, const CustodySignal& signal) {
   for (const Holding& holding : signal.holdings) {
     if (holding.is_released || holding.manifest_revision != 0 || !is_mirrored_only(holding.id)) continue;
-    const NodeId orbital_node = catalog_.find_status(holding.id)->orbital_node;
-    if (node == orbital_node || node == peers_.select_gateway(orbital_node))
-      catalog_.erase_status(holding.id);
+    const TransferStatus status = *catalog_.find_status(holding.id);
+    if (node != status.orbital_node && node != peers_.select_gateway(status.orbital_node)) continue;
+    const bool may_lack_manifest =
+        node != status.orbital_node && status.direction == Direction::kPush && !status.content;
+    if (!may_lack_manifest || !unconfirmed_ids_.insert(holding.id).second) catalog_.erase_status(holding.id);
   }
 }
 

@@ -1,6 +1,7 @@
 // Shares pending statuses and refusals, which no log has, so that each gateway can show the whole fleet.
 #pragma once
 
+#include "custody/signal_sender.h"
 #include "status/source_tracker.h"
 #include "status/status_publisher.h"
 #include "status/storage_monitor.h"
@@ -11,7 +12,7 @@ class FleetMirror {
  public:
   FleetMirror(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
               const StorageMonitor& storage, ClaimTracker& claims, ClaimAuditor& auditor, Catalog& catalog,
-              StatusPublisher& statuses, SourceTracker& sources);
+              StatusPublisher& statuses, SourceTracker& sources, SignalSender& signals);
 
   ObserverList<TransferStatus&> pending_observers;  // They may change a pending status from its owner.
 
@@ -52,6 +53,7 @@ class FleetMirror {
   std::uint64_t sampled_cursor_ = delivered_cursor_;
   MonotonicTime sample_time_ = context_.get_time();
   std::vector<TransferId> unaudited_ids_;  // Of the current round.
+  std::set<TransferId> unconfirmed_ids_;   // The owner has no manifest, and has sent no status since.
   Timer audit_timer_{context_.loop, [this] { audit_mirrored_statuses(); }};
   Timer send_timer_{context_.loop, [this] { send_statuses(); }};
 };

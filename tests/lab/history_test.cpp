@@ -80,6 +80,68 @@ TEST(HistoryTest, ReplacedShardIsKeptAfterTheLossOfATicket) {
   }
 }
 
+// Expected to fail: gs-2 receives only from the nodes to which it has sent, and has no cause to send to gs-1.
+TEST(OpenHistoryTest, KnownIssueStationBehindANatTakesNoCopyDuringAnArchiveOutage) {
+  const auto count_copied_bytes = [](bool has_nat) {
+    constexpr NodeId kPublicStation = 2;
+    constexpr NodeId kNatStation = 3;
+    SimulationCase simulation_case = parse_history(R"(
+settings seed=1 duration=40 drain=1 ground_protocol=ltp
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=gs-2 role=station
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=5 end=8 downlink_mbps=4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=100000
+event action=kill time=1 node=archive-1 duration=90
+)");
+    bool has_mapping = !has_nat;
+    simulation_case.packet_filter = [&](NodePair pair, Duration, std::size_t) {
+      has_mapping |= pair == NodePair(kNatStation, kPublicStation);
+      return has_mapping || pair != NodePair(kPublicStation, kNatStation) ? std::optional<Duration>(0s)
+                                                                          : std::nullopt;
+    };
+    std::uint64_t size_bytes = 0;
+    run_simulation(simulation_case,
+                   {.inspect_nodes = [&](const SimulationContext&, const SimulatedNodes& nodes) {
+                     size_bytes = nodes.at(kNatStation).get_engine().get_snapshot().nodes.front().used_bytes;
+                   }});
+    return size_bytes;
+  };
+  EXPECT_GE(count_copied_bytes(/*has_nat=*/false), 100'000);
+  const std::uint64_t copied_bytes = count_copied_bytes(/*has_nat=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(copied_bytes, 100'000), "copied_bytes");
+}
+
+TEST(MirrorHistoryTest, EachGatewayListsAFailedPushWithoutAManifest) {
+  const SimulationCase simulation_case = parse_history(R"(
+settings seed=1 duration=80 drain=1
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=gs-2 role=station
+node name=archive-1 role=archive
+node name=archive-2 role=archive
+contact node=sat-1 station=gs-1 start=3 end=5 downlink_mbps=4 uplink_mbps=2 delay=0.03
+contact node=sat-1 station=gs-2 start=7 end=7.3 downlink_mbps=4 delay=0.03
+plan node=sat-1 station=gs-2 start=7 end=7.3 downlink_mbps=4 uplink_mbps=2
+contact node=sat-1 station=gs-2 start=12 end=20 downlink_mbps=4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=1000
+transfer row=2 time=6 node=sat-1 direction=push stream=a size_bytes=1000
+event action=partition time=1 node=gs-1 duration=8
+event action=wipe time=6 node=gs-1 duration=1
+event action=wipe time=8 node=sat-1 duration=1
+)");
+  std::set<std::uint64_t> failed_counts;
+  run_simulation(
+      simulation_case, {.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+        if (context.get_time() < 25s) return;
+        for (const NodeId gateway : context.cluster.list_nodes(Role::kArchive))
+          failed_counts.insert(
+              nodes.at(gateway).get_engine().get_catalog().get_counts().by_state[TransferState::kFailed]);
+      }});
+  EXPECT_THAT(failed_counts, testing::ElementsAre(1));
+}
+
 TEST(SpillHistoryTest, RemedyForOrphanedChunksMatchesTheirKeys) {
   std::string remedy;
   std::set<std::string> keys;

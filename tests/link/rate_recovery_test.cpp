@@ -1,6 +1,7 @@
 // The property that a link's rate returns within 2 s after any disturbance of delay, loss, rate or
 // scheduling. OBT_RECOVERY_SEEDS=FIRST..END runs other seeds.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -107,10 +108,10 @@ class RecoveryRun {
   }
 
   // Returns an empty string if the rate has returned.
-  std::string check_recovery() {
+  std::string check_recovery(Duration recovery_duration = kRecoveryDuration) {
     network_.run_to(case_.is_idle ? end_time_ : 1s);
     network_.offer_bundles(case_.sender, case_.receiver);
-    network_.run_to(end_time_ + kRecoveryDuration);
+    network_.run_to(end_time_ + recovery_duration);
     const auto count_packet_bytes = [&] {
       return network_.get_status(case_.receiver, case_.sender).received_bytes;
     };
@@ -210,6 +211,16 @@ TEST(RateRecoveryTest, RateReturnsAfterRandomDisturbances) {
   });
   std::erase(failures, "");
   EXPECT_TRUE(failures.empty()) << fmt::format("{}", fmt::join(failures, ""));
+}
+
+// Expected to fail: the rate has returned after 2 s, but too few bundles are complete until 2 s later.
+TEST(RateRecoveryTest, KnownIssueBundlesCompleteLateAfterSomeDisturbances) {
+  std::string failures;
+  for (const std::uint64_t seed : {271, 1579}) {
+    failures += RecoveryRun(draw_case(seed)).check_recovery();
+    EXPECT_EQ(RecoveryRun(draw_case(seed)).check_recovery(2 * kRecoveryDuration), "");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failures, ""), "efficiency=");
 }
 
 TEST(RateRecoveryTest, IdleLinkRegainsItsRateWithoutData) {
