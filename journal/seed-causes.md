@@ -30,3 +30,26 @@ These causes come from reading logs and code. No patch has confirmed them.
 | 3 | 2059912, 2485999, 2660137 | Stalls. A station resends a pull without end after a rollback of the node and a wipe of the gateway. A gateway keeps a push of a wiped node `queued`. A pull waits without end for a ground request that precedes it. Not traced. |
 | 4 | 2073712, 2076777, 2370216, 2639284 | Unnecessary resends. Three revoke the claim of a custodian that has the range, and one follows a restart of the node. |
 | 3 | 1002121999, 2501998, 2731600 | Status. `publication_blocked` outlasts a full disk by 119 s. A station is briefly reported as silent. `archive_unreachable` is stale. |
+
+## Causes after a loss of records
+
+Of 229 minimized failures of a sweep before 0.3.0, 145 needed a store that had lost records. These causes were fixed then.
+
+| Fixed cause | History |
+|---|---|
+| A missing spilled chunk made the gateway discard 64 KiB, or a whole read, with intact segments that had no other copy. | `missing_spilled_chunk_in_staging`, `missing_spilled_chunk_in_read` |
+| A push behind the cursor was written to `recovered/` although its file was visible and only its record was lost. | `passed_push_without_record` |
+| Any staging error sent a missing file to `recovered/`. Now only an occupied path does. | `staging_error_of_missing_file` |
+| Lost ordinals were restored only beside a new chain, and a cursor kept the ordinal that it had guessed. | `expired_ordinal_without_new_chain` |
+| A closed log staged files before it had reserved the stored sequence numbers, and told the operator to delete a valid file. | `staging_in_closed_log`, `staging_error_before_closed_log` |
+| A replayed publication record cancelled the restatement of the file's loss. | `restated_loss_and_replayed_record` |
+| A cached status with `is_missing` hid a second loss from the database. | `file_lost_by_two_restores` |
+| A push that arrived after its logged abandonment was never released if the outcome was only in the database. | `abandonment_only_in_database` |
+| Beside an undecided chain, a restored ordinal waited for a survey. A push was `recovered`, and its successor then waited for it. | `expired_ordinal_with_undecided_chain` |
+
+## False reports of custody without a durable copy
+
+In seeds 2236229 and 2000404 the checker was wrong. A station had copied a pull's payload from another pull, so the trace had
+`kStored` without `kSent`. A power loss then undid its eviction, or a rollback its release. The audit of the synced bytes passed,
+but `CopyTracker` let a restart recover only sent ranges. It now counts a pull's stored ranges too
+(`rollback_restores_deduplicated_pull`).

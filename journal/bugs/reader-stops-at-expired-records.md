@@ -12,4 +12,4 @@ receipts matched the store, so they raised no alarm.
 
 **Cost.** None.
 
-**Test.** `RecordLogTest.VerifiedReceiptShowsAGapToAReaderThatHadFoundTheEnd`.
+**Test.** `RecordLogTest.VerifiedReceiptShowsAGapToAReaderThatHadFoundTheEnd`, and the history `records_expire_before_gateway_reads_them`.
