@@ -40,7 +40,8 @@ std::uint64_t StorageBudget::get_disk_capacity_bytes() const {
   const std::uint64_t measured_bytes = store.get_used_bytes() + external_file_bytes_ +
                                        store.get_available_disk_bytes() + get_releasing_bytes() +
                                        (cache_ ? cache_->get_stored_bytes() : 0);
-  return std::clamp(disk_capacity_before_uploads_, measured_bytes, measured_bytes + uploads_.get_total());
+  return std::clamp(disk_capacity_before_uploads_, measured_bytes,
+                    measured_bytes + uploads_.get_total() + preempted_bytes_);
 }
 
 std::uint64_t StorageBudget::get_capacity_bytes() const {

@@ -55,6 +55,9 @@ class StorageBudget {
 
   // Reserves storage for an upload, which fills the disk before the store counts it.
   void set_upload_bytes(const TransferId& id, std::uint64_t size_bytes);
+  // Disk space that cancelled uploads are about to free.
+  void set_preempted_bytes(std::uint64_t size_bytes) { preempted_bytes_ = size_bytes; }
+  std::uint64_t get_preempted_bytes() const { return preempted_bytes_; }
   std::uint64_t get_upload_bytes(const TransferId& id) const { return uploads_.get_bytes(id); }
 
  private:
@@ -74,6 +77,7 @@ class StorageBudget {
   std::uint64_t unbudgeted_bytes_ = 0;
   ByteTotal reserved_;
   ByteTotal uploads_;
+  std::uint64_t preempted_bytes_ = 0;
   std::uint64_t disk_capacity_before_uploads_ = 0;
   ByteTotal evictable_pulls_;
   ByteTotal evictable_pushes_;

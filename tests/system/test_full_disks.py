@@ -174,7 +174,7 @@ def test_oversized_upload_returns_its_disk_space_to_a_push_that_fits(
         headers = get_token_header(fleet, "sat-01") | {"Content-Length": str(900 * MEBIBYTE)}
         upload.request("POST", "/v1/pushes?stream=large&name=x", os.urandom(100 * MEBIBYTE), headers)
         wait_until(lambda: get_used_bytes() > 50 * MEBIBYTE)
-        push = executor.submit(push_path, fleet, write_random_file(tmp_path / "file", 100 * MEBIBYTE))
+        push = executor.submit(push_path, fleet, write_random_file(tmp_path / "file", 120 * MEBIBYTE))
         # At 1 MiB/s the upload would need 30 s to reach its own refusal.
         while not push.done() and not select.select([upload.sock], [], [], 0.25)[0]:
             upload.send(os.urandom(chunk_bytes))

@@ -157,7 +157,8 @@ void PushIntake::serve_storage_requests() {
   for (StorageRequest& request : std::exchange(storage_requests_, {})) {
     if (!serve_storage_request(request)) storage_requests_.push_back(std::move(request));
   }
-  if (!storage_requests_.empty()) storage_timer_.arm_after(kStoragePollInterval);
+  if (!is_preemption_running()) storage_.set_preempted_bytes(0);
+  if (!storage_requests_.empty() || is_preemption_running()) storage_timer_.arm_after(kStoragePollInterval);
 }
 
 // Stale pushes stay until the commit, so that a failed upload costs none of them. The upload may therefore
@@ -198,6 +199,8 @@ void PushIntake::preempt_uploads(const StorageRequest& request, std::uint64_t ad
         "payload_bytes={}, "
         "too many for storage_bytes={} or for its deadline",
         upload->projected_bytes, storage_.get_capacity_bytes());
+    storage_.set_preempted_bytes(storage_.get_preempted_bytes() +
+                                 storage_.get_upload_bytes(upload->manifest.id));
     storage_.set_upload_bytes(upload->manifest.id, 0);
   }
 }
