@@ -52,8 +52,9 @@ struct OutcomeList {
   // The next page of its visible pushes, by is_deleted. It is empty while neither side knows of a deletion.
   std::vector<TransferId> undeleted_ids;
   std::vector<TransferId> deleted_ids;
+  std::vector<TransferId> abandoned_ids;  // The next page of the missing files that it lists as abandoned.
 
-  OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids, undeleted_ids, deleted_ids)
+  OBT_FIELDS(nonce, cursor, is_at_end, ids, statuses, missing_ids, undeleted_ids, deleted_ids, abandoned_ids)
 };
 
 // From a gateway to an orbital node or a station: what has become of the node's published files.

@@ -223,6 +223,17 @@ void OutcomeReconciler::assign_former_names(const Comparison& comparison,
 // A notice can be lost, so the pages repeat in turns.
 void OutcomeReconciler::compose_notice(Comparison& comparison) const {
   FileNotice& notice = comparison.notice;
+  // A later restore may have undone an abandonment, or the file may have returned before its deletion.
+  const auto is_abandonment_undone = [this](const TransferId& id) {
+    const std::optional<TransferStatus> status = catalog_.read_status(id);
+    return status && !status->path.empty() && get_reported_state(*status) != TransferState::kAbandoned;
+  };
+  if (std::ranges::any_of(comparison.list.abandoned_ids, is_abandonment_undone)) files_.apply_new_deletions();
+  for (const TransferId& id : comparison.list.abandoned_ids) {
+    if (!is_abandonment_undone(id)) continue;
+    comparison.list.missing_ids.push_back(id);
+    comparison.list.deleted_ids.push_back(id);
+  }
   for (const TransferId& id : comparison.list.missing_ids) {
     const std::optional<TransferStatus> status = catalog_.read_status(id);
     if (status && !status->path.empty() && !status->is_missing)

@@ -22,21 +22,25 @@ void OutcomeWitness::handle_query(const MessageOrigin& origin, const OutcomeQuer
   const auto list = std::make_shared<OutcomeList>();
   const auto missing_query = std::make_shared<CatalogQuery>(missing_query_);
   const auto visible_query = std::make_shared<CatalogQuery>(visible_query_);
+  const auto abandoned_query = std::make_shared<CatalogQuery>(abandoned_query_);
   context_.loop.submit_work(
       WorkLane::kRequest,
-      [this, list, query, missing_query, visible_query] {
+      [this, list, query, missing_query, visible_query, abandoned_query] {
         *list = read_outcomes(query);
         for (const TransferStatus& file : list_next_page(catalog_, *missing_query))
           list->missing_ids.push_back(file.id);
+        for (const TransferStatus& file : list_next_page(catalog_, *abandoned_query))
+          list->abandoned_ids.push_back(file.id);
         if (!query.has_deleted_files && !has_deleted_pushes(catalog_, /*node_name=*/"")) return;
         for (const TransferStatus& file : list_next_page(catalog_, *visible_query))
           (file.is_deleted ? list->deleted_ids : list->undeleted_ids).push_back(file.id);
       },
-      [this, list, query, missing_query, visible_query,
+      [this, list, query, missing_query, visible_query, abandoned_query,
        gateway = origin.node](const std::optional<Error>& error) {
         if (error) return;  // The gateway asks again.
         missing_query_ = *missing_query;
         visible_query_ = *visible_query;
+        abandoned_query_ = *abandoned_query;
         // A push that was abandoned here stays in the ledger until the archive has logged that.
         std::erase_if(list->statuses,
                       [&](const TransferStatus& status) { return ledger_.find_entry(status.id); });

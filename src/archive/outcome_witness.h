@@ -29,6 +29,8 @@ class OutcomeWitness {
   // They select the next pages.
   CatalogQuery missing_query_{.states = {TransferState::kFailed}};
   CatalogQuery visible_query_{.direction = Direction::kPush, .states = {TransferState::kVisible}};
+  CatalogQuery abandoned_query_{
+      .direction = Direction::kPush, .states = {TransferState::kAbandoned}, .is_deleted = true};
 };
 
 }  // namespace obt

@@ -364,8 +364,13 @@ void PublishedFiles::require_unpulled_files(std::span<const TransferStatus> file
   const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
   for (const TransferStatus& file : files) {
     if (is_pulled(file, pulled_files)) {
-      throw Error(ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it",
-                  to_string(pulled_files.at(file.content->sha256)), file.path);
+      const TransferId& pull_id = pulled_files.at(file.content->sha256);
+      throw Error(
+          ErrorCode::kAlreadyExists, "pull {} still reads {}: wait for it, or abandon it{}",
+          to_string(pull_id), file.path,
+          catalog_.find_status(pull_id)
+              ? ""
+              : "; if cluster.toml lacks its orbital node, first add that node again, and decommission it");
     }
   }
 }
@@ -477,8 +482,11 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         .clears_deletions = segment.is_restarted,
         .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
     if (segment.is_restarted) change.positions[kFinishedSource] = 0;
-    for (const DeletionRecord& record : segment.records)
+    for (const DeletionRecord& record : segment.records) {
       std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
+      if (record.keys.size() == record.ids.size())
+        std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
+    }
     catalog_.apply_change(change);
   }
   return position;

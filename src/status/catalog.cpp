@@ -235,6 +235,13 @@ CatalogPage Catalog::list_statuses(const CatalogQuery& query) const {
   CatalogQuery stored_query = query;
   stored_query.limit = std::max(query.limit, query.limit + 1);
   run_on_database([&](CatalogDatabase& database) {
+    // Only the database knows of deletions, and a log's reader can store a status before its record is
+    // written.
+    std::erase_if(matches, [&](const auto& item) {
+      const auto stored_status =
+          is_final(item.second.state) ? database.read_status(item.first) : std::nullopt;
+      return stored_status && stored_status->is_deleted;
+    });
     for (TransferStatus& status : database.list_statuses(stored_query)) {
       complete_status(status);
       TransferStatus& match = matches[status.id];

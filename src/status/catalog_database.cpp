@@ -14,6 +14,7 @@
 #include "object_store/record_format.h"
 #include "platform/posix_file_system.h"
 #include "status/catalog_file.h"
+#include "status/status_text.h"
 #include "store/disk_reserve.h"
 #include "store/disk_space.h"
 
@@ -36,6 +37,9 @@ CREATE INDEX by_idempotency_key ON transfers (idempotency_key) WHERE idempotency
 CREATE TABLE deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE positions (source TEXT PRIMARY KEY, position INTEGER) WITHOUT ROWID;
 )";
+// Catalogs of release 0.3.0 have the same version, but lack this table.
+constexpr const char* kRemovalsSchema =
+    "CREATE TABLE IF NOT EXISTS removals (id BLOB PRIMARY KEY) WITHOUT ROWID;";
 constexpr std::string_view kSelectStatus =
     "SELECT status, is_deleted, cursor, category FROM transfers CROSS JOIN categories USING (category) "
     "WHERE ";
@@ -109,12 +113,13 @@ class CatalogDatabase::Connection {
     // Cursors are assigned here. Rows that a power loss undid could return in another order.
     database.exec("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -16000");
     const int version = database.execAndGet("PRAGMA user_version");
-    if (version == kSchemaVersion) return;
-    if (version != 0) {
+    if (version != 0 && version != kSchemaVersion) {
       throw Error(ErrorCode::kMalformedData, "catalog {} has format version {}; this program reads {}",
                   database.getFilename(), version, kSchemaVersion);
     }
-    database.exec(fmt::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kSchemaVersion));
+    database.exec(version == kSchemaVersion ? kRemovalsSchema
+                                            : fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT",
+                                                          kSchema, kRemovalsSchema, kSchemaVersion));
   }
 
   Rows select_rows(const std::string& sql, const auto&... values) {
@@ -208,6 +213,8 @@ class CatalogDatabase::Connection {
     last_cursor_ = select_integer("SELECT max(cursor) FROM transfers");
     for (const CatalogRow& row : change.rows) write_row(row);
     if (change.clears_deletions) clear_deletions();
+    for (const TransferId& id : change.removed_ids)
+      execute_statement("INSERT OR IGNORE INTO removals VALUES (?)", id);
     for (const TransferId& id : change.deleted_ids) set_deleted(id, true);
     for (const TransferId& id : change.undeleted_ids) set_deleted(id, false);
     for (const auto& [category, difference] : row_count_changes_)
@@ -255,6 +262,7 @@ class CatalogDatabase::Connection {
 
   void clear_deletions() {
     execute_statement("DELETE FROM deletions");
+    execute_statement("DELETE FROM removals");
     for (const auto& [category, node_name] : select_categories({.is_deleted = true})) {
       while (auto status = select_status("category = ?", category))
         write_row({*std::move(status), /*is_amendment=*/true});
@@ -291,6 +299,9 @@ class CatalogDatabase::Connection {
       return;
     }
     status.is_deleted = has_deletion(status.id);
+    // No publication log records that a missing file has returned, but the record of its removal proves that.
+    if (status.is_missing && select_integer("SELECT 1 FROM removals WHERE id = ?", status.id) != 0)
+      status = copy_with_missing_flag(std::move(status), false);
     const std::uint64_t category = ensure_category(status);
     ++row_count_changes_[category];
     execute_statement("REPLACE INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?, ?)", cursor, status.id, category,

@@ -20,6 +20,7 @@ struct CatalogChange {
   std::vector<CatalogRow> rows;
   bool clears_deletions = false;
   std::vector<TransferId> deleted_ids;  // Sets is_deleted, also in statuses that are added later.
+  std::vector<TransferId> removed_ids;  // Those of deleted_ids that were not missing. Clears is_missing.
   std::vector<TransferId> undeleted_ids;
   std::map<std::string, std::uint64_t> positions;  // How far each source of changes has been applied.
 };

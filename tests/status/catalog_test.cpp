@@ -175,6 +175,17 @@ TEST_F(CatalogTest, RebuildsTheDatabaseWhicheverBlockIsZeroed) {
   }
 }
 
+TEST_F(CatalogTest, UnwrittenStatusDoesNotHideAStoredDeletion) {
+  const TransferStatus file = make_status(1, TransferState::kVisible);
+  catalog->apply_change({.rows = {{file}}, .deleted_ids = {file.id}, .removed_ids = {file.id}});
+  catalog->set_status(file);
+  EXPECT_THAT(catalog->list_statuses({.is_deleted = false}).statuses, testing::IsEmpty());
+  catalog->amend_status(copy_with_missing_flag(file, true));
+  EXPECT_THAT(catalog->list_statuses({.states = {TransferState::kFailed}}).statuses, testing::IsEmpty());
+  process->scheduler.run_for(2s);
+  EXPECT_EQ(get_reported_state(catalog->read_status(file.id).value()), TransferState::kVisible);
+}
+
 TEST_F(CatalogTest, ReportsAMissingFileAsFailedUntilItIsAbandoned) {
   publish_files({1});
   catalog->amend_status(copy_with_missing_flag(catalog->find_status({1, 0}).value(), true));

@@ -91,6 +91,46 @@ def test_missing_files_can_be_put_back_or_abandoned(cluster):
     assert cluster.list_files() == {1: "a", 2: "b", 4: "d"}
 
 
+def lose_file(cluster):
+    """Returns a missing file, and a function that copies it back."""
+    cluster.publish_file("a")
+    create_backup(cluster)
+    copy_path(cluster.directory / "backup/store", cluster.directory / "second-backup")
+    transfer = cluster.publish_file("b")
+    key = "objects/sat-01/s/00000002"
+    copy_path(cluster.store / key, cluster.directory / "saved-file")
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfer, "failed")
+    return transfer, lambda: (cluster.directory / "saved-file").rename(cluster.store / key)
+
+
+def test_deletion_of_a_returned_file_is_no_abandonment(cluster):
+    transfer, return_file = lose_file(cluster)
+    cluster.kill_nodes("sat-01")
+    return_file()
+    wait_until(lambda: cluster.get_status(transfer)["state"] == "visible")
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1", "sat-01")
+    for node in ("archive-1", "sat-01"):
+        wait_until(lambda node=node: cluster.get_status(transfer, node).get("is_deleted"))
+    wait_for_state(cluster, transfer, "visible")
+
+
+def test_second_restore_undoes_an_abandonment_in_orbit(cluster):
+    transfer, return_file = lose_file(cluster)
+    cluster.run_command("archive-1", "abandon", transfer["id"])
+    wait_for_state(cluster, transfer, "abandoned")
+    remove_path(cluster.directory / "lost-store")
+    (cluster.directory / "second-backup").rename(cluster.directory / "backup/store")
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfer, "failed")
+    return_file()
+    wait_for_state(cluster, transfer, "visible")
+
+
 def test_returned_file_stays_listed_when_its_loss_is_indexed(cluster):
     cluster.publish_file("a")
     create_backup(cluster)
