@@ -90,7 +90,11 @@ def test_restore_has_its_file_name_on_a_node_of_23e9e9e(tmp_path, monkeypatch):
         run_obt("archive", "format", "--cluster", cluster.cluster_file)
         cluster.upgraded_nodes.add("archive-1")
         cluster.start_nodes("archive-1")
-        path = Path(request_pull(cluster, "objects/sat-01/s/latest", "--wait")["path"])
+        arguments = ("objects/sat-01/s/latest", "--wait", "--idempotency-key", "key")
+        pull = request_pull(cluster, *arguments)
+        path = Path(pull["path"])
         assert (path.name, path.exists()) == ("model", True)
+        assert pull["name"] == "objects/sat-01/s/00000001/model"
+        assert request_pull(cluster, *arguments)["id"] == pull["id"]
     finally:
         cluster.kill_nodes(*cluster.processes)

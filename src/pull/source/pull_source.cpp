@@ -464,6 +464,12 @@ PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
     offer.requested_name = offer.request.name;
     const std::optional<PlannedPull> plan = shards_.find_plan(entry);
     offer.request.name = plan ? plan->file.origin : std::string(offer.request.get_resolved_name());
+    // It signs this name, which must still tell a repetition of `latest` from another request.
+    if (const std::optional<RestorePath> file = parse_restore_path(offer.request.name);
+        file && file->sequence && !parse_restore_path(offer.requested_name)->sequence) {
+      offer.request.name =
+          fmt::format("{}{}/{}/latest/{}", kRestorePrefix, file->node_name, file->stream, file->file_name);
+    }
   }
   return offer;
 }
