@@ -3,6 +3,7 @@
 
 #include "api/handlers.h"
 #include "archive/catalog_indexer.h"
+#include "archive/transfer_state_copy.h"
 #include "core/deferred_error.h"
 #include "manifest/hash_chain.h"
 #include "publication/base_store.h"
@@ -326,6 +327,7 @@ HttpResponse accept_store(const ApiCall& call) {
   const auto error = call.node.call_engine<std::optional<Error>>(
       [](Engine& engine, const auto& callback) { engine.accept_store(callback); });
   if (error) throw Error(*error);
+  remove_damaged_records(*call.node.get_archive().get_object_store());
   return make_json_response({{"store", call.node.read_cluster([](const ClusterConfig& cluster) {
                                 return cluster.archive.store;
                               })}});

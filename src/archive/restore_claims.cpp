@@ -1,5 +1,7 @@
 #include "archive/restore_claims.h"
 
+#include <ranges>
+
 #include "manifest/hash_chain.h"
 #include "object_store/record_log.h"
 
@@ -8,7 +10,7 @@ namespace {
 
 constexpr const char* kClaimsKey = "restores";
 
-// The leading fields of IssuedTicket and PullRecord.
+// The leading fields of IssuedTicket or PullOutcome, and of PullRecord.
 struct TicketPrefix {
   Manifest request;
 
@@ -16,10 +18,11 @@ struct TicketPrefix {
 };
 struct PullRecordPrefix {
   std::vector<TicketPrefix> tickets;
+  std::vector<TicketPrefix> outcomes;
   std::vector<TicketPrefix> final_tickets;
 
-  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, kRetiredField<Bytes>, kRetiredField<Bytes>,
-             kRetiredField<Bytes>, final_tickets)
+  OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, kRetiredField<Bytes>, outcomes, kRetiredField<Bytes>,
+             final_tickets)
 };
 
 // The claim's gateway may have died before it appended the ticket. An empty record at ticket_index decides
@@ -47,6 +50,26 @@ bool is_pull_pending(ObjectStore& store, const Catalog& catalog, const RestoreCl
   }
 }
 
+// Those of pull_ids whose outcomes the log has. It reads from the log's end back to their tickets.
+std::set<TransferId> find_finished_pulls(ObjectStore& store, const std::string& log_key,
+                                         std::set<TransferId> pull_ids) {
+  const RecordLog log(store, log_key);
+  const std::vector<std::string> names = store.list_children(log_key);
+  std::set<TransferId> finished_ids;
+  for (const std::string& name : names | std::views::reverse) {
+    const std::string key = log.format_key(std::strtoull(name.c_str(), nullptr, 10));
+    if (Path(key).filename() != name) continue;
+    const PullRecordPrefix record =
+        load_intact_record<PullRecordPrefix>(store, key).value_or(PullRecordPrefix());
+    for (const TicketPrefix& outcome : record.outcomes)
+      finished_ids.insert(pull_ids.extract(outcome.request.id));
+    for (const TicketPrefix& ticket : record.tickets) pull_ids.erase(ticket.request.id);
+    for (const TicketPrefix& ticket : record.final_tickets) pull_ids.erase(ticket.request.id);
+    if (pull_ids.empty()) break;
+  }
+  return finished_ids;
+}
+
 }  // namespace
 
 void create_restore_claim(ObjectStore& store, const RestoreClaim& claim) {
@@ -64,7 +87,7 @@ std::vector<RestoreClaim> list_restore_claims(ObjectStore& store) {
 }
 
 std::vector<RestoreClaim> collect_restore_claims(ObjectStore& store, const Catalog& catalog) {
-  std::vector<RestoreClaim> claims;
+  std::map<std::string, RestoreClaim> claims_by_key;
   std::mutex mutex;
   std::vector<BlockingJob> jobs;
   for (const std::string& name : store.list_children(kClaimsKey)) {
@@ -72,10 +95,22 @@ std::vector<RestoreClaim> collect_restore_claims(ObjectStore& store, const Catal
       const std::optional<RestoreClaim> claim = load_intact_record<RestoreClaim>(store, key);
       if (!claim || !is_pull_pending(store, catalog, *claim)) return store.remove_record(key);
       const std::scoped_lock lock(mutex);
-      claims.push_back(*claim);
+      claims_by_key.emplace(key, *claim);
     });
   }
   store.run_jobs(jobs);
+  // A backup keeps the claims of finished pulls, and a new catalog lacks the pulls of a removed node.
+  std::map<std::string, std::set<TransferId>> unknown_ids;  // By log key.
+  for (const RestoreClaim& claim : std::views::values(claims_by_key)) {
+    if (!claim.log_key.empty() && !catalog.find_status(claim.pull_id))
+      unknown_ids[claim.log_key].insert(claim.pull_id);
+  }
+  std::set<TransferId> finished_ids;
+  for (const auto& [log_key, pull_ids] : unknown_ids)
+    finished_ids.merge(find_finished_pulls(store, log_key, pull_ids));
+  std::vector<RestoreClaim> claims;
+  for (const auto& [key, claim] : claims_by_key)
+    finished_ids.contains(claim.pull_id) ? store.remove_record(key) : claims.push_back(claim);
   return claims;
 }
 

@@ -21,6 +21,11 @@ constexpr std::array kTransientParentKeys{kShardJobsKey, kPulledBasesKey, kShard
 constexpr std::array kOtherParentKeys{kShardCheckpointsKey, kShardDeltasKey, kShardRecompressedKey,
                                       kShardDeletionsKey};
 
+// Empty for a name with one component.
+std::string get_first_prefix(const ShardEntry& entry) {
+  return entry.object.substr(0, entry.object.find('/') + 1);
+}
+
 class ShardCopier {
  public:
   explicit ShardCopier(StoreCopier& copier) : copier_(copier) {}
@@ -31,10 +36,13 @@ class ShardCopier {
       destination_.remove_record(key);
     for (const std::string& gateway : list_outdated_gateways(source_))
       copier_.run_job(kShardIndexersKey, [&] { add_outdated_gateway(destination_, gateway); });
-    const std::map<std::string, NameVersions> names = list_all_names(source_);
-    const auto name_hashes = std::views::keys(names);
-    visit_in_parallel({name_hashes.begin(), name_hashes.end()}, kRecordThreadCount,
-                      std::bind_front(&ShardCopier::copy_name, this));
+    const std::map<std::string, NameVersions> names = copy_live_names();
+    const auto tombstone_keys = std::views::keys(deletions_);
+    visit_in_parallel({tombstone_keys.begin(), tombstone_keys.end()}, kRecordThreadCount,
+                      [this](const std::string& key) {
+                        if (!lacks_successor(deletions_.at(key)))
+                          copier_.run_job(key, [&] { write_tombstone(key, deletions_.at(key)); });
+                      });
     copy_unnamed_payloads();
     for (const char* parent_key : kOtherParentKeys) copy_children(parent_key);
     for (const char* parent_key : kTransientParentKeys) copy_children(parent_key);
@@ -45,6 +53,43 @@ class ShardCopier {
   }
 
  private:
+  // A shard may be deleted in favor of one that was put after the listing, so each pass that finds a deletion
+  // is followed by another. Returns the last listing.
+  std::map<std::string, NameVersions> copy_live_names() {
+    std::map<std::string, NameVersions> names;
+    for (int pass_count = 1;; ++pass_count) {
+      auto previous_names = std::exchange(names, list_all_names(source_));
+      KeyList name_hashes;
+      for (const auto& [name_hash, versions] : names) {
+        const bool is_changed =
+            !previous_names.contains(name_hash) || previous_names.at(name_hash) != versions;
+        if (is_changed && !finished_hashes_.contains(name_hash)) name_hashes.push_back(name_hash);
+      }
+      auto previous_deletions = std::exchange(deletions_, {});
+      visit_in_parallel(name_hashes, kRecordThreadCount, std::bind_front(&ShardCopier::copy_name, this));
+      const bool is_last_pass = deletions_.empty() || pass_count == kMaximumAttemptCount;
+      if (is_last_pass) {
+        for (const ShardEntry& entry : std::views::values(deletions_)) add_uncopied_shard(entry);
+      }
+      deletions_.merge(previous_deletions);
+      if (is_last_pass) return names;
+    }
+  }
+
+  // The entry of a damaged record is empty, and may be any shard.
+  void add_uncopied_shard(const ShardEntry& entry) {
+    has_unknown_uncopied_shard_ |= entry.object.empty();
+    std::uint64_t& number = uncopied_put_numbers_[get_first_prefix(entry)];
+    number = std::max(number, get_put_number(entry));
+  }
+
+  // Whether the destination lacks a shard in whose favor deleted_entry may have been deleted.
+  bool lacks_successor(const ShardEntry& deleted_entry) const {
+    if (has_unknown_uncopied_shard_ || deleted_entry.object.empty()) return !uncopied_put_numbers_.empty();
+    const auto number = uncopied_put_numbers_.find(get_first_prefix(deleted_entry));
+    return number != uncopied_put_numbers_.end() && number->second >= get_put_number(deleted_entry);
+  }
+
   // The collector may remove a version while it is copied, so an error counts only if it repeats for one
   // version.
   void copy_name(const std::string& name_hash) {
@@ -56,11 +101,15 @@ class ShardCopier {
         state = read_durable_states(source_, {{name_hash, versions}}).at(name_hash);
         if (state == NameState()) return;
         require_no_later_version(name_hash, state);
-        state.entry ? copy_entry(*state.entry) : copy_tombstone(name_hash, state.version);
+        state.entry ? copy_entry(*state.entry) : read_tombstone(name_hash, state.version);
         if (!state.version.empty()) copy_replaced_inline_payloads(name_hash, versions, state.version);
       });
+      if (error && (attempt_count == 1 || (state != previous_state && attempt_count < kMaximumAttemptCount)))
+        continue;
+      const std::scoped_lock lock(mutex_);
+      if (error || state.entry) finished_hashes_.insert(name_hash);
       if (!error) return;
-      if (attempt_count == 1 || (state != previous_state && attempt_count < kMaximumAttemptCount)) continue;
+      if (state.entry || state.version.empty()) add_uncopied_shard(state.entry.value_or(ShardEntry()));
       const std::string subject =
           state.entry ? fmt::format("shard '{}'", state.entry->object) : "a shard's name";
       return copier_.report_error(subject, Error(error->get_code(), "{}: {}", subject, error->what()));
@@ -75,11 +124,12 @@ class ShardCopier {
     if (versions.empty() && state.version <= kLegacyVersion) {
       const std::optional<ShardEntry> entry =
           state.entry ? state.entry
-                      : load_record<ShardEntry>(
+                      : load_intact_record<ShardEntry>(
                             source_, format_version_key(name_hash, state.version, kTombstoneSuffix));
       const auto copied_entry =
           load_intact_record<ShardEntry>(destination_, join_key(kShardNamesKey, name_hash));
-      has_later_version = entry && copied_entry && copied_entry->put_time > entry->put_time;
+      has_later_version =
+          entry && !entry->object.empty() && copied_entry && copied_entry->put_time > entry->put_time;
     }
     if (has_later_version)
       throw Error(ErrorCode::kAlreadyExists,
@@ -110,16 +160,23 @@ class ShardCopier {
     write_shard_version(destination_, entry, std::move(record.inline_payload));
   }
 
-  void copy_tombstone(const std::string& name_hash, const std::string& version) const {
+  void read_tombstone(const std::string& name_hash, const std::string& version) {
     const std::string key = format_version_key(name_hash, version, kTombstoneSuffix);
-    const Bytes record = read_source_record(key);
-    const auto write_tombstone = [&] {
+    // If the record is damaged, its key still deletes the version.
+    const std::optional<ShardEntry> entry = load_intact_record<ShardEntry>(source_, key, ShardEntry());
+    if (!entry) throw Error(ErrorCode::kNotFound, "{} does not exist", source_.format_location(key));
+    const std::scoped_lock lock(mutex_);
+    deletions_.emplace(key, *entry);
+  }
+
+  void write_tombstone(const std::string& key, const ShardEntry& entry) const {
+    const auto write_record = [&] {
       exclude_outdated_gateways(destination_);
-      write_changed_record(key, record);
+      if (!copier_.read_intact_record(destination_, key)) copier_.write_record(key, encode_record(entry));
     };
-    if (try_write(write_tombstone)) return;
-    remove_name_records(destination_, decode_record<ShardEntry>(key, record), {});
-    write_tombstone();
+    if (try_write(write_record)) return;
+    remove_name_records(destination_, entry, {});
+    write_record();
   }
 
   // Pending pulls may need them after a move.
@@ -196,11 +253,20 @@ class ShardCopier {
     });
   }
 
-  void copy_children(const char* parent_key) {
+  void copy_children(const std::string& parent_key) {
+    // Gateways read only the keys of these. The others describe encodings and bases, or request a collection.
+    const bool is_key_sufficient = parent_key == kShardSequenceKey;
     visit_in_parallel(list_keys(source_, parent_key, 1), kRecordThreadCount, [&](const std::string& key) {
       copier_.run_job(key, [&] {
         const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
-        record ? write_changed_record(key, *record) : copier_.copy_record(key);
+        if (record && (parent_key == kShardDeletionsKey || parent_key == kShardRetirementsKey) &&
+            std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
+                                std::bind_front(&ShardCopier::lacks_successor, this)))
+          return;  // A gateway would finish this deletion after a restore.
+        if (record) return write_changed_record(key, *record);
+        if (parent_key == kShardDeletionsKey) return copier_.copy_record(key);
+        copier_.copy_expendable_record(key,
+                                       is_key_sufficient ? std::optional(wrap_record({})) : std::nullopt);
       });
     });
   }
@@ -214,7 +280,9 @@ class ShardCopier {
     for (const std::string& key : list_keys(source_, kShardDeletionsKey, 1)) {
       const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
       for (const ShardEntry& entry : deletion.entries) {
-        if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object))) continue;
+        if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object)) ||
+            lacks_successor(entry))
+          continue;
         const auto copied_entry = load_intact_record<ShardEntry>(destination_, format_name_key(entry.object));
         if (copied_entry && (*copied_entry == entry || copied_entry->put_time < entry.put_time))
           destination_.remove_record(format_name_key(entry.object));
@@ -254,6 +322,11 @@ class ShardCopier {
   ObjectStore& source_ = copier_.get_source();
   ObjectStore& destination_ = copier_.get_destination();
   std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
+  std::mutex mutex_;                             // Guards the remaining members while copy_name() runs.
+  std::set<std::string> finished_hashes_;        // Of the names that are copied, or reported as errors.
+  std::map<std::string, ShardEntry> deletions_;  // By the key of the tombstone.
+  std::map<std::string, std::uint64_t> uncopied_put_numbers_;  // The highest, by get_first_prefix().
+  bool has_unknown_uncopied_shard_ = false;
 };
 
 }  // namespace

@@ -155,6 +155,17 @@ void StoreCopier::copy_record(const std::string& key) const {
   write_record(key, *record);
 }
 
+void StoreCopier::copy_expendable_record(const std::string& key,
+                                         const std::optional<Bytes>& substitute) const {
+  try {
+    copy_record(key);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    log_damaged_record(source_.format_location(key), error);
+    if (substitute) write_record(key, *substitute);
+  }
+}
+
 void StoreCopier::remove_file(const std::string& key) {
   destination_.remove_object(key);
   const std::scoped_lock lock(mutex_);

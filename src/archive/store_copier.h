@@ -46,6 +46,9 @@ class StoreCopier {
   void write_record(const std::string& key, ByteView bytes) const;  // Creates or replaces the destination's.
   // For a write-once record. It keeps an intact copy, and ignores a record that the source lacks.
   void copy_record(const std::string& key) const;
+  // For a record that no file or shard needs the content of. If both copies are damaged, the destination gets
+  // `substitute`, or without one is left as it is.
+  void copy_expendable_record(const std::string& key, const std::optional<Bytes>& substitute) const;
   void remove_file(const std::string& key);  // From the destination.
 
   bool is_destination_full() const { return is_destination_full_; }

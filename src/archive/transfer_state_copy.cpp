@@ -6,6 +6,7 @@
 #include "manifest/base_key.h"
 #include "publication/base_store.h"
 #include "publication/spilled_payload.h"
+#include "shards/shard_records.h"
 
 namespace obt {
 namespace {
@@ -81,10 +82,35 @@ void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const Arc
   copy_bases(copier, files);
   KeyList keys = list_keys(copier.get_source(), kSpillKey, 2);
   std::erase_if(keys, [&](const std::string& key) { return is_decided_chunk(logs, key); });
-  for (const char* key : {"restores", "decommissioned", kPlansKey})
-    std::ranges::move(list_keys(copier.get_source(), key, 1), std::back_inserter(keys));
+  std::ranges::move(list_keys(copier.get_source(), kPlansKey, 1), std::back_inserter(keys));
   visit_in_parallel(keys, kRecordThreadCount,
                     [&](const std::string& key) { copier.run_job(key, [&] { copier.copy_record(key); }); });
+  const auto copy_children = [&](const char* parent_key, const std::optional<Bytes>& substitute) {
+    visit_in_parallel(list_keys(copier.get_source(), parent_key, 1), kRecordThreadCount,
+                      [&](const std::string& key) {
+                        copier.run_job(key, [&] { copier.copy_expendable_record(key, substitute); });
+                      });
+  };
+  copy_children("restores", std::nullopt);           // Gateways discard a damaged claim.
+  copy_children("decommissioned", wrap_record({}));  // They read only the keys.
+}
+
+void remove_damaged_records(ObjectStore& store) {
+  std::vector<BlockingJob> jobs;
+  for (const char* parent_key : {kPlansKey, kShardDeletionsKey}) {
+    for (const std::string& key : list_keys(store, parent_key, 1)) {
+      jobs.emplace_back([&store, key] {
+        const std::optional<Bytes> record = store.read_record(key);
+        try {
+          if (record) unwrap_record(key, *record);
+        } catch (const Error& error) {
+          log_damaged_record(store.format_location(key), error);
+          if (store.read_record(key) == record) store.remove_record(key);  // The response was not at fault.
+        }
+      });
+    }
+  }
+  store.run_jobs(jobs);
 }
 
 // Gateways remove the restore claims of finished pulls, also in a restored store.

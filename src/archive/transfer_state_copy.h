@@ -9,8 +9,10 @@ namespace obt {
 // The keys below which copy_transfer_state() writes and remove_obsolete_state() removes.
 inline constexpr std::array kTransferStateKeys{"bases", "spill", "restores", "plans", "decommissioned"};
 
-// Both block and throw Error.
+// All block and throw Error.
 void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
+// Settles the loss of the damaged records outside the logs that fail a copy: plans and deletions of shards.
+void remove_damaged_records(ObjectStore& store);
 // Removes from the destination what the source lacks, if something that was copied supersedes it.
 void remove_obsolete_state(StoreCopier& copier, const LogContents& logs, const ArchiveFileCopy& files);
 

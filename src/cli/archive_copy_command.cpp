@@ -18,16 +18,38 @@ struct CopyOptions {
   ArchiveConfig destination;
 };
 
+std::optional<uid_t> find_owner(const Path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? std::optional(status.st_uid) : std::nullopt;
+}
+
 // The gateways could not write below the directories that root would create.
 void check_restoring_user(const ClusterConfig& cluster) {
+  if (geteuid() != 0) return;
+  std::vector<Path> paths{cluster.archive.store};
+  bool has_root_gateway = false;
   for (const NodeId gateway : cluster.list_nodes(Role::kArchive)) {
     const NodeConfig& node = cluster.get_node(gateway);
-    struct stat status {};
-    if (geteuid() != 0 || stat((node.data_directory / "journal").c_str(), &status) != 0 || status.st_uid == 0)
-      continue;
-    throw UsageError(
-        fmt::format("{} runs as user {}, so restore as that user: sudo -u '#{}' obt archive copy ...",
-                    node.name, status.st_uid, status.st_uid));
+    const std::optional<uid_t> user = find_owner(node.data_directory / "journal");
+    if (user.value_or(0) != 0) {
+      throw UsageError(
+          fmt::format("{0} runs as user {1}, so restore as that user: sudo -u '#{1}' obt archive copy ...",
+                      node.name, *user));
+    }
+    has_root_gateway |= user || find_owner(node.data_directory) == uid_t{0};
+    paths.push_back(node.data_directory);
+  }
+  if (has_root_gateway) return;
+  // After the loss of the data directories, only the owners of their parents show the user.
+  for (const Path& path : paths) {
+    Path ancestor = std::filesystem::absolute(path);
+    while (!find_owner(ancestor) && ancestor.has_relative_path()) ancestor = ancestor.parent_path();
+    if (const uid_t user = find_owner(ancestor).value_or(0); user != 0) {
+      throw UsageError(
+          fmt::format("{0} belongs to user {1}, so restore as that user: sudo -u '#{1}' obt archive copy ... "
+                      "If the archive node runs as root, create its data_directory first",
+                      ancestor.string(), user));
+    }
   }
 }
 

@@ -94,6 +94,24 @@ TEST_F(RestoreClaimsTest, PruneSkipsAFileThatIsClaimedAfterItsSelection) {
   EXPECT_FALSE(store->read_record(format_file_key(files.front())));
 }
 
+TEST_F(RestoreClaimsTest, LoggedOutcomeEndsAClaimThatTheCatalogLacks) {
+  RestoreClaim later_claim = claim;
+  later_claim.ticket_index.reset();
+  create_restore_claim(*store, claim);
+  create_restore_claim(*store, later_claim);
+  ASSERT_TRUE(append_ticket());
+  const auto write_outcome = [&](std::uint64_t index, const TransferId& id) {
+    store->create_record(RecordLog(*store, claim.log_key).format_key(index),
+                         encode_record(PullRecord{.outcomes = {{.request = {.id = id}}}}));
+  };
+  write_outcome(1, {3, 3});
+  EXPECT_THAT(collect_restore_claims(*store, deleting.catalog), testing::SizeIs(2));
+  write_outcome(2, claim.pull_id);
+  deleting.files.delete_files({&file, 1});
+  EXPECT_FALSE(has_file());
+  EXPECT_TRUE(store->list_children("restores").empty());
+}
+
 TEST_F(RestoreClaimsTest, DeletionPreventsTheTicketOfAnInterruptedRestore) {
   create_restore_claim(*store, claim);
   restoring.files.fence_deletions();

@@ -437,3 +437,15 @@ def test_root_does_not_restore_into_the_store_of_another_user(cluster, backup):
     os.chown(cluster.get_data_directory("archive-1") / "journal", 1234, 1234)
     copy_archive(cluster, cluster.store, "--from", backup, expected_status=2)
     assert not list(cluster.store.iterdir())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
+def test_root_does_not_restore_below_another_user_after_the_loss_of_the_data_directory(cluster, backup):
+    copy_archive(cluster, backup)
+    cluster.wipe_node("archive-1")
+    remove_path(cluster.store)
+    os.chown(cluster.get_data_directory("archive-1").parent, 1234, 1234)
+    copy_archive(cluster, cluster.store, "--from", backup, expected_status=2)
+    assert not cluster.store.exists()
+    cluster.get_data_directory("archive-1").mkdir()
+    copy_archive(cluster, cluster.store, "--from", backup)

@@ -132,3 +132,30 @@ def test_full_backup_drops_deleted_shards(minio, cluster):
         copy_archive(cluster, *arguments, expected_status=1)
         assert not list_payloads(backup)
         copy_archive(cluster, *arguments)
+
+
+@on_directory_store
+@pytest.mark.parametrize("damaged_part", ["payload", "record"])
+def test_deletion_waits_for_the_copy_of_later_shards(cluster, tmp_path, damaged_part):
+    backup = tmp_path / "backup"
+    old_content = put_shard(cluster, "model/1")
+    put_shard(cluster, "other/1")
+    copy_archive(cluster, backup)
+    new_content = put_shard(cluster, "model/2")
+    (path,) = (
+        [path for path in cluster.store.glob("shards/data/*/payload") if new_content in path.read_bytes()]
+        if damaged_part == "payload"
+        else list_version_records(cluster.store, "model/2", ".put")
+    )
+    cluster.run_command("archive-1", "prune", "shards/model/", "--keep", 1)
+    cluster.run_command("archive-1", "rm", "shards/other/1")
+    flip_bit(path)
+    copy_archive(cluster, backup, expected_status=1)
+    assert bool(list_version_records(backup, "other/1", ".deleted")) == (damaged_part == "payload")
+    copy_archive(cluster, tmp_path / "incomplete", "--from", backup)
+    flip_bit(path)
+    copy_archive(cluster, backup)
+    restore_on_empty_gateway(cluster, backup)
+    assert read_shards(cluster) == {"model/2": new_content}
+    restore_on_empty_gateway(cluster, tmp_path / "incomplete")
+    assert read_shards(cluster, "model/") == {"model/1": old_content}
