@@ -1,9 +1,15 @@
-# A gateway of 0.3.0 cannot read another program's tar that a new one published (open)
+# A gateway of 0.3.0 could not read another program's tar that a new one published
 
-Found by the `restore` and `stores` testers, models, after the fix of [foreign tars](foreign-tar-replaces-its-directory.md).
+Found by the `restore` and `stores` testers, models.
 
-**Symptom.** In a shared directory store, `get`, `verify` and a restore of that directory fail on the old gateway. The files are intact.
+**Symptom.** In a shared directory store, `get`, `verify` and a restore of that directory failed on the old gateway. The files were intact.
 
-**Cause.** `layouts/` replaced `tars/`, which is all that 0.3.0 reads. Writing both until the upgrade ends would fix it, at twice the space. That was not built.
+**Cause.** The fix of [foreign tars](foreign-tar-replaces-its-directory.md) replaced `tars/`, which is all that 0.3.0 reads, by `layouts/`.
 
-**Test.** `test_old_gateway_reads_a_foreign_tar_of_a_new_one` in `tests/system/test_shard_upgrade.py` is expected to fail.
+**Fix.** While a gateway of 0.3.0 may share the store, a gateway writes both. `tars/added/` has the modification stamp of each such archive, and the
+first deletion after the upgrade removes those that 0.3.0 has not replaced with one of its own.
+
+**Cost.** Such a directory takes twice its space until then. A copy to an empty store writes only layouts, so finish the upgrade before a restore or a
+move.
+
+**Tests.** `test_old_gateway_reads_a_foreign_tar_of_a_new_one` in `tests/system/test_shard_upgrade.py`.

@@ -2,6 +2,7 @@
 
 #include "object_store/directory/directory_store.h"
 #include "object_store/s3/s3_store.h"
+#include "shards/legacy_shards.h"
 #include "shards/shard_store.h"
 
 namespace obt {
@@ -41,6 +42,8 @@ class ObjectStoreArchive final : public Archive {
   GatewayNames upgraded_gateways_;
 };
 
+bool has_outdated_gateways(ObjectStore& store) { return !list_outdated_gateways(store).empty(); }
+
 }  // namespace
 
 GatewayNames list_gateway_names(const ClusterConfig& cluster) {
@@ -55,7 +58,10 @@ std::unique_ptr<Archive> open_archive(const ArchiveConfig& config, const std::st
   std::unique_ptr<ObjectStore> store =
       config.store.starts_with("s3://")
           ? create_s3_store(config, gateway_name, random)
-          : create_directory_store({config.store, gateway_name}, file_system, random);
+          : create_directory_store({.root = config.store,
+                                    .owner_name = gateway_name,
+                                    .needs_whole_archives = has_outdated_gateways},
+                                   file_system, random);
   return std::make_unique<ObjectStoreArchive>(std::move(store));
 }
 

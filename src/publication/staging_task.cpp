@@ -406,8 +406,12 @@ void StagingTask::read_local_copy(const Path& path, const ByteSink& sink) const 
   if (!status || status->is_special || status->is_directory != content_.is_directory) {
     throw Error(ErrorCode::kInvalidArgument, "{} is missing or has another file type", path.string());
   }
-  if (content_.is_directory) return TarPacker(file_system, path, CacheMode::kDirect).write_archive(sink);
-  BulkReader(file_system, path, CacheMode::kDirect).read_to_end(sink);
+  if (!content_.is_directory) return BulkReader(file_system, path, CacheMode::kDirect).read_to_end(sink);
+  // The store has the layout of another program's archive.
+  const Path root = Path(object_store_.format_location(kStagingKey)).parent_path();
+  const std::string key = path.lexically_normal().lexically_relative(root.lexically_normal());
+  if (!key.starts_with("inbox/")) return TarPacker(file_system, path, CacheMode::kDirect).write_archive(sink);
+  object_store_.read_object({key, content_.sha256, /*is_directory=*/true}, sink);
 }
 
 }  // namespace obt

@@ -48,6 +48,18 @@ def test_inbox_directory_can_be_fetched_and_verified(cluster, tmp_path):
     cluster.run_command("sat-01", "verify")
 
 
+def test_inbox_directory_is_copied_for_a_second_pull(cluster, tmp_path):
+    source = write_random_file(tmp_path / "source/samples", 1_000_000).parent
+    send_directory(cluster, "archive-1", "/v1/shards?name=shard", source)
+    arguments = ("sat-01", "pull", "shard", "--stream", "s", "--wait", "--timeout", 60)
+    cluster.run_command(*arguments)
+    cluster.wipe_node("gs-01")
+    for path in cluster.store.glob("shards/data/*/payload"):  # Only the inbox has the content now.
+        path.write_bytes(bytes(path.stat().st_size))
+    cluster.start_nodes("gs-01")
+    assert read_tree(Path(cluster.run_json(*arguments)["path"])) == read_tree(source)
+
+
 def test_deleted_inbox_directory_stays_the_base_of_an_accepted_pull(cluster, tmp_path):
     for step in (1, 2):
         archive = io.BytesIO()

@@ -36,6 +36,11 @@ def put_both_sizes(cluster, prefix, node="archive-1"):
     return {name: put_shard(cluster, name, size_bytes, node) for name, size_bytes in names.items()}
 
 
+def read_stored_bytes(path):
+    """MinIO stores an object as a directory, and adds metadata."""
+    return b"".join(file.read_bytes() for file in (path, *path.rglob("*")) if file.is_file())
+
+
 @pytest.mark.parametrize(("new_gateway", "old_gateway"), [GATEWAYS, GATEWAYS[::-1]])
 def test_both_releases_share_the_shards(cluster, new_gateway, old_gateway):
     expected_shards = put_both_sizes(cluster, "set/kept") | put_both_sizes(cluster, "set/replaced")
@@ -56,12 +61,19 @@ def test_both_releases_share_the_shards(cluster, new_gateway, old_gateway):
     expected_shards |= put_both_sizes(cluster, "set/replaced")
     wait_until(lambda: not list(cluster.store.glob("shards/retirements/*")), timeout_s=120)
     assert read_shards(cluster) == read_shards(cluster, "set/", "archive-2") == expected_shards
-    # MinIO stores an object as a directory. Small shards of the mixed fleet may be inline or not.
-    files = [file for path in list_payloads(cluster.store) for file in (path, *path.rglob("*"))]
-    assert sum(file.stat().st_size >= LARGE_BYTES for file in files) == 4
+    # A small shard of the mixed fleet may be inline or not. No other payload remains, of any size.
+    records = b"".join(read_stored_bytes(cluster.store / "shards" / key) for key in ("names", "versions"))
+    payload_names = [
+        [name for name, content in expected_shards.items() if content in payload]
+        for payload in map(read_stored_bytes, list_payloads(cluster.store))
+    ]
+    assert sorted(payload_names) == sorted(
+        [name]
+        for name, content in expected_shards.items()
+        if len(content) == LARGE_BYTES or content not in records
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.3.0 does not read layouts/")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_old_gateway_reads_a_foreign_tar_of_a_new_one(cluster, tmp_path):
     cluster.kill_nodes("archive-2")
@@ -73,6 +85,19 @@ def test_old_gateway_reads_a_foreign_tar_of_a_new_one(cluster, tmp_path):
     cluster.start_nodes("archive-2")
     wait_until(lambda: cluster.list_files(node="archive-2"))
     cluster.run_command("archive-2", "verify")
+
+    cluster.kill_nodes("archive-1")
+    write_random_file(tree / "weights")
+    send_directory(cluster, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
+    last_file = cluster.publish_file("last")
+    cluster.start_nodes("archive-1")
+    upgrade_gateways(cluster)
+    wait_until(
+        lambda: cluster.run_command("archive-1", "rm", last_file["id"], expected_status=None).returncode == 0
+    )
+    old_file = cluster.run_json("archive-1", "status", "sat-01/s/2")
+    assert [path.name for path in cluster.store.glob("tars/*")] == [old_file["sha256"]]
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 2
 
 
 def test_backup_of_the_release_is_continued(cluster, tmp_path):

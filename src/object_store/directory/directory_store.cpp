@@ -184,6 +184,8 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void remove_object(const std::string& key) override {
+    if (layouts_.has_added_archives() && !options_.needs_whole_archives(*this))
+      layouts_.remove_added_archives();
     Path path = get_path(key);
     if (!file_system_.get_status(path)) {
       // An earlier call may have failed after its rename.
@@ -640,6 +642,8 @@ class DirectoryStore::Writer final : public ObjectWriter {
       file_system_.create_directory(temporary_directory);
       store_.layouts_.save_layout(object_, file_.get_members(), *tar_file, temporary_directory / "layout");
       if (store_.options_.collects_tar_layouts) store_.layouts_.collect_layouts();
+      if (store_.options_.needs_whole_archives(store_))
+        store_.layouts_.add_whole_archive(object_.descriptor, staged_path_, temporary_directory / "archive");
     }
     return compute_tree_fingerprint(packer.get_entries());
   }
