@@ -2,6 +2,7 @@
 #include "api/submission_steps.h"
 #include "content/containers/input_stream.h"
 #include "core/parallel_jobs.h"
+#include "manifest/push_names.h"
 
 namespace obt {
 namespace {
@@ -74,6 +75,8 @@ BatchItem parse_item(const ApiCall& call, QueryParameters parameters) {
   validate_stream_name(item.submission.stream);
   if (direction == Direction::kPush) {
     validate_file_name(item.submission.name);
+    validate_key_component(item.submission.stream);
+    validate_key_component(item.submission.name);
     item.content = parse_hex(get_parameter(parameters, "content"));
     item.submission.size_bytes = item.content->size();
   } else {

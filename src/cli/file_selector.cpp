@@ -5,8 +5,19 @@ namespace {
 
 constexpr std::size_t kTransferIdLength = 32;
 
+// inbox/ is also the inbox's root, which it denotes unless the node has pulled into a stream of that name.
+bool selects_inbox_stream(ClientSession& session, const Path& selector) {
+  if (session.node.role != Role::kOrbital || selector.empty() || *selector.begin() != "inbox") return false;
+  const auto second_component = std::next(selector.begin());
+  const std::string sequence = second_component == selector.end() ? "" : second_component->native();
+  if (sequence != "latest" && sequence.find_first_not_of("0123456789") != std::string::npos) return false;
+  const QueryParameters query{{"stream", "inbox"}, {"direction", "pull"}, {"limit", "1"}};
+  return !session.client.get_json("/v1/status", query)["transfers"].empty();
+}
+
 // Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.
-Path remove_root(const ClientSession& session, const std::string& selector) {
+Path remove_root(ClientSession& session, const std::string& selector) {
+  if (selects_inbox_stream(session, selector)) return selector;
   const Path root = session.node.role == Role::kOrbital ? session.node.data_directory / "inbox"
                                                         : Path(session.cluster.archive.store) / "objects";
   for (const Path& path :
@@ -23,8 +34,7 @@ bool is_transfer_id(std::string_view text) {
   return text.size() == kTransferIdLength && text.find_first_not_of("0123456789abcdefABCDEF") == text.npos;
 }
 
-QueryParameters parse_selector(const ClientSession& session, const std::string& selector,
-                               QueryParameters filters) {
+QueryParameters parse_selector(ClientSession& session, const std::string& selector, QueryParameters filters) {
   constexpr std::array kComponentNames = {"node", "stream", "sequence", "name"};
   std::size_t index = session.node.role == Role::kOrbital ? 1 : 0;
   QueryParameters components;

@@ -12,7 +12,7 @@ inline constexpr const char* kSelectorHelp =
 
 bool is_transfer_id(std::string_view text);
 // Returns `filters` with the selector's components as parameters of /v1/files.
-QueryParameters parse_selector(const ClientSession& session, const std::string& selector,
+QueryParameters parse_selector(ClientSession& session, const std::string& selector,
                                QueryParameters filters = {});
 // Returns the id of the one transfer that the selector names. Throws kNotFound otherwise.
 std::string resolve_transfer_id(ClientSession& session, const std::string& selector);

@@ -11,6 +11,7 @@
 #include "cli/watch/rank_files.h"
 #include "core/error.h"
 #include "manifest/manifest.h"
+#include "manifest/push_names.h"
 
 namespace obt {
 namespace {
@@ -82,6 +83,7 @@ Assessment Assessor::assess_checkpoint(const Checkpoint& checkpoint) const {
   }
   try {
     validate_file_name(checkpoint.name);
+    validate_key_component(checkpoint.name);
   } catch (const Error& error) {
     assessment.finding = {kUndecided, fmt::format("the archive cannot take its name: {}", error.what())};
   }

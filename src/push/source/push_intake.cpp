@@ -1,5 +1,7 @@
 #include "push/source/push_intake.h"
 
+#include "manifest/push_names.h"
+
 namespace obt {
 namespace {
 
@@ -38,6 +40,8 @@ PushIntake::PushIntake(NodeContext& context, const PeerTable& peers, StorageBudg
 
 void PushIntake::begin_push(const Submission& submission, const std::function<void(PushStart)>& callback) {
   Manifest manifest = registry_.create_manifest(Direction::kPush, submission);
+  validate_key_component(submission.stream);
+  validate_key_component(submission.name);
   if (statuses_.reply_if_repeated(submission, callback)) return;
   const std::uint64_t size_bytes = submission.size_bytes.value_or(0);
   manifest.content = {.size_bytes = size_bytes,
