@@ -4,6 +4,7 @@
 #include "api/handlers.h"
 #include "api/upload_permit.h"
 #include "manifest/restore_path.h"
+#include "pull/source/deferred_shard_deletions.h"
 #include "pull/source/shard_collector.h"
 #include "shards/legacy_shards.h"
 #include "shards/shard_recompression.h"
@@ -68,6 +69,13 @@ ShardUsage read_shard_usage(const ApiCall& call) {
   return get_usage();
 }
 
+void defer_deletion(const ApiCall& call, const std::string& name, const Retirement& deletion) {
+  call.node.call_engine<bool>([&](Engine& engine, const auto& callback) {
+    engine.get_deferred_shard_deletions().add_deletion(name, deletion);
+    engine.commit_changes(std::bind_front(callback, true));
+  });
+}
+
 HttpResponse verify_shard(const ApiCall& call) {
   const ShardEntry shard = get_named_shard(call);
   if (!is_shard_intact(get_store(call), shard))
@@ -81,7 +89,11 @@ HttpResponse list_deleted_shards(const ApiCall& call) {
   const std::string object = get_parameter(call.query, "name");
   std::vector<ShardEntry> shards;
   std::vector<WallTime> deletion_times;
-  for (Retirement& deletion : list_shard_deletions(get_store(call))) {
+  ObjectStore& store = get_store(call);
+  std::map<std::string, Retirement> deferred_deletions;
+  call.node.run_on_engine(
+      [&](Engine& engine) { deferred_deletions = engine.get_deferred_shard_deletions().get_deletions(); });
+  for (Retirement& deletion : list_shard_deletions(store, std::move(deferred_deletions))) {
     for (ShardEntry& shard : deletion.entries) {
       if (!shard.object.starts_with(prefix) || (!object.empty() && shard.object != object)) continue;
       shards.push_back(std::move(shard));
@@ -146,8 +158,9 @@ HttpResponse delete_shard(const ApiCall& call) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",
                 to_string(pulls.at(shard.object)), shard.object);
   }
-  delete_shards(get_store(call), {&shard, 1}, std::chrono::system_clock::now(),
-                [&] { return read_shard_usage(call); });
+  delete_shards(
+      get_store(call), {&shard, 1}, std::chrono::system_clock::now(), [&] { return read_shard_usage(call); },
+      std::bind_front(defer_deletion, std::cref(call)));
   return make_json_response(describe_shard(shard));
 }
 
@@ -170,9 +183,10 @@ HttpResponse prune_shards(const ApiCall& call) {
   std::erase_if(shards, [&](const ShardEntry& shard) { return pulls.contains(shard.object); });
   for (std::size_t index = 0; !is_dry_run && index < shards.size(); index += kShardsPerDeletion) {
     if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-    delete_shards(get_store(call),
-                  std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
-                  [&] { return read_shard_usage(call); });
+    delete_shards(
+        get_store(call),
+        std::span(shards).subspan(index, std::min(kShardsPerDeletion, shards.size() - index)), time,
+        [&] { return read_shard_usage(call); }, std::bind_front(defer_deletion, std::cref(call)));
   }
   std::uint64_t size_bytes = 0;
   for (const ShardEntry& shard : shards) size_bytes += shard.content.size_bytes;

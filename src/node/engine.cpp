@@ -10,6 +10,8 @@
 #include "node/station_role.h"
 #include "node/transmit_inhibit.h"
 #include "node/write_watchdog.h"
+#include "object_store/identity_record.h"
+#include "platform/directory_access.h"
 #include "publication/gateway_store.h"
 #include "status/pass_auditor.h"
 #include "status/pass_problems.h"
@@ -31,8 +33,12 @@ std::unique_ptr<CustodyStore> open_store(const EngineEnvironment& environment, P
                           .problems = &problems},
                          environment.file_system, environment.loop);
   if (node.role != Role::kArchive) return store;
+  // An unmounted store lacks this directory.
+  const auto is_disk_shared =
+      std::bind_front(is_same_device, std::ref(environment.file_system), node.data_directory,
+                      (Path(environment.cluster.archive.store) / kIdentityKey).parent_path());
   return open_gateway_store(std::move(store), environment.archive->get_object_store(), node, environment.loop,
-                            problems);
+                            problems, is_disk_shared);
 }
 
 // No node can verify or route the transfers of an id that the cluster file lacks.
@@ -118,6 +124,9 @@ class NodeEngine final : public Engine {
   }
   ShardUsageReader create_shard_usage_reader() override {
     return get_role<GatewayRole>("rm", "an archive node").get_shard_collector().create_usage_reader();
+  }
+  DeferredShardDeletions& get_deferred_shard_deletions() override {
+    return get_role<GatewayRole>("rm", "an archive node").get_deferred_shard_deletions();
   }
   void decommission_node(NodeId node, EventLoop::Completion completion) override {
     get_role<GatewayRole>("decommission", "an archive node").decommission_node(node, std::move(completion));

@@ -6,6 +6,7 @@
 #include "node/node_role.h"
 #include "publication/gateway_store.h"
 #include "pull/demand_table.h"
+#include "pull/source/deferred_shard_deletions.h"
 #include "pull/source/provisional_pulls.h"
 #include "pull/source/pull_source.h"
 #include "pull/source/shard_collector.h"
@@ -36,6 +37,7 @@ class GatewayRole final : public TransferEndpoint {
                             ErrorCallback error_callback) override;
   SourceTracker& get_sources() { return sources_; }
   const ShardCollector& get_shard_collector() const { return shard_collector_; }
+  DeferredShardDeletions& get_deferred_shard_deletions() { return deferred_shard_deletions_; }
   void decommission_node(NodeId node, EventLoop::Completion completion) {
     decommissions_.add_node(node, std::move(completion));
   }
@@ -132,6 +134,8 @@ class GatewayRole final : public TransferEndpoint {
   ProvisionalPulls provisional_pulls_{
       agent_.context, agent_.ledger, sources_,
       shards_,        recompressor_, std::bind_front(&PullSource::finalize_content, &pulls_)};
+  DeferredShardDeletions deferred_shard_deletions_{agent_.context.loop, agent_.context.problems,
+                                                   agent_.context.store, shards_.get_object_store()};
   ShardIndexer shard_indexer_{agent_.context, shards_.get_object_store(),
                               std::bind_front(&GatewayRole::is_catalog_current, this)};
   ShardCollector shard_collector_{agent_.context,

@@ -10,11 +10,13 @@ namespace {
 class GatewayStore final : public CustodyStore {
  public:
   GatewayStore(std::unique_ptr<CustodyStore> local_store, std::shared_ptr<ObjectStore> object_store,
-               const NodeConfig& gateway, EventLoop& loop, ProblemRegistry& problems)
+               const NodeConfig& gateway, EventLoop& loop, ProblemRegistry& problems,
+               std::function<bool()> is_disk_shared)
       : local_(std::move(local_store)),
         object_store_(std::move(object_store)),
         spill_(loop, problems, *local_, *object_store_, gateway.name),
-        storage_bytes_(gateway.storage_bytes.value_or(UINT64_MAX)) {
+        storage_bytes_(gateway.storage_bytes.value_or(UINT64_MAX)),
+        detect_shared_disk_(std::move(is_disk_shared)) {
     for (const PayloadDescriptor& descriptor : local_->list_payloads())
       reservations_.set_bytes(descriptor.id, descriptor.size_bytes);
   }
@@ -79,13 +81,17 @@ class GatewayStore final : public CustodyStore {
   DiskIntegrity& get_integrity() override { return local_->get_integrity(); }
   SpillArea& get_spill_area() { return spill_; }
   const SpillArea& get_spill_area() const { return spill_; }
+  void update_disk_sharing() { is_disk_shared_ = detect_shared_disk_(); }
 
  private:
   // Returns whether the payload has, or now gets, a reservation.
   bool reserve_payload(const PayloadDescriptor& descriptor) {
     if (reservations_.get_bytes(descriptor.id) > 0) return true;
+    // On a shared disk, spilled ranges take the same space, and are copied instead of linked for publication.
     const std::uint64_t capacity_bytes =
-        std::min(storage_bytes_, subtract_disk_margin(get_used_bytes() + get_available_disk_bytes()));
+        is_disk_shared_
+            ? storage_bytes_
+            : std::min(storage_bytes_, subtract_disk_margin(get_used_bytes() + get_available_disk_bytes()));
     if (spill_.has_payload(descriptor.id) ||
         reservations_.get_total() + descriptor.size_bytes > capacity_bytes)
       return false;
@@ -97,6 +103,8 @@ class GatewayStore final : public CustodyStore {
   const std::shared_ptr<ObjectStore> object_store_;
   SpillArea spill_;
   const std::uint64_t storage_bytes_;
+  const std::function<bool()> detect_shared_disk_;
+  bool is_disk_shared_ = detect_shared_disk_();
   ByteTotal reservations_;
 };
 
@@ -105,9 +113,10 @@ class GatewayStore final : public CustodyStore {
 std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
                                                  std::shared_ptr<ObjectStore> object_store,
                                                  const NodeConfig& gateway, EventLoop& loop,
-                                                 ProblemRegistry& problems) {
+                                                 ProblemRegistry& problems,
+                                                 std::function<bool()> is_disk_shared) {
   return std::make_unique<GatewayStore>(std::move(local_store), std::move(object_store), gateway, loop,
-                                        problems);
+                                        problems, std::move(is_disk_shared));
 }
 
 bool is_payload_spilled(const CustodyStore& store, const TransferId& id) {
@@ -123,7 +132,9 @@ std::uint64_t compute_gateway_credit(const CustodyStore& store) {
 }
 
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer) {
-  dynamic_cast<GatewayStore&>(gateway_store).get_spill_area().restore_unlisted_payloads(observer);
+  auto& store = dynamic_cast<GatewayStore&>(gateway_store);
+  store.update_disk_sharing();  // The object store may have been mounted since the start.
+  store.get_spill_area().restore_unlisted_payloads(observer);
 }
 
 }  // namespace obt

@@ -11,10 +11,11 @@ namespace obt {
 // Reserves space in local_store for whole payloads, up to gateway.storage_bytes or the size of the disk. A
 // payload that does not fit goes to object_store. Refusing it could deadlock, because the reserved payloads
 // may wait for it: as their predecessor, or because it fills a station. Blocks while it lists those payloads.
-std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> local_store,
-                                                 std::shared_ptr<ObjectStore> object_store,
-                                                 const NodeConfig& gateway, EventLoop& loop,
-                                                 ProblemRegistry& problems);
+// is_disk_shared tells whether both stores are on one disk, whose size is then no reason to spill.
+std::unique_ptr<CustodyStore> open_gateway_store(
+    std::unique_ptr<CustodyStore> local_store, std::shared_ptr<ObjectStore> object_store,
+    const NodeConfig& gateway, EventLoop& loop, ProblemRegistry& problems,
+    std::function<bool()> is_disk_shared = [] { return false; });
 
 // Call it once the object store is known to be the archive. gateway_store is from open_gateway_store().
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer);

@@ -17,21 +17,22 @@ void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
   store.create_record(format_tombstone_key(entry), encode_record(entry));
 }
 
-// Returns false if a name remains.
-bool delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
-                            const ShardUsageReader& get_usage) {
+// Returns the entries whose names it has removed.
+std::vector<ShardEntry> delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
+                                               const ShardUsageReader& get_usage) {
   const ShardUsage usage = get_usage();
-  std::atomic<bool> are_all_removed = true;
+  std::vector<ShardEntry> removed_entries(entries.begin(), entries.end());
   std::vector<BlockingJob> jobs;
   jobs.reserve(entries.size());
-  for (const ShardEntry& entry : entries) {
+  for (ShardEntry& entry : removed_entries) {
     jobs.emplace_back([&] {
-      if (!remove_name_records(store, entry, usage)) are_all_removed = false;
+      if (!remove_name_records(store, entry, usage)) entry = {};
     });
   }
   store.run_jobs(jobs);
   sweep_unused_keys(store, get_usage);
-  return are_all_removed;
+  std::erase(removed_entries, ShardEntry());
+  return removed_entries;
 }
 
 }  // namespace
@@ -41,21 +42,26 @@ void request_collection(ObjectStore& store, std::vector<ShardEntry> replaced_ent
                       encode_record(Retirement{std::move(replaced_entries)}));
 }
 
+void record_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
+  store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+  finish_shard_deletion(store, name, deletion);
+}
+
 void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, WallTime time,
-                   const ShardUsageReader& get_usage) {
+                   const ShardUsageReader& get_usage, const DeletionDeferrer& defer_deletion) {
   OBT_CHECK(!entries.empty());
   require_upgraded_gateways(store);
   const std::string name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
-  const auto record_deletion = [&] {
-    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
-    finish_shard_deletion(store, name, deletion);
-  };
+  const auto record_deletion = [&] { record_shard_deletion(store, name, deletion); };
   if (!try_write(record_deletion)) {
-    if (!delete_without_records(store, entries, get_usage)) {
+    const Retirement removal{delete_without_records(store, entries, get_usage), time};
+    try {
       record_deletion();
-    } else if (!try_write(record_deletion)) {
-      spdlog::warn("event=shard_deletion_not_recorded error=\"the store is still full\"");
+    } catch (const Error&) {
+      const bool is_complete = removal.entries.size() == entries.size();
+      if (!removal.entries.empty()) defer_deletion(is_complete ? name : store.create_staging_name(), removal);
+      if (!is_complete) throw;
     }
   }
   spdlog::info("event=shards_deleted count={} first={}", entries.size(), entries.front().object);
@@ -95,10 +101,13 @@ void finish_shard_deletion(ObjectStore& store, const std::string& name, const Re
   store.create_record(history_key, encode_record(deletion));
 }
 
-std::vector<Retirement> list_shard_deletions(ObjectStore& store) {
+std::vector<Retirement> list_shard_deletions(ObjectStore& store,
+                                             std::map<std::string, Retirement> deferred_deletions) {
+  std::map<std::string, Retirement> records = load_children<Retirement>(store, kShardDeletionsKey);
+  records.merge(deferred_deletions);
   std::vector<Retirement> deletions;
-  for (auto& [name, deletion] : load_children<Retirement>(store, kShardDeletionsKey))
-    deletions.push_back(std::move(deletion));
+  deletions.reserve(records.size());
+  for (auto& [name, deletion] : records) deletions.push_back(std::move(deletion));
   std::ranges::stable_sort(deletions, {}, &Retirement::deletion_time);
   return deletions;
 }

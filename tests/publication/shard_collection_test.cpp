@@ -42,8 +42,9 @@ class ShardCollectionTest : public BackendTest {
   }
 
   void delete_shard(const std::string& object) {
-    delete_shards(*store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s),
-                  [this] { return usage; });
+    delete_shards(
+        *store, std::vector{find_shard_entry(*store, object).value()}, WallTime(1s), [this] { return usage; },
+        [](const auto&...) { ADD_FAILURE(); });
   }
 
   void run_passes(int pass_count = 3) {
@@ -153,7 +154,8 @@ TEST_P(ShardCollectionTest, DeletionSparesALaterPut) {
   put_bytes("a", as_bytes("content"));
   const std::vector<ShardEntry> entries = list_shards(*store, "");
   put_bytes("a", as_bytes("content"));
-  delete_shards(*store, entries, WallTime(1s), [this] { return usage; });
+  delete_shards(
+      *store, entries, WallTime(1s), [this] { return usage; }, [](const auto&...) { ADD_FAILURE(); });
   run_passes();
   EXPECT_EQ(read_text(find_shard(*store, "a").value()), "content");
 }

@@ -68,7 +68,8 @@ TEST_P(ShardDiskTest, DeletionFreesAFullDiskAndSparesPulledContent) {
   archive.store->create_record(join_key(kShardIndexersKey, "a"),
                                wrap_record({}));  // From before the upgrade.
   archive.disk.set_capacity(archive.disk.get_used_bytes());
-  delete_shards(*archive.store, entries, WallTime(1s), [&] { return usage; });
+  delete_shards(
+      *archive.store, entries, WallTime(1s), [&] { return usage; }, [](const auto&...) { ADD_FAILURE(); });
   EXPECT_THAT(archive.read_shards(), testing::IsEmpty());
   EXPECT_THAT(list_shard_deletions(*archive.store), testing::SizeIs(1));
   EXPECT_TRUE(archive.read_bytes(entries.front()) == pulled_bytes);

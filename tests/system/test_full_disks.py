@@ -223,6 +223,15 @@ def test_blocked_stream_does_not_fill_the_disk_of_a_gateway(mount_disk, fleet, t
     assert "disk_unwritable" not in fleet.list_problem_kinds()
 
 
+def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
+    mount_disk(tmp_path / "disk", 110)
+    shutil.move(fleet.store, tmp_path / "disk/archive")
+    text = fleet.cluster_file.read_text().replace('store = "archive"', 'store = "disk/archive"')
+    fleet.cluster_file.write_text(text.replace("data/archive-1", "disk/archive-1"))
+    fleet.start_nodes(*fleet.nodes)
+    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
+
+
 def test_compressed_pull_waits_until_the_disk_holds_payload_and_file(mount_disk, fleet, tmp_path):
     disk = fleet.get_data_directory("sat-01")
     mount_disk(disk, 120)

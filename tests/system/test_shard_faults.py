@@ -11,7 +11,14 @@ from archive_cluster import ArchiveCluster, remove_path
 from command_support import write_random_file
 from lab_support import wait_until
 from s3_support import FaultyProxy, send_request
-from shard_support import INLINE_BYTES, LARGE_BYTES, list_payloads, put_shard, read_shards
+from shard_support import (
+    INLINE_BYTES,
+    LARGE_BYTES,
+    list_payloads,
+    list_version_records,
+    put_shard,
+    read_shards,
+)
 
 
 @pytest.fixture
@@ -140,14 +147,14 @@ def test_deletion_frees_a_full_store(proxy, cluster, stays_full):
     proxy.intercept_request = refuse_write
     cluster.run_command("archive-2", "prune", "shards/set/", "--keep", 0)
     assert len(list_payloads(cluster.store)) == 2
-    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == (0 if stays_full else 4)
+    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 4
     assert read_shards(cluster) == expected_shards
     proxy.intercept_request = lambda request, body: None
     assert receive_pull(cluster, pull) == pulled_content
 
 
-@pytest.mark.xfail(strict=True, reason="a store that stays full takes no record of the deletion")
-def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster, is_restarted):
     put_shard(cluster, "shard")
     wait_for_collection(cluster)
     proxy.intercept_request = lambda request, body: (
@@ -156,8 +163,13 @@ def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster):
         else None
     )
     cluster.run_command("archive-2", "rm", "shards/shard")
+    if is_restarted:
+        cluster.kill_nodes("archive-2")
+        cluster.start_nodes("archive-2")
     proxy.intercept_request = lambda request, body: None
     assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
+    wait_until(lambda: len(cluster.run_json("archive-1", "shards", "--deleted")["shards"]) == 1)
+    assert len(list_version_records(cluster.store, "shard", ".deleted")) == 1
 
 
 def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):
