@@ -2,6 +2,7 @@
 
 import io
 import os
+import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -51,13 +52,13 @@ def test_inbox_directory_can_be_fetched_and_verified(cluster, tmp_path):
 def test_inbox_directory_is_copied_for_a_second_pull(cluster, tmp_path):
     source = write_random_file(tmp_path / "source/samples", 1_000_000).parent
     send_directory(cluster, "archive-1", "/v1/shards?name=shard", source)
-    arguments = ("sat-01", "pull", "shard", "--stream", "s", "--wait", "--timeout", 60)
-    cluster.run_command(*arguments)
-    cluster.wipe_node("gs-01")
-    for path in cluster.store.glob("shards/data/*/payload"):  # Only the inbox has the content now.
-        path.write_bytes(bytes(path.stat().st_size))
-    cluster.start_nodes("gs-01")
-    assert read_tree(Path(cluster.run_json(*arguments)["path"])) == read_tree(source)
+    for _ in range(6):
+        pull = cluster.run_json("sat-01", "pull", "shard", "--stream", "s", "--wait")
+        assert read_tree(Path(pull["path"])) == read_tree(source)
+    connection = open_connection(cluster, "sat-01")
+    connection.request("GET", "/metrics")
+    metrics = connection.getresponse().read().decode()
+    assert float(re.search(r'^obt_link_received_bytes_total\{peer="gs-01"\} (\S+)', metrics, re.M)[1]) < 3e6
 
 
 def test_deleted_inbox_directory_stays_the_base_of_an_accepted_pull(cluster, tmp_path):
