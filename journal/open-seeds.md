@@ -1,7 +1,7 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Every failure that was seen is traced and no longer occurs, but the machine had too little CPU time for a large sweep of the final code.
+**It has not been shown.** Every kind of failure that was seen is traced, and one is still open. The machine had too little CPU time for a large sweep of the final code.
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -21,8 +21,8 @@ that is not listed here.
 
 | First violation | Cause |
 |---|---|
-| A bypass of a station without a fault | The most frequent kind. See "Cut-off and slow stations" in [custody.md](../docs/custody.md). |
-| The store has no shard payload | [A shard was collected after the loss of its ticket](bugs/shard-collected-after-loss-of-ticket.md). |
+| A bypass of a station without a fault | The most frequent kind. [It was bypassed while the archive took no data](bugs/bypass-during-archive-stall.md). |
+| The store has no shard payload | [A shard was collected after the loss of its ticket](bugs/shard-collected-after-loss-of-ticket.md). **Open** [during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 148,000 seeds. |
 | A deleted file exists | [The deletion was forgotten with its record](bugs/deletion-forgotten-with-its-record.md). |
 | A gateway still lists an abandoned push | [It took expired records for the end of the log](bugs/reader-stops-at-expired-records.md). |
 | A station resends acknowledged ranges | [It served old demands after a pause](bugs/paused-station-serves-old-demands.md). |

@@ -80,6 +80,24 @@ TEST(HistoryTest, ReplacedShardIsKeptAfterTheLossOfATicket) {
   }
 }
 
+// Expected to fail: no ground node knows of the pull, or of the restore, until the shard has been collected.
+TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedDuringAnUnnoticedRestore) {
+  const std::optional<std::string> violation = find_first_violation(parse_history(R"(
+settings seed=1 duration=10 drain=600 must_drain=true
+drain_passes first_pass_delay=60
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=1 end=3 downlink_mbps=4 uplink_mbps=1 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=pull stream=a size_bytes=600000
+event action=wipe time=5 node=gs-1 duration=1
+event action=wipe time=5 node=archive-1 duration=1
+store_fault type=restore time=5 snapshot_time=0.5 duration=2
+shard_put time=8 row=1 is_replacement=true
+)"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
+}
+
 // Expected to fail: gs-2 receives only from the nodes to which it has sent, and has no cause to send to gs-1.
 TEST(OpenHistoryTest, KnownIssueStationBehindANatTakesNoCopyDuringAnArchiveOutage) {
   const auto count_copied_bytes = [](bool has_nat) {
