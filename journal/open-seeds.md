@@ -13,8 +13,9 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | cdbd606 | `--fault-pairs`, 20 seeds from 63,000,000 | 15,600 | 5, all bypasses |
 | A development build | From 64,000,000 | 2,500 | 3 |
 | cbbd666 | From 65,000,000 | 1,000 | 0 |
+| cbbd666 with the remaining fixes below | From 66,000,000 | 5,000 | 0 |
 
-The 29,000 runs after abb133d showed four new kinds of failure, of which one was a fault of the product. So expect about one failure in 7,000 fresh seeds, of a kind
+The 34,000 runs after abb133d showed four new kinds of failure, of which one was a fault of the product. So expect about one failure in 8,000 fresh seeds, of a kind
 that is not listed here.
 
 ## Causes, since abb133d
