@@ -20,7 +20,7 @@ Found by the `connectors` tester, a model.
 
 1. `watch` uploads a snapshot of the files that are not state. `obt push` stays strict.
 2. Databases and more media types are sidecars. A file of an unknown type is an addition if the directory's record shows that it followed an earlier marker too; if it is open, the status is 5.
-3. Incomplete JSON is awaited, and any open file of a numbered directory. If the 30 s expire, the push is recorded as incomplete, and repeated once the file is finished.
+3. Incomplete JSON is awaited, and any open file of a numbered directory (narrowed in watch-commit-regressions.md). If the 30 s expire, the push is recorded as incomplete, and repeated once the file is finished.
 4. In a run's directory such an entry is left out and named.
 
 ## Cost

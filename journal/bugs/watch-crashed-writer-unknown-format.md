@@ -18,12 +18,12 @@ Partial.
   whose writer exited without closing them.
 - Most formats give every save of a model one size. A file that is shorter than its two equal predecessors goes to `STREAM.late`, with status 5, so it is kept and is not `latest`.
 
-The first two files of a series remain, and formats whose size varies. There, a writer that is killed after N bytes and one that closes its file after N bytes leave the same file and times.
+The first two files of a series remain, a second crash at about the same size (`repeated_crash`, by the `saves` tester, a model), a pickle that is not named `.pkl`, and formats whose size varies. There, a writer that is killed after N bytes and one that closes its file after N bytes leave the same file and times.
 Waiting for every such file was rejected: a job that writes in place, as 0.3.0 allows, would lose all of its checkpoints to rotation. `watch` says that it could not check the file, and pushes it again if it changes.
 
 ## Cost
 
-If a job continues a series with a smaller model, its first file goes to `STREAM.late`. The state file records sizes, and has version 4.
+If a job continues a series with a smaller model or shard that is neither a pickle nor a NumPy array, the first file of that size goes to `STREAM.late`. The state file records sizes, and has version 4.
 
 ## Test
 

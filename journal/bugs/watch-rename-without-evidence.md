@@ -13,16 +13,16 @@ A directory does not record its former name. The timestamps of 1 equal those of 
 
 ## Fix
 
-1. A running watcher remembers each temporary directory by its inode, and takes its appearance under a final name as the commit. That covers any order of files, pauses, and a later `chmod -R`.
+1. A running watcher remembers each temporary directory by its inode, and takes its appearance under a final name as the commit. If the copy lasts longer than a scan interval, that covers any order of files, pauses, and a later `chmod -R`.
    If no watcher saw the temporary name, the checkpoint waits for a `touch`, and `--once` exits with 5.
-2. The timestamps count only for a name with a number, which a job does not save twice within 5 s, or if the marker precedes every state file. `watch` says that it pushed a file that followed the marker.
-   What remains needs two saves within 5 s, no watcher between them, a crash, and a rename to a numbered name. Refusing that would refuse every `cp -r` and `mv` that no watcher saw.
+2. None. Requiring a name with a number was tried and undone, because it lost every fast copy to `last/`. `watch` says that it pushed a file that followed the marker.
+   What remains needs two saves within 5 s, no watcher between them, a crash, and a rename or `chmod` of the directory. Refusing that would refuse every `cp -r` and `mv` that no watcher saw.
 
 ## Cost
 
-A copy to a name such as `best` waits for a `touch` if its marker came between its files and no watcher saw its temporary name.
+A copy whose marker came between its files may wait for a `touch` if no watcher saw its temporary name, and the rename has the timestamp of its last file's creation.
 
 ## Test
 
-`test_rename_that_the_watcher_sees_commits_a_parallel_copy`, the test after it, and `test_rename_does_not_finish_an_overwrite_that_recreated_a_file`.
+`test_rename_that_the_watcher_sees_commits_a_parallel_copy` and the test after it. `test_rename_does_not_finish_an_overwrite_that_recreated_a_file`,
 `test_rename_of_the_directory_commits_a_parallel_copy` and `test_rename_to_a_numbered_name_does_not_finish_an_immediate_overwrite` are expected to fail.

@@ -23,12 +23,12 @@ See the table. An inferred time also raised the save's time, which disabled the 
 The order and the commit of a save now come only from mtimes and birth times, for trackers too. `commit_inference.cpp` has the remaining inferences: there a ctime only permits a commit,
 and the record, the files' formats or their births must support it. An inference never changes the order. If a commit is possible but unproven, `--once` exits with 5.
 
-A tie with the marker counts as "after" if another state file was created earlier. The Trainer's files are never additions. A final model's weights commit themselves by their format or index.
+A tie with the marker counts as "after" if another state file was created earlier. The Trainer's files are no additions, except exported weights. A final model's weights commit themselves by their format or index.
 
 ## Cost
 
-These wait for a `touch` of the marker: a marker that is copied with its time over the old one, if a state file is unchanged or of an unknown format; a renamed marker that was written before
-the last state file, if another entry follows it; a rollback with `cp -p` that leaves the marker or a state file as it is.
+These wait for a `touch` of the marker: a marker that is copied with its time over the old one, if a state file is unchanged; a renamed marker that was written before
+a state file was rewritten in place, if another entry follows it; a rollback with `cp -p` that leaves the marker or a state file as it is.
 
 ## Test
 

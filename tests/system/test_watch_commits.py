@@ -1,6 +1,8 @@
 """What obt watch takes as evidence that a save has finished."""
 
+import hashlib
 import os
+import pickle
 import shutil
 import struct
 import subprocess
@@ -104,6 +106,7 @@ def test_rollback_with_old_times_waits_for_its_marker(training):
     assert training.watch_once(*MARKER) == ["current"]
 
 
+@pytest.mark.xfail(strict=True, reason="its timestamps equal those of a copy that wrote model.pt last")
 def test_rename_does_not_finish_an_overwrite_that_recreated_a_file(training):
     save_marked(training, "current", "first")
     (training.path / "current/model.pt").unlink()
@@ -243,3 +246,121 @@ def test_version_3_state_is_read(training):
     *fields, _, name = record.split()
     path.write_text("\n".join(["obt-watch-state 3", *lines, " ".join([*fields, name]), ""]))
     assert training.watch_once(*MARKER) == []
+
+
+def test_version_3_record_that_counts_media_as_state_is_converted(training):
+    for name in ("step-1", "step-2"):
+        training.write_files(name, {"sample.raw": b"audio"})
+        save_marked(training, name)
+    assert training.watch_once(*MARKER) == ["step-1", "step-2"]
+    # Version 3 recorded sample.wav as this version records sample.raw.
+    state_path = training.path / ".obt-watch-s"
+    lines = ["obt-watch-state 3"]
+    for line in state_path.read_text().splitlines()[-2:]:
+        *fields, _, name = line.split()
+        directory = training.path / name
+        (directory / "sample.raw").rename(directory / "sample.wav")
+        epoch_offset_ns = int(fields[8]) - (directory / "optimizer.pt").stat().st_mtime_ns
+        text = "".join(
+            f"{path.name}//{path.stat().st_size}/{path.stat().st_mtime_ns + epoch_offset_ns}/"
+            for path in sorted(directory.glob("*.*"))
+        )
+        fields[2] = hashlib.sha256(text.encode()).hexdigest()[:32]
+        lines.append(" ".join([*fields, name]))
+    state_path.write_text("\n".join([*lines, ""]))
+    run_shell(training, "cp -r step-1 best && touch best/DONE")
+    assert training.watch_once(*MARKER) == ["best"]
+    assert [path.name for path in training.list_archived_paths()] == ["step-1", "step-2"]
+
+
+@pytest.mark.parametrize(
+    "weights", [{"model.safetensors": SAFETENSORS_BYTES}, {"pytorch_model_fsdp.bin": TORCH_BYTES}]
+)
+def test_export_of_a_trainer_callback_is_an_addition(training, weights):
+    training.write_files("checkpoint-1", weights)
+    save_hugging_face(training, "checkpoint-1", 2, "first")
+    training.write_files("checkpoint-1", {"pytorch_model.bin": TORCH_BYTES})
+    assert training.watch_once(*HUGGING_FACE) == ["checkpoint-1"]
+
+
+def test_copy_that_is_renamed_to_a_name_without_a_number_is_pushed(training):
+    for name in ("ema.pt", "DONE", "model.pt"):
+        training.write_files("tmp-last", {name: TORCH_BYTES})
+    run_shell(training, "mv tmp-last last")
+    assert training.watch_once(*MARKER) == ["last"]
+
+
+def test_renamed_marker_commits_although_another_file_follows_it(training):
+    training.write_files("step-1", {"RUNNING": b""})
+    training.write_files("step-1", {"model.pkl": pickle.dumps(1)})
+    for name in ("model.pt", "RUNNING", "rng_state.pth"):
+        training.write_files("current", {name: TORCH_BYTES})
+    for name in ("step-1", "current"):
+        run_shell(training, f"mv {name}/RUNNING {name}/DONE")
+        run_shell(training, f"echo 1 > {name}/eval.json")
+    assert training.watch_once(*MARKER) == ["step-1", "current"]
+
+
+@pytest.mark.parametrize("suffix", ["", ".tmp"])
+def test_copied_marker_commits_pickles_and_renamed_files(training, suffix):
+    write_old_file(training, ".marker", b"")
+    for label in ("first", "second"):
+        contents = {"model.pt": create_torch_bytes(label=label), "sampler.pkl": pickle.dumps(label)}
+        training.write_files("current", {name + suffix: content for name, content in contents.items()})
+        for path in list(training.path.glob("current/*.tmp")):
+            path.replace(path.with_suffix(""))
+        run_shell(training, "cp -p .marker current/DONE")
+        assert training.watch_once(*MARKER) == ["current"]
+
+
+def test_tracker_that_is_copied_over_the_old_one_commits_a_new_directory(training):
+    for step in "12":
+        write_old_file(training, ".tracker", f"step-{step}".encode())
+        training.write_files(f"step-{step}", {"model.pt": create_torch_bytes(label=step)})
+        run_shell(training, "cp -p .tracker latest")
+        assert training.watch_once("--marker", "../latest") == [f"step-{step}"]
+
+
+def test_chmod_does_not_finish_an_overwrite_of_the_only_state_file(training):
+    training.write_files("current", {"model.pt": TORCH_BYTES, "progress.json": b"1", "DONE": b""})
+    assert training.watch_once(*MARKER) == ["current"]
+    training.write_files("current", {"model.pt": SECOND_SAVE_BYTES})
+    run_shell(training, "chmod -R a+rX .")
+    assert training.watch_once(*MARKER, expected_status=5) == []
+    assert "touch DONE" in training.messages
+
+
+def test_preallocated_weights_do_not_commit_a_final_model(training):
+    training.write_files("", {"model.safetensors": SAFETENSORS_BYTES, "training_args.bin": TORCH_BYTES})
+    header = b'{"weight": {"dtype": "U8", "shape": [4000000], "data_offsets": [0, 4000000]}}'
+    content = struct.pack("<Q", len(header)) + header
+    training.write_files("", {"model.safetensors": content})
+    os.truncate(training.path / "model.safetensors", len(content) + 4_000_000)
+    assert training.watch_once(*HUGGING_FACE, expected_status=None) == []
+    assert "model.safetensors was written after training_args.bin" in training.messages
+
+
+def test_short_pickle_with_its_stop_opcode_is_not_late(training):
+    for rank, size_bytes in enumerate((5000, 5000, 3000)):
+        write_old_file(training, f"rank{rank}.pkl", pickle.dumps(os.urandom(size_bytes)), 1000 + rank)
+    training.watch_once("--pattern", "*.pkl")
+    assert len(training.list_archived_paths()) == 3
+
+
+def test_size_close_to_any_earlier_one_of_the_series_is_not_late(training):
+    for step, size_bytes in enumerate((3000, 5000, 5000, 3010)):
+        write_old_file(training, f"{step}.state", str(step).encode() * size_bytes, 1000 + step)
+    training.watch_once("--pattern", "*.state")
+    assert len(training.list_archived_paths()) == 4
+
+
+def test_save_after_a_backward_step_of_the_clock_is_pushed(training):
+    save_marked(training, "current", "first")
+    assert training.watch_once(*MARKER) == ["current"]
+    path = training.path / ".obt-watch-s"
+    *lines, record = path.read_text().splitlines()
+    fields = record.split()
+    fields[7:10] = [str(int(time_ns) + 600 * 10**9) for time_ns in fields[7:10]]
+    path.write_text("\n".join([*lines, " ".join(fields), ""]))
+    save_marked(training, "current", "second")
+    assert training.watch_once(*MARKER) == ["current"]

@@ -242,6 +242,7 @@ def test_chmod_does_not_finish_a_crashed_overwrite(training):
     training.write_files("current", {"model.pt": create_torch_bytes(label="second")})
     subprocess.run(["chmod", "-R", "a+rX", training.path], check=True)
     assert training.watch_once(*MARKER, expected_status=5) == []
+    assert "touch DONE" in training.messages
 
 
 @pytest.mark.parametrize("is_marker_copied", [False, True])
@@ -253,6 +254,7 @@ def test_chmod_does_not_finish_an_overwrite_that_crashed_in_its_last_file(traini
     training.write_files("current", {"model.msgpack": b"second"})
     subprocess.run(["chmod", "-R", "a+rX", training.path], check=True)
     assert training.watch_once(*MARKER, expected_status=5) == []
+    assert "touch DONE" in training.messages
 
 
 @pytest.mark.parametrize("is_appended_after_marker", [False, True])
@@ -293,6 +295,7 @@ def test_rename_of_the_directory_does_not_finish_a_crashed_overwrite(training):
     training.write_files("current", {"model.pt": create_torch_bytes(label="second")})
     (training.path / "current").rename(training.path / "crashed")
     assert training.watch_once(*MARKER, expected_status=5) == []
+    assert "touch DONE" in training.messages
 
 
 @pytest.mark.xfail(strict=True, reason="its timestamps equal those of a crashed overwrite that was renamed")

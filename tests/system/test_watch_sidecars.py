@@ -3,6 +3,7 @@
 import os
 import sqlite3
 import subprocess
+import time
 from contextlib import closing
 
 import pytest
@@ -89,3 +90,67 @@ def test_unreadable_entries_of_a_run_do_not_stop_its_final_model(training):
     (training.path / "cache").chmod(0o755)
     assert "is pushed without cache (unreadable), code" in result.stderr
     assert [path.name for path in training.list_archived_paths()] == ["final-model"]
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("current/metrics.json", b""),
+        ("current/metrics.json", b'{"loss": 1}\n{"lo'),
+        ("resnet50/train.stderr", b""),
+    ],
+)
+def test_open_log_with_any_name_delays_no_push(training, name, content):
+    path = training.path / name
+    training.write_files("", {name: content})
+    with path.open("a"):
+        save_marked(training, path.parent.name)
+        assert training.watch_once(*MARKER) == [path.parent.name]
+
+
+def test_save_does_not_restart_the_timeout_of_an_open_sidecar(training):
+    training.write_files("current", {"trace.json": b"[{},"})
+    with (training.path / "current/trace.json").open("a"):
+        time.sleep(30)  # A birth time cannot be set.
+        save_marked(training, "current")
+        assert training.watch_once(*MARKER) == ["current"]
+
+
+def test_images_that_appear_during_the_upload_stop_no_push(training):
+    training.write_files("current", {"samples/0.png": b"", "weights.bin": os.urandom(8_000_000), "DONE": b""})
+    for path in (training.path / "current").iterdir():
+        os.utime(path, (1000, 1000))  # The wait for a sidecar has expired.
+    command = ["sh", "-c", "while :; do index=$((index + 1)); echo > $index.png; sleep 0.002; done"]
+    with subprocess.Popen(command, cwd=training.path / "current/samples") as job:
+        try:
+            assert training.watch_once(*MARKER) == ["current"]
+        finally:
+            job.kill()
+
+
+def save_and_overwrite_database(training):
+    training.write_files("current", {"replay.db": b"first"})
+    save_marked(training, "current")
+    training.write_files("current", {"replay.db": b"second"})
+
+
+def test_database_that_is_newer_than_the_marker_is_reported(training):
+    save_and_overwrite_database(training)
+    training.watch_once(*MARKER)
+    assert "replay.db, which was written after DONE" in training.messages
+
+
+@pytest.mark.xfail(strict=True, reason="nothing distinguishes a database of state from one of metrics")
+def test_overwrite_that_crashed_after_its_database_is_not_pushed(training):
+    save_and_overwrite_database(training)
+    assert training.watch_once(*MARKER, expected_status=None) == []
+
+
+@pytest.mark.xfail(strict=True, reason="a sidecar that changes after its snapshot causes no second push")
+def test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten(training):
+    training.write_files("current", {"progress.json": b"1"})
+    save_marked(training, "current")
+    training.watch_once(*MARKER)
+    training.write_files("current", {"progress.json": b"2"})
+    training.watch_once(*MARKER)
+    assert (training.list_archived_paths()[-1] / "progress.json").read_text() == "2"

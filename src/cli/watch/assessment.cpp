@@ -50,6 +50,12 @@ bool has_gained_rank(const CheckpointTree& tree, FileTime previous_write_time) {
       .has_value();
 }
 
+// A copy can give the marker an older mtime, but only a step of the clock gives it an older ctime.
+bool is_marked_after_clock_step(const Inspection& inspection, const SaveRecord& earlier) {
+  return inspection.marker_write_time &&
+         std::max(inspection.save_time, inspection.marker_change_time) < earlier.save_time;
+}
+
 // `cp -p` puts an earlier save back file by file, so that no file is newer than the marker.
 bool may_be_partly_restored(const Checkpoint& checkpoint, const SaveRecord& current,
                             const SaveRecord& earlier) {
@@ -183,7 +189,7 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
                                    : inspection.commit_time;
   for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
     if (earlier == nullptr || earlier->identity != checkpoint.identity || inspection.tree.is_single_file() ||
-        inspection.save_time > earlier->save_time)
+        inspection.save_time > earlier->save_time || is_marked_after_clock_step(inspection, *earlier))
       continue;
     const auto file = inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
       return metadata.write_time > std::max(earlier->write_time, marker_time) &&
@@ -262,7 +268,8 @@ bool Assessor::is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord&
   const CheckpointTree& tree = checkpoint.inspection.tree;
   if (!checkpoint.inspection.member_names.empty()) return false;
   if (const SaveRecord* pending = find_pending_record(checkpoint);
-      pending != nullptr && record.save_time <= pending->save_time) {
+      pending != nullptr && record.save_time <= pending->save_time &&
+      !is_marked_after_clock_step(checkpoint.inspection, *pending)) {
     return record.file_count < pending->file_count || !has_only_gained_files(checkpoint, *pending);
   }
   // A file that is added later hides the removal from the times.
@@ -334,22 +341,24 @@ const SaveRecord* Assessor::find_newer_push(const Checkpoint& checkpoint) const 
 // Most formats give each save of a model the same size. A size that repeats is that of another model.
 std::optional<std::uint64_t> Assessor::find_larger_expected_size(const Checkpoint& checkpoint) const {
   if (!checkpoint.inspection.tree.is_single_file() ||
-      check_state_file_completeness(checkpoint.get_path()) != Completeness::kUnknown)
+      check_state_file_completeness(checkpoint.get_path()) != Completeness::kUnknown ||
+      has_plausible_end(checkpoint.get_path()))
     return std::nullopt;
   const std::uint64_t size_bytes = checkpoint.inspection.tree.files.at({}).size_bytes;
+  const std::uint64_t tolerance_bytes =
+      std::min(kKibibyte, size_bytes / 100);  // For numbers of variable length.
   const std::string series = mask_numbers(escape_text(checkpoint.name));
   std::vector<std::uint64_t> sizes;
-  for (auto record = state_.get_archived().rbegin();
-       record != state_.get_archived().rend() && sizes.size() < 2; ++record) {
+  for (auto record = state_.get_archived().rbegin(); record != state_.get_archived().rend(); ++record) {
     if (record->kind == Kind::kCopy || record->run != checkpoint.run || mask_numbers(record->name) != series)
       continue;
-    if (record->size_bytes == size_bytes) return std::nullopt;
+    if (std::max(record->size_bytes, size_bytes) - std::min(record->size_bytes, size_bytes) <=
+        tolerance_bytes)
+      return std::nullopt;
     if (record->kind == Kind::kPushed) sizes.push_back(record->size_bytes);
   }
-  if (sizes.size() < 2 || sizes[0] != sizes[1]) return std::nullopt;
-  const std::uint64_t tolerance_bytes =
-      std::min(kKibibyte, sizes[0] / 100);  // For numbers of variable length.
-  return size_bytes + tolerance_bytes < sizes[0] ? std::optional(sizes[0]) : std::nullopt;
+  if (sizes.size() < 2 || sizes[0] != sizes[1] || size_bytes > sizes[0]) return std::nullopt;
+  return sizes[0];
 }
 
 // Files that the original gained after its push do not count.

@@ -39,6 +39,9 @@ class TreeReader {
     const FileMetadata metadata = read_metadata(path);
     if (metadata.is_file()) tree_.files[relative_path] = metadata;
     if (metadata.is_directory()) append_children(relative_path, metadata);
+    // The clock has stepped back since the entry was added.
+    if (metadata.birth_time && *metadata.birth_time > metadata.change_time + kCreationTime)
+      return *metadata.birth_time + kCreationTime;
     struct statx status {};
     statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE | STATX_CTIME, &status);
     const bool is_unwritten =

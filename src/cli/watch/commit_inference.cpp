@@ -16,13 +16,56 @@ bool has_changed_every_file(const Inspection& inspection, FileTime last_write_ti
   });
 }
 
-// Whether each state file was written after previous_time, and is whole by its format.
-bool has_only_new_whole_files(const Inspection& inspection, FileTime previous_time) {
-  return !inspection.tree.find_state_file([&](const Path& path, const FileMetadata& file) {
-    return path != inspection.marker_name &&
-           (file.write_time <= previous_time ||
-            check_state_file_completeness(inspection.tree.get_path(path)) != Completeness::kComplete);
+// Whether the job has rewritten every state file after previous_time, and then copied the marker with its
+// mtime over the previous one.
+bool is_marker_copied_after_save(const Inspection& inspection, const SaveRecord* record,
+                                 FileTime previous_time, bool has_ctime_evidence) {
+  const CheckpointTree& tree = inspection.tree;
+  const std::size_t file_count =
+      std::ranges::count_if(tree.files, [](const auto& entry) { return entry.second.is_state; });
+  if (record != nullptr && file_count < record->state_file_count) return false;
+  const bool is_marker_copied =
+      inspection.marker_write_time &&
+      (inspection.marker_write_time < read_metadata(tree.get_path(inspection.marker_name)).birth_time ||
+       (record != nullptr && inspection.marker_write_time < record->save_time));
+  if (!has_ctime_evidence && !is_marker_copied) return false;
+  return !tree.find_state_file([&](const Path& path, const FileMetadata& file) {
+    if (path == inspection.marker_name) return false;
+    if (file.write_time <= previous_time) return true;
+    const Completeness completeness = check_state_file_completeness(tree.get_path(path));
+    if (completeness != Completeness::kUnknown) return completeness == Completeness::kTruncated;
+    const bool is_renamed =
+        file.birth_time > previous_time &&
+        file.change_time <= read_metadata(tree.get_path(path).parent_path()).write_time + kTimestampTolerance;
+    return !has_ctime_evidence && !is_renamed;
   });
+}
+
+// A rename also sets the directory's mtime. If a later entry has overwritten that, no state file may have
+// been rewritten in place.
+bool may_be_renamed_marker(const Inspection& inspection) {
+  const Path marker = inspection.tree.get_path(inspection.marker_name);
+  const Duration delay = read_metadata(marker.parent_path()).write_time - inspection.marker_change_time;
+  if (delay <= kTimestampTolerance) return delay >= -kTimestampTolerance;
+  return !inspection.tree.find_state_file([&](const Path&, const FileMetadata& file) {
+    return file.write_time > inspection.commit_time && file.birth_time < inspection.commit_time;
+  });
+}
+
+// A rename right after a copy's last, small file has the same timestamp as that file's creation. So has an
+// overwrite that recreates its files, but that needs a name without a step, and starts with the weights.
+bool may_hide_rename(const Inspection& inspection, const FileMetadata& directory) {
+  const CheckpointTree& tree = inspection.tree;
+  const auto is_uncommitted = [&](const Path&, const FileMetadata& file) {
+    return file.is_state && file.write_time > inspection.commit_time;
+  };
+  if (!tree.find_state_file(
+          [&](const Path&, const FileMetadata& file) { return file.birth_time == directory.change_time; }))
+    return false;
+  if (std::ranges::count_if(tree.files,
+                            [&](const auto& entry) { return is_uncommitted(entry.first, entry.second); }) > 1)
+    return has_numbered_name(tree.root) || inspection.is_marker_oldest;
+  return tree.find_state_file(is_uncommitted) == Path("training_args.bin");
 }
 
 // The last write of the state files that were created one after another since commit_time.
@@ -43,42 +86,27 @@ FileTime find_end_of_copy(const CheckpointTree& tree, FileTime commit_time) {
 FileTime infer_commit_time(const Inspection& inspection, const SaveRecord* record) {
   const CheckpointTree& tree = inspection.tree;
   const FileTime commit_time = inspection.commit_time;
-  if (!inspection.marker_write_time) return commit_time;
+  if (inspection.tracked_tree) return commit_time;
   const FileTime known_time = record == nullptr ? commit_time : std::max(commit_time, record->write_time);
   if (record != nullptr && tree.compute_version(record->write_time) == record->version) return known_time;
 
   const FileTime last_write_time = tree.get_last_time(&FileMetadata::write_time);
-  const std::size_t recorded_file_count = record == nullptr ? 0 : record->state_file_count;
   const bool has_ctime_evidence = !has_changed_every_file(inspection, last_write_time);
-  if (inspection.marker_change_time >= last_write_time) {
-    // The marker was copied over the previous one. A save of one file cannot be a mixture.
-    const std::size_t file_count =
-        std::ranges::count_if(tree.files, [](const auto& entry) { return entry.second.is_state; });
-    if ((has_ctime_evidence || recorded_file_count == 1) && file_count >= recorded_file_count &&
-        has_only_new_whole_files(inspection, known_time))
-      return inspection.marker_change_time;
-    // A new marker was the last entry that its directory gained.
-    const FileMetadata parent = read_metadata(tree.get_path(inspection.marker_name).parent_path());
-    if (has_ctime_evidence && (record == nullptr || commit_time > record->save_time) &&
-        std::chrono::abs(parent.write_time - inspection.marker_change_time) <= kTimestampTolerance)
-      return inspection.marker_change_time;
-  }
+  const bool is_marker_changed_last = inspection.marker_change_time >= last_write_time;
+  if (is_marker_changed_last &&
+      is_marker_copied_after_save(inspection, record, known_time, has_ctime_evidence))
+    return inspection.marker_change_time;
+  if (!inspection.marker_write_time || !has_ctime_evidence) return commit_time;
+  if (is_marker_changed_last && (record == nullptr || commit_time > record->save_time) &&
+      may_be_renamed_marker(inspection))
+    return inspection.marker_change_time;
 
-  // A copy writes the marker in any order, and then renames the directory. No job resumes and saves the same
-  // step again within kMaximumCopyGap, but it may overwrite a directory whose name has no step.
+  // A copy writes the marker in any order, and then renames the directory.
   const FileMetadata directory = read_metadata(tree.root);
-  // A rename right after a copy's last, small file has the same timestamp as that file's creation.
-  const bool may_hide_rename = tree.find_state_file([&](const Path&, const FileMetadata& file) {
-    return file.birth_time == directory.change_time;
-  }) && std::ranges::count_if(tree.files, [&](const auto& entry) {
-          return entry.second.is_state && entry.second.write_time > commit_time;
-        }) > 1;
-  const bool may_be_renamed = (directory.change_time != directory.write_time || may_hide_rename) &&
-                              directory.change_time >= last_write_time;
-  if (record == nullptr && has_ctime_evidence && may_be_renamed &&
-      (has_numbered_name(tree.root) || inspection.is_marker_oldest))
-    return find_end_of_copy(tree, commit_time);
-  return commit_time;
+  const bool may_be_renamed =
+      (directory.change_time != directory.write_time || may_hide_rename(inspection, directory)) &&
+      directory.change_time >= last_write_time;
+  return record == nullptr && may_be_renamed ? find_end_of_copy(tree, commit_time) : commit_time;
 }
 
 bool may_have_later_commit(const Inspection& inspection) {

@@ -188,6 +188,9 @@ FileTime find_weights_save_time(const Inspection& inspection) {
     if (!metadata.is_state || file == inspection.marker_name) continue;
     if (file.has_parent_path() || !is_trainer_file(file) || !matches_pattern(file, "*model*"))
       return FileTime::min();
+    if (metadata.write_time > inspection.marker_write_time &&
+        has_unwritten_range(inspection.tree.get_path(file)))
+      return FileTime::min();
     weights_time = std::max(weights_time, std::min(metadata.write_time, metadata.change_time));
     ++file_count;
   }

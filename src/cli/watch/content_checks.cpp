@@ -14,8 +14,6 @@ using enum Readiness;
 
 // No job resumes and saves the same step again within this time.
 constexpr Duration kLateFileTime = 2s;
-// A file other than a state file that is still being written after this time is pushed as it is.
-constexpr Duration kSidecarWriteTime = 30s;
 
 bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) {
   const nlohmann::json index = read_json_file(tree.get_path(index_file));
@@ -57,14 +55,21 @@ bool is_appended_file(const Inspection& inspection, const Path& file) {
          (has_appendable_format(file) && inspection.tree.files.at(file).birth_time < inspection.save_time);
 }
 
-// A job keeps some files open across saves, so waiting for every open file would miss every save.
+// A job keeps some files open across saves, so the timeout of such a file starts at its birth, not at each
+// save.
 bool is_sidecar_in_progress(const Inspection& inspection, const Path& file) {
   const FileMetadata& metadata = inspection.tree.files.at(file);
-  if (is_appended_file(inspection, file) || !is_recent(inspection.save_time, kSidecarWriteTime)) return false;
-  if (metadata.write_time >= inspection.save_time)
-    return is_recent(metadata.write_time, inspection.settle_time) || is_unfinished_sidecar(inspection, file);
+  if (is_appended_file(inspection, file)) return false;
+  const bool is_new = is_recent(
+      std::min(metadata.birth_time.value_or(metadata.write_time), inspection.save_time), kSidecarWriteTime);
+  if (metadata.write_time >= inspection.save_time) {
+    return (is_new || is_recent(inspection.save_time, kFileSettleTime)) &&
+           (is_recent(metadata.write_time, inspection.settle_time) ||
+            is_unfinished_sidecar(inspection, file));
+  }
   const bool holds_one_save = inspection.member_names.empty() && has_numbered_name(inspection.tree.root);
-  return (holds_one_save || file.extension() == ".json") && is_unfinished_sidecar(inspection, file);
+  return is_new && metadata.size_bytes > 0 && (holds_one_save || file.extension() == ".json") &&
+         is_unfinished_sidecar(inspection, file);
 }
 
 // Timestamps advance only every few milliseconds, so a file with the marker's time may have followed it. If
@@ -129,14 +134,21 @@ ReadinessReport check_uncommitted_files(const Inspection& inspection, FileTime c
   const bool has_committed_state = has_committed_file([](const Path&) { return true; });
   const bool has_committed_tensors = has_committed_file(has_tensor_extension);
   const bool has_known_names = !inspection.is_user_marker && has_committed_file(is_framework_file);
+  // If the Trainer saves its weights in another format, pytorch_model.bin is the job's export.
+  const bool has_other_weights = has_committed_file([](const Path& file) {
+    return matches_any_pattern(file, std::array{"model*.safetensors", "adapter_model*", "*model_states.pt",
+                                                "*.distcp", "*_fsdp.bin"});
+  });
   ReadinessReport finding;
   for (const auto& [file, metadata] : tree.files) {
     if (!metadata.is_state || (has_committed_state && is_committed_file(commit_time, file, metadata)))
       continue;
     const std::string reason = fmt::format("{} was written after {}", file.string(), inspection.marker_name);
     if (!has_committed_state || is_framework_file(file)) return {kUnfinished, reason};
-    const bool is_of_trainer =
-        tree.files.contains("training_args.bin") && !file.has_parent_path() && is_trainer_file(file);
+    const bool is_export = has_other_weights &&
+                           matches_any_pattern(file, std::array{"pytorch_model.bin", "pytorch_model-*.bin"});
+    const bool is_of_trainer = !is_export && tree.files.contains("training_args.bin") &&
+                               !file.has_parent_path() && is_trainer_file(file);
     // A job rewrites its own file right after each save of the framework.
     if (has_known_names && !is_of_trainer && metadata.write_time - commit_time < kLateFileTime) continue;
     if (may_precede_marker(tree, metadata, commit_time)) return {kUnfinished, reason};

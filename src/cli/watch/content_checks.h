@@ -7,6 +7,8 @@ namespace obt {
 
 // For a file whose format does not show its end.
 inline constexpr Duration kFileSettleTime = 5s;
+// A file other than a state file that is still being written after this time is pushed as it is.
+inline constexpr Duration kSidecarWriteTime = 30s;
 
 enum class Readiness {
   kReady,

@@ -106,6 +106,13 @@ Completeness check_state_file_completeness(const Path& path) {
   return result == Completeness::kUnknown ? check_array_file(path) : result;
 }
 
+bool has_plausible_end(const Path& path) {
+  const std::uint64_t size_bytes = std::filesystem::file_size(path);
+  const std::string start = read_file_range(path, {0, std::min<std::uint64_t>(size_bytes, kSignatureBytes)});
+  return start.starts_with("\x93NUMPY") ||
+         (start.starts_with('\x80') && read_file_range(path, {size_bytes - 1, size_bytes}) == ".");
+}
+
 bool is_truncated_json(const Path& path) {
   std::ifstream file(path);
   if (file.peek() == EOF) return true;
@@ -115,7 +122,10 @@ bool is_truncated_json(const Path& path) {
     if (character == '\\') file.ignore();
     if (character == '"') is_in_string = !is_in_string;
     if (!is_in_string && (character == '{' || character == '[')) ++depth;
-    if (!is_in_string && (character == '}' || character == ']')) --depth;
+    if (!is_in_string && (character == '}' || character == ']')) {
+      --depth;
+      if (depth == 0) return false;
+    }
   }
   return depth > 0;
 }

@@ -13,7 +13,10 @@ enum class Completeness { kUnknown, kComplete, kTruncated };
 Completeness check_file_completeness(const Path& path);
 // Where no marker vouches for the file. It also knows array_formats.h.
 Completeness check_state_file_completeness(const Path& path);
-// Empty, or with an open bracket. Python writes NaN, which is not JSON, so nothing else is checked.
+// For a file that is not kTruncated: a pickle that ends with STOP, or a NumPy array. Neither is proof.
+bool has_plausible_end(const Path& path);
+// Empty, or its first value has an open bracket; further values make it a log. Python writes NaN, which is
+// not JSON, so nothing else is checked.
 bool is_truncated_json(const Path& path);
 WriterState query_writer_state(const Path& path);
 bool has_unwritten_range(const Path& path);  // Its writer set its size first.

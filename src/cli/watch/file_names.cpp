@@ -53,10 +53,14 @@ bool is_log_file(const Path& path) {
   return matches_any_pattern(path, kPatterns);
 }
 
+bool is_database_file(const Path& path) {
+  return matches_any_pattern(path, std::array{"*.db", "*.sqlite", "*.sqlite3"});
+}
+
 bool has_appendable_format(const Path& path) {
-  constexpr std::array kPatterns = {"*.csv", "*.tsv", "*.jsonl", "*.txt", "*.db", "*.sqlite", "*.sqlite3"};
+  constexpr std::array kPatterns = {"*.csv", "*.tsv", "*.jsonl", "*.txt"};
   constexpr std::array kTokenizerPatterns = {"vocab*.txt", "merges.txt"};
-  return is_log_file(path) ||
+  return is_log_file(path) || is_database_file(path) ||
          (matches_any_pattern(path, kPatterns) && !matches_any_pattern(path, kTokenizerPatterns));
 }
 

@@ -20,6 +20,7 @@ bool has_tensor_extension(const Path& path);
 bool has_temporary_name(const Path& path);
 bool is_scratch_file(const Path& path);  // Temporary, a lock, or a database's journal.
 bool is_log_file(const Path& path);
+bool is_database_file(const Path& path);
 // A log, a table or a database, which a job may keep open and append to across saves.
 bool has_appendable_format(const Path& path);
 bool is_sidecar_file(const Path& path);  // Scratch, appendable, or other text or media.

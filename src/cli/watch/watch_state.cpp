@@ -1,6 +1,7 @@
 #include "cli/watch/watch_state.h"
 
 #include <sstream>
+#include <utility>
 
 #include "cli/watch/content_checks.h"
 #include "cli/watch/file_names.h"
@@ -63,6 +64,34 @@ std::string get_skip_note(const SaveRecord& record) {
 std::string get_unfinished_note(const SaveRecord& record, const Path& file) {
   return fmt::format("unfinished {} {} {} {}", record.identity, record.version,
                      get_count(record.sidecar_time), file.string());
+}
+
+void set_content_digests(SaveRecord& record, const CheckpointTree& tree) try {
+  record.sidecars = tree.compute_sidecar_digests(record.save_time);
+  record.content = tree.compute_content_digest();
+} catch (const Error& error) {
+  fmt::print(stderr, "obt: copies of {} will not be recognized: {}\n", record.name, error.what());
+}
+
+bool try_convert_version_3_record(SaveRecord& record, const Checkpoint& checkpoint) {
+  constexpr std::array kFormerStatePatterns = {"*.gif", "*.jpeg", "*.mp4", "*.wandb", "*.wav", "*.webp"};
+  CheckpointTree former_tree = checkpoint.inspection.tree;
+  for (auto& [file, metadata] : former_tree.files) {
+    if (metadata.size_bytes > 0 && !is_scratch_file(file) &&
+        (matches_any_pattern(file, kFormerStatePatterns) || is_database_file(file)))
+      metadata.is_state = true;
+  }
+  const SaveRecord current = create_record(record.kind, checkpoint, record.write_time);
+  if (current.version == record.version || former_tree.compute_version(record.write_time) != record.version)
+    return false;
+  record.version = current.version;
+  record.write_time = current.write_time;
+  record.state_file_count = current.state_file_count;
+  record.size_bytes = current.size_bytes;
+  if (record.layout != kUnknownDigest) record.layout = current.layout;
+  if (record.content != kUnknownDigest && record.version == checkpoint.version)
+    set_content_digests(record, checkpoint.inspection.tree);
+  return true;
 }
 
 }  // namespace
@@ -184,15 +213,23 @@ void WatchState::convert_old_keys(const std::vector<Checkpoint>& checkpoints) {
     SaveRecord& record = archived_.emplace_back(create_record(Kind::kPushed, checkpoint, end_time));
     record.is_certainly_whole = false;
     record.layout = kUnknownDigest;
-    if (record.version != checkpoint.version) continue;
-    try {
-      record.sidecars = inspection.tree.compute_sidecar_digests(record.save_time);
-      record.content = inspection.tree.compute_content_digest();
-    } catch (const Error& error) {
-      fmt::print(stderr, "obt: copies of {} will not be recognized: {}\n", record.name, error.what());
-    }
+    if (record.version == checkpoint.version) set_content_digests(record, inspection.tree);
   }
   if (archived_.size() != record_count) save_file();
+}
+
+void WatchState::convert_version_3_records(const std::vector<Checkpoint>& checkpoints) {
+  if (std::exchange(are_records_converted_, true)) return;
+  bool has_changed = false;
+  for (std::vector<SaveRecord>* records : {&archived_, &unpushed_}) {
+    for (SaveRecord& record : *records) {
+      if (record.size_bytes != 0 || record.kind == Kind::kWaiting) continue;  // Version 3 has no sizes.
+      const auto checkpoint = std::ranges::find(checkpoints, record.identity, &Checkpoint::identity);
+      if (checkpoint != checkpoints.end() && try_convert_version_3_record(record, *checkpoint))
+        has_changed = true;
+    }
+  }
+  if (has_changed) save_file();
 }
 
 FileTime WatchState::get_old_write_time(const Checkpoint& checkpoint) const {

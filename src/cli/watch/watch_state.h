@@ -67,6 +67,8 @@ class WatchState {
 
   // Versions 1 and 2 of the file have only keys. This creates the records of the checkpoints that they cover.
   void convert_old_keys(const std::vector<Checkpoint>& checkpoints);
+  // Version 3 counted more files as state. The first call converts the records of unchanged checkpoints.
+  void convert_version_3_records(const std::vector<Checkpoint>& checkpoints);
   FileTime get_old_write_time(const Checkpoint& checkpoint) const;  // Or FileTime::min().
   // The idempotency key under which an earlier version may have pushed `checkpoint` without recording that.
   std::optional<std::string> find_old_pending_key(const Checkpoint& checkpoint) const;
@@ -80,6 +82,7 @@ class WatchState {
   std::string stream_;
   std::string rule_digest_;
   bool has_size_fields_ = false;  // Of the file that is being loaded.
+  bool are_records_converted_ = false;
   std::vector<SaveRecord> archived_;
   std::vector<SaveRecord> unpushed_;
   std::set<std::string> notes_;  // Digests of what was reported once.

@@ -66,10 +66,15 @@ bool has_same_files(const Inspection& left, const Inspection& right) {
 }
 
 // A job goes on writing its logs during an upload. The files that it wrote last are the likeliest to change.
-VolatileFiles list_volatile_files(const CheckpointTree& tree) {
-  VolatileFiles files{.is_appended = has_appendable_format, .is_omitted = [&tree](const Path& file) {
-                        return !tree.files.contains(file) && (is_scratch_file(file) || is_log_file(file));
-                      }};
+VolatileFiles list_volatile_files(const Inspection& inspection) {
+  const CheckpointTree& tree = inspection.tree;
+  // Until then, a new sidecar may be a part of the save, such as its tokenizer, and restarts the push.
+  const bool is_timeout_expired = !is_recent(inspection.save_time, kSidecarWriteTime);
+  VolatileFiles files{
+      .is_appended = has_appendable_format, .is_omitted = [&tree, is_timeout_expired](const Path& file) {
+        return !tree.files.contains(file) &&
+               (is_scratch_file(file) || is_log_file(file) || (is_timeout_expired && is_sidecar_file(file)));
+      }};
   for (const auto& [file, metadata] : tree.files) {
     if (!metadata.is_state) files.paths.push_back(file);
   }
@@ -149,6 +154,7 @@ bool Watcher::scan_checkpoints() {
   result_ = scan_.scan_directory();
   rename_tracker_.update_commit_times(result_, start_time);
   state_.convert_old_keys(result_.checkpoints);
+  state_.convert_version_3_records(result_.checkpoints);
   assessments_.clear();
   for (const Checkpoint& checkpoint : result_.checkpoints)
     assessments_.push_back(get_assessor().assess_checkpoint(checkpoint));
@@ -312,7 +318,7 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   record.sidecar_time = create_record(Kind::kPushed, current).sidecar_time;
   // The upload fails if a state file changes after this listing, so the check for earlier changes follows it.
   Upload upload = open_upload(checkpoint.get_path(), checkpoint.inspection.member_names,
-                              list_volatile_files(current.inspection.tree));
+                              list_volatile_files(current.inspection));
   if (const Inspection inspection = scan_.inspect_path(checkpoint.get_path());
       !has_same_files(checkpoint.inspection, current.inspection) ||
       !has_same_files(current.inspection, inspection) ||
@@ -370,6 +376,13 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
         fmt::format(
             "is pushed although {} is still being written; it is pushed again once that file is finished",
             file.string()));
+  }
+  for (const auto& [file, metadata] : current.inspection.tree.files) {
+    if (is_database_file(file) &&
+        metadata.write_time > std::max(record.write_time, checkpoint.inspection.commit_time))
+      print_message(checkpoint.name,
+                    fmt::format("is pushed with {}, which was written after {} and may hold a later state",
+                                file.string(), checkpoint.inspection.marker_name));
   }
   if (!assessment.finding.reason.empty())
     print_message(checkpoint.name, fmt::format("is pushed although {}; it is pushed again if it changes",
