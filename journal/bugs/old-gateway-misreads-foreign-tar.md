@@ -9,7 +9,7 @@ Found by the `restore` and `stores` testers, models.
 **Fix.** While a gateway of 0.3.0 may share the store, a gateway writes both. `tars/added/` has the modification stamp of each such archive, and the
 first deletion after the upgrade removes those that 0.3.0 has not replaced with one of its own.
 
-**Cost.** Such a directory takes twice its space until then. A copy to an empty store writes only layouts, so finish the upgrade before a restore or a
-move.
+**Cost.** Such a directory takes twice its space until then. So it does in a copy of such a store.
 
-**Tests.** `test_old_gateway_reads_a_foreign_tar_of_a_new_one` in `tests/system/test_shard_upgrade.py`.
+**Tests.** `test_old_gateway_reads_a_foreign_tar_of_a_new_one` and `test_old_gateway_reads_a_foreign_tar_after_a_new_copy`
+in `tests/system/test_shard_upgrade.py`.

@@ -16,3 +16,4 @@ or crashes before its reply.
 A base that a node claims during an unrecorded sweep may be deleted, which that node handles like any lost base.
 
 **Tests.** `test_deletion_frees_a_full_store` and `test_deletion_in_a_store_that_stays_full_is_listed` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.
+`test_deletion_in_a_full_store_survives_a_disk_loss` is expected to fail.

@@ -5,6 +5,7 @@
 #include "archive/archive_identity.h"
 #include "archive/shard_copy.h"
 #include "archive/transfer_state_copy.h"
+#include "shards/legacy_shards.h"
 
 namespace obt {
 namespace {
@@ -105,6 +106,9 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
         [&store = destination.get_unguarded_store(), ids] { return is_claimed(store, ids); });
   discard_interrupted_staging(destination);
 
+  // A directory store writes whole tar archives for these gateways. copy_shards() reports any error.
+  for (const std::string& gateway : list_outdated_gateways(source))
+    copier.try_job([&] { add_outdated_gateway(destination, gateway); });
   ArchiveFileCopy files(copier);
   copy_files(copier, logs, files);
   copy_transfer_state(copier, logs.get_contents(), files);

@@ -172,6 +172,22 @@ def test_deletion_in_a_store_that_stays_full_is_listed(proxy, cluster, is_restar
     assert len(list_version_records(cluster.store, "shard", ".deleted")) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="only the gateway's disk has a deletion that a full store rejects")
+def test_deletion_in_a_full_store_survives_a_disk_loss(proxy, cluster):
+    put_shard(cluster, "shard")
+    wait_for_collection(cluster)
+    proxy.intercept_request = lambda request, body: (
+        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        if request.command == "PUT"
+        else None
+    )
+    cluster.run_command("archive-2", "rm", "shards/shard")
+    cluster.wipe_node("archive-2")
+    proxy.intercept_request = lambda request, body: None
+    cluster.start_nodes("archive-2")
+    assert len(cluster.run_json("archive-2", "shards", "--deleted")["shards"]) == 1
+
+
 def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):
     path = write_random_file(tmp_path / "set/a", LARGE_BYTES)
     for _ in range(2):

@@ -100,6 +100,20 @@ def test_old_gateway_reads_a_foreign_tar_of_a_new_one(cluster, tmp_path):
     assert cluster.run_json("archive-1", "verify")["verified_count"] == 2
 
 
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_old_gateway_reads_a_foreign_tar_after_a_new_copy(cluster, tmp_path):
+    cluster.start_nodes("sat-01")
+    tree = write_random_file(tmp_path / "tree/weights").parent
+    send_directory(cluster, "sat-01", "/v1/pushes?stream=s&name=tree", tree)
+    cluster.publish_file("last")
+    cluster.kill_nodes("sat-01", "archive-2")
+    cluster.tool_binary = OBT
+    copy_archive(cluster, tmp_path / "backup")
+    restore_on_empty_gateway(cluster, tmp_path / "backup")
+    wait_until(lambda: len(cluster.list_files()) == 2)
+    cluster.run_command("archive-1", "verify")
+
+
 def test_backup_of_the_release_is_continued(cluster, tmp_path):
     backup = tmp_path / "backup"
     expected_shards = put_both_sizes(cluster, "kept")
