@@ -1,7 +1,8 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Every kind of failure that was seen is traced, and one is still open. The machine had too little CPU time for a large sweep of the final code.
+**It has not been shown.** One traced kind is open. Seeds 66013721 and 66015380 are open and not traced: a push is `recovered` although its node has not lost it.
+The machine had too little CPU time for a large sweep of the final code.
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -13,9 +14,9 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | cdbd606 | `--fault-pairs`, 20 seeds from 63,000,000 | 15,600 | 5, all bypasses |
 | A development build | From 64,000,000 | 2,500 | 3 |
 | cbbd666 | From 65,000,000 | 1,000 | 0 |
-| cbbd666 with the remaining fixes below | From 66,000,000 | 5,000 | 0 |
+| cbbd666 with the remaining fixes below | From 66,000,000 | 17,700 | 2 |
 
-The 34,000 runs after abb133d showed four new kinds of failure, of which one was a fault of the product. So expect about one failure in 8,000 fresh seeds, of a kind
+The 47,000 runs after abb133d showed five new kinds of failure, of which at least one was a fault of the product. So expect about one failure in 8,000 fresh seeds, of a kind
 that is not listed here.
 
 ## Causes, since abb133d
