@@ -24,3 +24,5 @@ without the disk in between, whatever the rule. So does `rsync` onto the origina
 **Tests.** In `test_revocation.py`: `test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind`,
 `test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact`, `test_moved_directory_keeps_its_tokens_if_a_station_remembers_a_much_older_disk` and
 `test_disk_is_old_each_time_that_it_returns`.
+
+One case of `test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact` shows that limit, and is expected to fail.

@@ -1,5 +1,14 @@
 # Leads without a cause or a test
 
-A last check of 2,900 recorded submissions under faults, with the `record` tester's checker, left these. None is traced.
+Testers, all models, saw these but could not repeat or trace them.
 
-- After a damaged commit and `archive accept`, `verify` exited with 1 in one run. The repetition verified all four files, while `streams_await_report` was still listed.
+| Tester | Lead |
+|---|---|
+| `core` | In one of eight runs, 124 pulls stayed `visible` after their node had lost its disk, with no restart of the gateway. |
+| `core` | In five load runs, a gateway showed an old priority after it had acknowledged a new one. |
+| `core` | If 5% of packets are duplicated, and the copy skips the link's delay, the downlink carries 10 times the payload. |
+| `core`, `deadlines` | Two admitted transfers were late with stations of 4 MB, one of them wiped. So were 2 of 9,376 without a fault. |
+| `clocks` | During drains, transfers that wait for a station's storage are `on_track`. |
+| `connectors` | With truncated or static pages from a proxy, four ground requests exited with 5, although their pulls arrived. |
+| `operator` | A restore that lacked only deletion records listed no `store_rolled_back` within 4 s, while two gateways' listings differed. |
+| `record` | After a damaged commit and `archive accept`, `verify` exited with 1 once, while `streams_await_report` was listed. |

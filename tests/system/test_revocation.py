@@ -189,9 +189,20 @@ def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
     assert is_accepted(cluster, "sat-01", token)
 
 
-@pytest.mark.parametrize("is_overwritten", [False, True])
+@pytest.mark.parametrize(
+    ("is_overwritten", "skipped_names"),
+    [
+        (False, []),
+        (True, []),
+        pytest.param(
+            True,
+            ["node_id"],
+            marks=pytest.mark.xfail(strict=True, reason="rsync and device images keep its ctime"),
+        ),
+    ],
+)
 def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
-    cluster, tmp_path, is_overwritten
+    cluster, tmp_path, is_overwritten, skipped_names
 ):
     cluster.kill_nodes("sat-01")
     for node in ("gs-01", "archive-1"):
@@ -211,7 +222,12 @@ def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
     cluster.wipe_node("sat-01")
     if is_overwritten:
         (tmp_path / "original").rename(cluster.get_data_directory("sat-01"))
-    shutil.copytree(tmp_path / "image", cluster.get_data_directory("sat-01"), dirs_exist_ok=True)
+    shutil.copytree(
+        tmp_path / "image",
+        cluster.get_data_directory("sat-01"),
+        dirs_exist_ok=True,
+        ignore=lambda *_: skipped_names,
+    )
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     assert not is_accepted(cluster, "sat-01", token)
 
