@@ -10,8 +10,10 @@ struct DeletionRecord {
   std::vector<TransferId> ids;
   std::vector<std::string> keys;  // A file that was missing has none.
   bool is_finished = false;
+  bool is_restated = false;  // It replaces lost records. It has no keys, although no file was missing.
 
-  OBT_FIELDS(ids, keys, is_finished)
+  OBT_FIELDS(ids, keys, is_finished, is_restated)
+  OBT_VERSION_1_FIELDS(ids, keys, is_finished)
 };
 
 }  // namespace obt

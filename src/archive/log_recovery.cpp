@@ -27,8 +27,7 @@ PublicationOutcome to_restatement(const TransferStatus& status) {
           .time = status.final_time.value_or(WallTime()),
           .node_name = status.node_name,
           .is_order_unproven = status.is_order_unproven,
-          .is_missing = status.is_deleted && status.state != TransferState::kAbandoned &&
-                        !is_supply_stream(status.stream)};
+          .is_missing = status.is_deleted && !is_supply_stream(status.stream)};
 }
 
 }  // namespace
@@ -40,9 +39,12 @@ bool is_logged_outcome(const TransferStatus& status) {
 
 std::vector<PublicationOutcome> create_restatements(const PublishedFiles& files,
                                                     std::vector<TransferStatus> statuses) {
-  const auto abandonments = std::ranges::partition(
-      statuses, [](const TransferStatus& status) { return status.state != TransferState::kAbandoned; });
-  files.mark_incomplete_files({statuses.begin(), abandonments.begin()});
+  // An abandoned push and one that a user has deleted have no file that the store could have lost.
+  const auto statuses_without_file = std::ranges::partition(statuses, [](const TransferStatus& status) {
+    return status.state != TransferState::kAbandoned && (!status.is_deleted || status.is_missing);
+  });
+  for (TransferStatus& status : statuses_without_file) status.is_deleted = false;
+  files.mark_incomplete_files({statuses.begin(), statuses_without_file.begin()});
   std::vector<PublicationOutcome> outcomes;
   std::ranges::transform(statuses, std::back_inserter(outcomes), to_restatement);
   return outcomes;

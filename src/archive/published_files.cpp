@@ -455,7 +455,8 @@ void PublishedFiles::restate_lost_deletions() const {
     std::set<std::string> keys;
     for (const auto& [id, key] : batch) keys.insert(key);
     const std::set<std::string> absent_keys = store_->find_absent_objects(keys);
-    DeletionRecord record{.is_finished = true};  // Without keys, so no backup removes its copy.
+    // Without keys, so no backup removes its copy.
+    DeletionRecord record{.is_finished = true, .is_restated = true};
     for (const auto& [id, key] : batch) {
       if (absent_keys.contains(key)) {
         record.ids.push_back(id);
@@ -484,7 +485,7 @@ LogPosition PublishedFiles::apply_new_deletions() const {
     if (segment.is_restarted) change.positions[kFinishedSource] = 0;
     for (const DeletionRecord& record : segment.records) {
       std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
-      if (record.keys.size() == record.ids.size())
+      if (record.is_restated || record.keys.size() == record.ids.size())
         std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
     }
     catalog_.apply_change(change);

@@ -118,6 +118,52 @@ def test_deletion_of_a_returned_file_is_no_abandonment(cluster):
     wait_for_state(cluster, transfer, "visible")
 
 
+def lose_deletion_record(cluster, transfer):
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    cluster.publish_file("after-deletion")
+    restore_backup(cluster, "restarted")
+
+
+def finish_recovery(cluster):
+    cluster.accept_rollback()
+    cluster.publish_file("after-restore")
+
+
+@pytest.mark.parametrize("is_missing_in_backup", [False, True])
+def test_deletion_after_the_backup_is_no_abandonment(cluster, is_missing_in_backup):
+    if is_missing_in_backup:
+        transfer, return_file = lose_file(cluster)
+        remove_path(cluster.directory / "lost-store")
+        remove_path(cluster.directory / "backup")
+        create_backup(cluster)
+        return_file()
+        wait_for_state(cluster, transfer, "visible")
+    else:
+        cluster.publish_file("a")
+        create_backup(cluster)
+        transfer = cluster.publish_file("b")
+    lose_deletion_record(cluster, transfer)
+    finish_recovery(cluster)
+    assert cluster.get_status(transfer)["state"] == "visible"
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    for node in ("archive-1", "sat-01"):
+        wait_until(lambda node=node: cluster.get_status(transfer, node).get("is_deleted"))
+    wait_for_state(cluster, transfer, "visible")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/restated-deletion-hides-returned-file.md")
+def test_deleted_file_of_the_backup_can_be_copied_back_after_accept(cluster):
+    transfer = cluster.publish_file("a")
+    create_backup(cluster)
+    lose_deletion_record(cluster, transfer)
+    path = cluster.store / "objects/sat-01/s/00000001"
+    saved_path = path.rename(cluster.directory / "saved-file")
+    finish_recovery(cluster)
+    saved_path.rename(path)
+    wait_until(lambda: cluster.list_files().get(1) == "a", timeout_s=12)  # The check interval is 5 s.
+
+
 def test_second_restore_undoes_an_abandonment_in_orbit(cluster):
     transfer, return_file = lose_file(cluster)
     cluster.run_command("archive-1", "abandon", transfer["id"])
