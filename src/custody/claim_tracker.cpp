@@ -196,8 +196,8 @@ void ClaimTracker::record_losses(CustodyEntry& entry, NodeId custodian, const In
   ledger_.raise_event(entry, EntryEvent::kClaimChanged);
 }
 
-// Only its holder can confirm a second copy. The next routine round asks it, which bounds the uplink's load.
-// A copy that was rebuilt after a reported loss is audited at once.
+// Only its holder can confirm a second copy. A growing copy waits for the next routine round, which bounds
+// the uplink's load. One that is complete, or was rebuilt after a reported loss, is audited at once.
 void ClaimTracker::audit_second_holders(CustodyEntry& entry, const Claim& claim) {
   if (claim.second_copies.empty() || !needs_confirmation(context_, entry)) return;
   for (const auto& [holder, ranges] : claim.second_copies) {
@@ -205,7 +205,8 @@ void ClaimTracker::audit_second_holders(CustodyEntry& entry, const Claim& claim)
     PeerProgress& progress = entry.peers[holder];
     if ((ranges - (progress.claim.ranges - progress.claim.evicted)).empty()) continue;
     progress.is_audit_due = true;
-    if (!(ranges & progress.lost).empty()) ledger_.raise_event(entry, EntryEvent::kAuditDue);
+    if (ranges.contains_range(entry.get_payload_range()) || !(ranges & progress.lost).empty())
+      ledger_.raise_event(entry, EntryEvent::kAuditDue);
   }
 }
 

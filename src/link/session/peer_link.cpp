@@ -173,7 +173,7 @@ void PeerLink::handle_beacon(const BeaconHeader& header, const SessionCipher& ci
   if (!is_open()) is_beacon_requested_ = true;
   if (!is_fresh) return;
   history_.record_send_time(beacon.send_time);
-  if (may_send_blind_ && !is_open()) context_.station_clock.record_time(now, beacon.send_time);
+  if (may_send_blind_ && !is_open()) context_.station_clock.record_time(status_.peer, now, beacon.send_time);
   inbound_->is_bound |= beacon.is_bound;
   if (!is_open()) open_contact(now, estimate_blind_reception(beacon, loop_.get_wall_time()));
   if (!beacon.payload.empty() && beacon.payload != inbound_->beacon_payload) {

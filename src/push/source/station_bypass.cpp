@@ -107,15 +107,18 @@ void StationBypass::end_bypass(Custodian& state) {
   if (std::exchange(state.is_bypassed, false)) change_observers.notify_observers();
 }
 
-// Returns another station in contact that takes data and whose gateway can publish, or kNoNode.
+// Returns another station in contact that takes data, preferably one whose gateway can publish, or kNoNode.
 NodeId StationBypass::find_alternative(NodeId station) const {
+  NodeId alternative = kNoNode;
   for (const NodeId peer : peers_.get_open_peers()) {
     const PeerStatus* status = peers_.find_status(peer);
-    if (peer != station && status != nullptr && status->gateway != kNoNode && !status->cannot_publish &&
-        status->free_units > 0 && !is_bypassed(peer) && !schedule_.is_withheld(peer))
-      return peer;
+    if (peer != station && status != nullptr && status->gateway != kNoNode && status->free_units > 0 &&
+        !is_bypassed(peer) && !schedule_.is_withheld(peer)) {
+      if (!status->cannot_publish) return peer;
+      alternative = peer;
+    }
   }
-  return kNoNode;
+  return alternative;
 }
 
 Duration StationBypass::get_oldest_age(const Custodian& state) const {
@@ -135,7 +138,8 @@ bool StationBypass::is_late(NodeId station, const Custodian& state) const {
   const std::uint64_t size_bytes = state.unacknowledged_bytes.get_total();
   if (size_bytes == 0 || !context_.is_station(station)) return false;
   const NodeId alternative = find_alternative(station);
-  if (alternative == kNoNode) return false;
+  // Without a gateway that can publish, a resend gains only copies, which only a cut-off station lacks.
+  if (alternative == kNoNode || peers_.find_status(alternative)->cannot_publish) return false;
   // A station that has missed its own estimate is assumed to need as long again.
   Duration remaining_time = std::chrono::abs(state.forwarding_time - context_.get_time());
   // Its estimate does not cover ranges that it has yet to sync, which have been overdue since the pass.
