@@ -107,7 +107,11 @@ bool has_object(ObjectStore& store, const ObjectDescriptor& descriptor) {
   if (!store.find_absent_objects({descriptor.key}).empty()) return false;
   Sha256Hasher hasher;
   store.read_object(descriptor, [&](ByteView bytes) { hasher.append_bytes(bytes); });
-  return hasher.get_digest() == descriptor.sha256;
+  if (hasher.get_digest() != descriptor.sha256) return false;
+  // A gateway may have crashed between the object's rename and the sync of its directory.
+  for (Path key = Path(descriptor.key).parent_path(); key.has_relative_path(); key = key.parent_path())
+    store.sync_records(key);
+  return true;
 }
 
 RecordLog open_log(ObjectStore& store, const std::string& key) {
