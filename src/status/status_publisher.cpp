@@ -21,6 +21,15 @@ bool is_same_refusal(const TransferStatus& left, const TransferStatus& right) {
          left.content->sha256 == right.content->sha256 && left.reason.code == right.reason.code;
 }
 
+// An orbital node keeps this reason after the contact, although the outage may have ended.
+// It applies to all streams, and admission checks it separately during a contact.
+bool is_relayed_gateway_outage(const NodeContext& context, const Reason& reason) {
+  return context.is_orbital(context.self) &&
+         std::ranges::any_of(context.cluster.list_nodes(Role::kArchive), [&](NodeId gateway) {
+           return reason == explain_impaired_gateway(context.get_name(gateway));
+         });
+}
+
 // Resets the fields that describe a pending transfer.
 void clear_progress(TransferStatus& status) {
   status.reason = {};
@@ -200,7 +209,8 @@ void StatusPublisher::track_blockage(const TransferStatus& status) {
   const bool is_blocked =
       status.state == TransferState::kFailed ||
       (!is_final(status.state) &&
-       (code == kStoreUnavailable || code == kWaitingForSilentNode || code == kWaitingForBase));
+       ((code == kStoreUnavailable && !is_relayed_gateway_outage(context_, status.reason)) ||
+        code == kWaitingForSilentNode || code == kWaitingForBase));
   const bool has_changed =
       is_blocked ? blocked_transfers_.insert(key).second : blocked_transfers_.erase(key) > 0;
   if (has_changed && !is_behind_blocked_transfer(status)) schedule_updates(status.orbital_node);

@@ -232,5 +232,17 @@ TEST_P(SimulatedDeadlineTest, PullNamesAStationWithAFullDisk) {
   run_fleet();
 }
 
+TEST_P(SimulatedDeadlineTest, StoreOutageOfAnEndedPassRefusesNoDeadline) {
+  add_pass(kStation, 1s, 25s);
+  add_pass(kOtherStation, 60s, 70s);
+  simulation_case.store_faults = {{.type = StoreFaultType::kUnmount, .time = 5s, .duration = 22s}};
+  add_push(1000, 6s);
+  add_transfer(Direction::kPush, "stream", 1000, 22s, 100s, kRefuse);
+  add_transfer(Direction::kPush, "stream", 1000, 45s, 100s, kRefuse);
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kRefused);
+  EXPECT_EQ(report.rows[2].state, RowState::kVisible) << report.rows[2].reason;
+}
+
 }  // namespace
 }  // namespace obt
