@@ -8,7 +8,7 @@ between.
 **Cause.** It served the demands in its memory and in its socket's buffer, which have no age.
 
 **Fix.** A station detects a stall by a late timer, and serves no demand that it read before the stall or within 200 ms of its end. The node repeats
-its demand every second.
+its demand, [sooner for a lagging station](stalling-station-serves-no-pull.md).
 
 **Cost.** Up to 1.2 s of uplink after a stall of over 0.5 s, and two wake-ups a second on an idle station.
 

@@ -246,5 +246,23 @@ TEST_P(SimulatedPullTest, StationsFetchLittleMoreThanTheNodeReceives) {
             count_bytes(arrivals, kSatellite) / 10 * 14);
 }
 
+TEST_P(SimulatedPullTest, StationServesAPullBetweenRepeatedPauses) {
+  constexpr std::uint64_t kCapacityBytes = 2'250'000;  // Of the uplink in 10 intervals of 900 ms.
+  add_pass(kStation, 1s, 60s);
+  add_pull(0s, 6'000'000);
+  for (Duration time = 5s; time < 25s; time += 2s)
+    scenario.events.push_back({time, kPause, kStation, 1100ms});
+  std::uint64_t initial_bytes = 0;
+  std::uint64_t final_bytes = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+      if (context.get_time() <= 6s) initial_bytes = status.custody_bytes;
+      if (context.get_time() <= 25s) final_bytes = status.custody_bytes;
+    });
+  };
+  expect_all_visible();
+  EXPECT_GT(final_bytes - initial_bytes, kCapacityBytes / 3);
+}
+
 }  // namespace
 }  // namespace obt

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kMinimumUpdateInterval = 20ms;
 constexpr Duration kRefreshInterval = 1s;
+// For a lagging station, which ignores the demands that it reads just after a stall of its process.
+constexpr Duration kMinimumRefreshInterval = 100ms;
 // A grant covers the repair rounds of its oldest fragment and the round trip of the next demand.
 constexpr Duration kWindowTime = 600ms;
 constexpr int kWindowRoundTrips = 6;
@@ -15,6 +17,10 @@ constexpr std::size_t kMaximumRepeatedRequests = 128;
 constexpr std::size_t kMaximumHeldDigests = 48;
 constexpr std::uint64_t kLinkBytesPerDemandByte =
     1000;  // Demands take 0.1% of the downlink, if the window allows.
+
+double compute_lagging_mbps(const NodeContext& context) {
+  return kLaggingRateRatio * estimate_planned_rate(context, context.self, Direction::kPull).to_mbps();
+}
 
 }  // namespace
 
@@ -94,8 +100,7 @@ void PullPlanner::update_demands() {
 
 // An idle contact takes over the grant of one that has sent almost nothing for kLagDuration.
 void PullPlanner::reassign_lagging_grants() {
-  const double lagging_mbps =
-      kLaggingRateRatio * estimate_planned_rate(context_, context_.self, Direction::kPull).to_mbps();
+  const double lagging_mbps = compute_lagging_mbps(context_);
   for (auto& [station, grant] : grants_) {
     if (grant.ranges.empty() || !peers_.is_open(station) ||
         link_.get_status(station).receive_rate.to_mbps() > lagging_mbps)
@@ -200,12 +205,19 @@ void PullPlanner::send_demand(NodeId station, Demand demand) {
     return;
   }
   StationGrant& grant = grants_[station];
-  const bool is_refresh_due = !grant.send_time || context_.get_time() - *grant.send_time >= kRefreshInterval;
+  const std::optional<Duration> interval = compute_transmission_time(
+      encode_tagged(demand).size() * kLinkBytesPerDemandByte, link_.get_status(station).send_rate);
+  Duration refresh_interval = kRefreshInterval;
+  if (!grant.ranges.empty() &&
+      link_.get_status(station).receive_rate.to_mbps() <= compute_lagging_mbps(context_)) {
+    refresh_interval =
+        std::clamp(interval.value_or(kRefreshInterval), kMinimumRefreshInterval, kRefreshInterval);
+    update_timer_.arm_after(refresh_interval);
+  }
+  const bool is_refresh_due = !grant.send_time || context_.get_time() - *grant.send_time >= refresh_interval;
   if (demand == grant.sent_demand && (demand.items.empty() || !is_refresh_due)) return;
   repeat_requests(station, demand);
   router_.send_message(station, demand);
-  const std::optional<Duration> interval = compute_transmission_time(
-      encode_tagged(demand).size() * kLinkBytesPerDemandByte, link_.get_status(station).send_rate);
   next_routine_time_ = std::max(
       next_routine_time_,
       context_.get_time() + std::clamp(interval.value_or(kWindowTime), kWindowTime / 4, kWindowTime / 2));
