@@ -1,7 +1,7 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** One traced kind is open. Seeds 66013721 and 66015380 are open and not traced: a push is `recovered` although its node has not lost it.
+**It has not been shown.** One traced kind is open. Seeds 66013721 and 66015380 are open too: [a push is `recovered` although its node has not lost it](bugs/push-of-current-disk-is-recovered.md).
 The machine had too little CPU time for a large sweep of the final code.
 
 | Code | Seeds | Runs | Failures |
