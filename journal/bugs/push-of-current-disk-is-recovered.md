@@ -9,4 +9,5 @@ not traced. The seed passes on abb133d, which may be due to timing alone.
 **Seed 66015380.** A node is wiped, starts with its clock behind, and restarts with the right time before any gateway hears it. That is the documented
 conditional adoption. The checker probably misses it because the push's reply came from a later process than the one that stored it.
 
-**Test.** `OpenHistoryTest.KnownIssuePushOfTheCurrentDiskIsRecovered`, which is expected to fail.
+**Test.** `OpenHistoryTest.KnownIssuePushOfTheCurrentDiskIsRecovered`, which is expected to fail, shows the second.
+The first has no test. [Its history](current_chains_excluded_after_restore.history) fails on 2be9da1 in one timing. On 39289d0 it passes 1,700 timings, although nothing has addressed it.

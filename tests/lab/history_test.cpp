@@ -101,16 +101,12 @@ shard_put time=8 row=1 is_replacement=true
 // Expected to fail, in the first of its timings that does.
 TEST(OpenHistoryTest, KnownIssuePushOfTheCurrentDiskIsRecovered) {
   constexpr int kTimingCount = 200;
-  for (const std::string name :
-       {"current_chains_excluded_after_restore", "retried_push_in_conditional_adoption"}) {
-    SimulationCase simulation_case =
-        read_history(kHistoryDirectory / "../open_histories" / (name + ".history"));
-    std::optional<std::string> violation;
-    for (int index = 0; index < kTimingCount && !violation; ++index, ++simulation_case.scenario.seed)
-      violation = find_first_violation(simulation_case);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt),
-                            "recovered although its node has not lost it");
-  }
+  SimulationCase simulation_case =
+      read_history(kHistoryDirectory / "../open_histories/retried_push_in_conditional_adoption.history");
+  std::optional<std::string> violation;
+  for (int index = 0; index < kTimingCount && !violation; ++index, ++simulation_case.scenario.seed)
+    violation = find_first_violation(simulation_case);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "recovered although its node has not lost it");
 }
 
 // Expected to fail: gs-2 receives only from the nodes to which it has sent, and has no cause to send to gs-1.

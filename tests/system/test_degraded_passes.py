@@ -88,6 +88,20 @@ def test_clock_offset_of_one_station_does_not_shift_a_blind_pass(tmp_path, blind
     assert sum(row["state"] == "visible" for row in rows) >= 5
 
 
+@pytest.mark.parametrize("offset_s", [0, expect_failure(15, "the first files go out in the shifted window")])
+def test_clock_offset_of_two_stations_does_not_shift_a_blind_pass(tmp_path, offset_s):
+    records = [
+        "node name=gs-2 role=station",
+        format_pass(20, 30, 2, 2, station="gs-2"),
+        format_pass(40, 50, 2, 2),
+        format_pass(100, 106, 0, 0),
+        *(format_push(row, 60, 1_000_000) for row in range(1, 17)),
+        *(f"event action=clock_skew time=0 node={node} clock_offset={offset_s}" for node in ("gs", "gs-2")),
+    ]
+    _, rows = simulate_history(tmp_path, records)
+    assert sum(row["state"] == "visible" for row in rows) >= 5
+
+
 @pytest.mark.parametrize("fault", [None, "store_outage", "full_disk"])
 def test_cut_off_station_is_bypassed_while_no_gateway_can_publish(tmp_path, fault):
     records = [
