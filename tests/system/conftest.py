@@ -1,8 +1,9 @@
 """Fixtures that run clusters of real processes."""
 
+import contextlib
 import shutil
 import subprocess
-from pathlib import Path
+from pathlib import Path, PosixPath
 
 import pytest
 from browser_support import start_browser
@@ -11,6 +12,23 @@ from s3_support import MinioServer, format_archive_settings
 from watch_support import TrainingDirectory
 
 DISPOSABLE_DIRECTORY = pytest.StashKey()
+
+
+class SharedPath(PosixPath):
+    """A path below which nodes and MinIO remove directories. Path.glob() of Python 3.11 raises then."""
+
+    def glob(self, pattern):
+        while True:
+            with contextlib.suppress(FileNotFoundError):
+                return iter(list(super().glob(pattern)))
+
+    def rglob(self, pattern):
+        return self.glob(f"**/{pattern}")
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    return SharedPath(tmp_path)
 
 
 @pytest.hookimpl(hookwrapper=True)
