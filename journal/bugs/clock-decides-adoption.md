@@ -16,8 +16,17 @@ publishes `a`, then disk B accepts `b` with its clock behind; (2) disk B accepts
 in the second would make an older checkpoint the newest (`SimulatedDiskLossTest.PushOnADiskThatComesBackIsNotPublishedLate`).
 
 **Open.** The `clocks` tester, a model, showed the price of the second fix. If A has a push that has not reached the ground, and B returns for one pass, B's older file is
-published, and A's is `recovered` when A returns again. 0.3.0 recovers B's instead. During B's pass that history equals the fixed one. The fix stays, because this takes three disk
-changes instead of one, and no file is out of order. `test_old_disk_that_returns_briefly_displaces_no_newer_push` is expected to fail.
+published, and A's is `recovered` when A returns again. 0.3.0 recovers B's instead. No rule avoids that without breaking another history:
+
+| History | Needs |
+|---|---|
+| 1. B accepts `b`. A replaces it and accepts `a`. B is mounted for one pass, and A returns. | `a` is visible, and last. |
+| 2. A accepts `a`. B replaces it with its clock behind, accepts `b`, and restarts with the right time for one pass. A returns. | `b` is visible, and last. |
+| 3. As 2, but A is destroyed. | `b` is visible, without waiting for A. |
+
+All three leave the same bytes on every reachable node until A returns, and 1 and 2 do for ever. So 3 requires that `b` is published. Publishing `a` after it would then make an older
+checkpoint the newest in 2. The gateway recovers `a`, which keeps the file and every order. `test_old_disk_that_returns_briefly_displaces_no_newer_push` runs history 1, and
+is expected to fail. `test_returning_disk_does_not_overtake_a_new_one_whose_clock_was_behind` runs 2 and 3.
 
 **Cost.** Up to one more record for each disk loss. A file that crossed only passes without an uplink between two disk losses is `recovered`, as in 0.3.0. If
 its node is decommissioned instead, it waits for that node or for `abandon --predecessors`, as its reason says. A gateway of 0.3.0 reads a conditional adoption as

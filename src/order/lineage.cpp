@@ -60,9 +60,11 @@ Lineage apply_summary(Lineage lineage, const ChainSummary& summary) {
     std::erase_if(header.after, is_closed);
     if (header.chain == summary.head) header = {header.chain, header.after};
   }
-  std::erase_if(lineage, [&](const ChainHeader& header) {
-    return header.chain != own_chain && is_closed(header.chain) && header.after.empty();
+  // Only a prefix is dropped, because ClosedChains::chains followed by the lineage is the disk's order.
+  const auto first_retained = std::ranges::find_if(lineage, [&](const ChainHeader& header) {
+    return header.chain == own_chain || !is_closed(header.chain) || !header.after.empty();
   });
+  lineage.erase(lineage.begin(), first_retained);
   return lineage;
 }
 

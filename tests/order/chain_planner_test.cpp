@@ -177,5 +177,27 @@ TEST_F(ChainPlannerTest, LineageShrinksOnceLinkedAndSurvivesAStaleSummary) {
   EXPECT_THAT(log_decisions(), ElementsAre("link 3"));
 }
 
+// The gateway answers the last report of process 2, whose disk had not yet dropped chain 1 when it crashed.
+TEST_F(ChainPlannerTest, StaleSummaryKeepsTheOrderOfClosedChainsForARestore) {
+  Lineage lineage{make_header(1), make_header(2), make_header(3)};
+  add_push(lineage);
+  const Lineage manifest_lineage = lineage;
+  ASSERT_THAT(log_decisions(), ElementsAre("link 1", "link 2", "link 3"));
+  ClosedChains closed;
+  for (const Lineage& reported_lineage : {Lineage{make_header(2)}, manifest_lineage}) {
+    const Lineage previous_lineage =
+        std::exchange(lineage, apply_summary(lineage, planner.compose_summary(reported_lineage)));
+    closed.add_dropped_chains(previous_lineage, lineage, {}, {});
+  }
+  EXPECT_THAT(closed.chains, ElementsAre(ChainId{1}, ChainId{2}));
+
+  order = {};  // The restore loses every decision.
+  planner.erase_decided_chains();
+  add_push(manifest_lineage);
+  planner.set_disk_history(closed, lineage);
+  planner.add_forgotten_ancestors();
+  EXPECT_THAT(log_decisions(), ElementsAre("link 1", "link 2", "link 3"));
+}
+
 }  // namespace
 }  // namespace obt

@@ -104,6 +104,28 @@ def test_file_between_two_disk_losses_keeps_its_order_after_a_gateway_wipe(clust
     assert cluster.list_files() == {1: "a", 2: "b", 3: "c"}
 
 
+def test_returning_disk_does_not_overtake_a_new_one_whose_clock_was_behind(cluster, tmp_path):
+    """Every node stores the same as in the next test, but the pushes were accepted in the opposite order."""
+    directory = cluster.get_data_directory("sat-01")
+    cluster.publish_file("a", "other")
+    cluster.kill_nodes("gs-01")
+    old = cluster.submit_file("old")
+    cluster.kill_nodes("sat-01")
+    directory.rename(tmp_path / "first_disk")
+    directory.mkdir()
+    cluster.start_nodes("sat-01", clock_offset_s=-DAY_S)
+    new = cluster.submit_file("new")
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("sat-01", "gs-01")
+    assert wait_for_outcome(cluster, new) == "visible"
+    cluster.kill_nodes("sat-01")
+    directory.rename(tmp_path / "second_disk")
+    (tmp_path / "first_disk").rename(directory)
+    cluster.start_nodes("sat-01")
+    assert wait_for_outcome(cluster, old) == "recovered"
+    assert cluster.list_files() == {1: "new"}
+
+
 @pytest.mark.xfail(strict=True, reason="an old disk that returns looks like a new one whose clock was behind")
 def test_old_disk_that_returns_briefly_displaces_no_newer_push(cluster, tmp_path):
     directory = cluster.get_data_directory("sat-01")
