@@ -12,4 +12,4 @@ copy.
 
 **Cost.** One more read of the deletion log in each epoch, and one lookup for each unlogged deletion.
 
-**Test.** The history `damaged_deletion_record`.
+**Tests.** The history `damaged_deletion_record`; `RestatedDeletionTest.DeletionFreesAStoreThatIsTooFullForTheRestatement`.

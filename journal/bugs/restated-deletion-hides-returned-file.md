@@ -1,16 +1,17 @@
-# A deleted file that is copied back after `archive accept` stays hidden (open)
+# A deleted file that was copied back after `archive accept` stayed hidden
 
-Found by the tester of copies, a model. It is a regression of the fix in [deletion-forgotten-with-its-record.md](deletion-forgotten-with-its-record.md).
+Found by the tester of copies, a model. It was a regression of the fix in [deletion-forgotten-with-its-record.md](deletion-forgotten-with-its-record.md).
 
-**How it shows.** A file is deleted after a backup. The restored store has its commit record, but the file is copied back only after `obt archive accept`.
-It stays at its path, but has `is_deleted`, and is not listed, served or verified. The next `obt prune` removes it.
+**How it showed.** A file was deleted after a backup. The restored store had its commit record, but the file was copied back only after `obt archive accept`.
+It stayed at its path, but had `is_deleted`, and was not listed, served or verified. The next `obt prune` removed it.
 
-**Cause.** `restate_lost_deletions()` decides once in each epoch: it logs the deletion again if the file is absent then.
+**Cause.** `restate_lost_deletions()` decides once in each epoch: it logs the deletion again if the file is absent then. That record was as final as one of `obt rm`.
 
-**Why it is open.** No fix was built. At `accept`, this store looks like one that has lost only the deletion's record: a commit, no deletion, no file.
-A fix must therefore keep checking the path of each restated deletion, and revoke it on all gateways without undoing a concurrent `obt rm`. The earlier
-fix stays, because its bug was worse: deleted files were reported as lost, and published again without a request.
+**Fix.** The catalog distinguishes restated deletions from final ones, and `prune` removes a reappeared file only after a final one. Gateways keep checking
+the paths of restated deletions. Once a file's SHA-256 matches, a record in the deletion log revokes the deletion on every gateway. It has no effect after
+a final deletion, so it cannot undo a concurrent `obt rm`.
 
-**How to avoid it.** Finish copying before `accept`. Afterwards, push the file again.
+**Cost.** A new catalog table, and a new field in the deletion record. While restated deletions exist, each gateway checks 256 paths every 5 s, or 16 on S3.
+A gateway that reads a restated deletion while it runs 0.3.0 treats it as final.
 
-**Test.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, which is expected to fail.
+**Tests.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, `test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned`, and `RestatedDeletionTest`.

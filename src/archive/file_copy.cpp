@@ -113,6 +113,7 @@ void ArchiveFileCopy::index_deletions(const LogContents& logs) {
   for (const auto& [index, record] : logs.deletions) {
     const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
     deleted_ids_.insert(ids.begin(), ids.end());
+    for (const TransferId& id : record.returned_ids) deleted_ids_.erase(id);
     for (const std::string& key : record.keys) {
       const auto file = logs.files.find(key);
       const bool is_logged = file != logs.files.end();

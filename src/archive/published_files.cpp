@@ -305,7 +305,12 @@ void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor
 void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
   if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
   query.is_deleted = true;
-  visit_contradicted_files(std::move(query), visitor);
+  visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
+    std::erase_if(files, [this](const TransferStatus& file) {
+      return catalog_.read_deletion_state(file.id) != DeletionState::kFinal;
+    });
+    if (!files.empty()) visitor(std::move(files));
+  });
 }
 
 void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {
@@ -440,16 +445,20 @@ void PublishedFiles::delete_unpulled_files(std::vector<TransferStatus>& files) c
 // would otherwise count as lost, and be published again from any remaining copy.
 void PublishedFiles::restate_lost_deletions() const {
   std::map<TransferId, std::string> unlogged_keys;
+  std::map<TransferId, std::string> logged_keys;
   catalog_.visit_statuses(
       [&](const TransferStatus& file) { unlogged_keys[file.id] = format_file_key(file); },
       {.direction = Direction::kPush, .states = {TransferState::kVisible}, .is_deleted = true});
-  for (LogPosition position; !unlogged_keys.empty();) {
+  if (unlogged_keys.empty()) return;
+  for (LogPosition position;;) {
     const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
     position = segment.end;
     for (const DeletionRecord& record : segment.records) {
-      for (const TransferId& id : record.ids) unlogged_keys.erase(id);
+      for (const TransferId& id : record.ids) logged_keys.insert(unlogged_keys.extract(id));
+      for (const TransferId& id : record.returned_ids) unlogged_keys.insert(logged_keys.extract(id));
     }
     if (!segment.is_at_end) continue;
+    if (unlogged_keys.empty()) return;
     const std::map batch(unlogged_keys.begin(),
                          std::ranges::next(unlogged_keys.begin(), kMaximumBatchSize, unlogged_keys.end()));
     std::set<std::string> keys;
@@ -487,10 +496,27 @@ LogPosition PublishedFiles::apply_new_deletions() const {
       std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
       if (record.is_restated || record.keys.size() == record.ids.size())
         std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
+      for (const TransferId& id : record.ids) {
+        change.returned_ids.erase(id);
+        change.restated_ids.erase(id);
+        if (record.is_restated) change.restated_ids.insert(id);
+      }
+      change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
     }
     catalog_.apply_change(change);
   }
   return position;
+}
+
+void PublishedFiles::revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const {
+  while (!ids.empty()) {
+    const LogPosition end = apply_new_deletions();
+    std::erase_if(ids, [this](const TransferId& id) {
+      return catalog_.read_deletion_state(id) != DeletionState::kRestated;
+    });
+    if (ids.empty() || end.epoch != epoch) return;
+    deletions_->append_record(end, DeletionRecord{.is_finished = true, .returned_ids = ids});
+  }
 }
 
 void PublishedFiles::finish_deletions() const {

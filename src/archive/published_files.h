@@ -46,6 +46,7 @@ class PublishedFiles {
   // Visits the files that are absent although no deletion is recorded.
   void visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const;
   // Visits the files that exist although their deletion is recorded, as after a restore from a plain copy.
+  // It omits those whose deletion is only restated, because revoke_restated_deletions() keeps them.
   void visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const;
   void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
                            const BatchVisitor& visitor) const;
@@ -60,6 +61,8 @@ class PublishedFiles {
   // Archive only. Applies every gateway's deletions to the catalog, and finishes the interrupted ones.
   void finish_deletions() const;
   LogPosition apply_new_deletions() const;  // Only the former. Returns the end of the log.
+  // Archive only. `ids` are files that were intact at their paths in `epoch`. Final deletions stay.
+  void revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const;
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.

@@ -37,9 +37,10 @@ CREATE INDEX by_idempotency_key ON transfers (idempotency_key) WHERE idempotency
 CREATE TABLE deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE positions (source TEXT PRIMARY KEY, position INTEGER) WITHOUT ROWID;
 )";
-// Catalogs of release 0.3.0 have the same version, but lack this table.
+// Catalogs of release 0.3.0 have the same version, but lack these tables.
 constexpr const char* kRemovalsSchema =
-    "CREATE TABLE IF NOT EXISTS removals (id BLOB PRIMARY KEY) WITHOUT ROWID;";
+    "CREATE TABLE IF NOT EXISTS removals (id BLOB PRIMARY KEY) WITHOUT ROWID;"
+    "CREATE TABLE IF NOT EXISTS restated_deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;";
 constexpr std::string_view kSelectStatus =
     "SELECT status, is_deleted, cursor, category FROM transfers CROSS JOIN categories USING (category) "
     "WHERE ";
@@ -216,6 +217,11 @@ class CatalogDatabase::Connection {
     for (const TransferId& id : change.removed_ids)
       execute_statement("INSERT OR IGNORE INTO removals VALUES (?)", id);
     for (const TransferId& id : change.deleted_ids) set_deleted(id, true);
+    for (const TransferId& id : change.restated_ids)
+      execute_statement("INSERT OR IGNORE INTO restated_deletions VALUES (?)", id);
+    for (const TransferId& id : change.returned_ids) {
+      if (select_deletion_state(id) == DeletionState::kRestated) set_deleted(id, false);
+    }
     for (const TransferId& id : change.undeleted_ids) set_deleted(id, false);
     for (const auto& [category, difference] : row_count_changes_)
       execute_statement("UPDATE categories SET row_count = row_count + ? WHERE category = ?", difference,
@@ -223,6 +229,12 @@ class CatalogDatabase::Connection {
     for (const auto& [source, position] : change.positions)
       execute_statement("REPLACE INTO positions VALUES (?, ?)", source, position);
     transaction.commit();
+  }
+
+  DeletionState select_deletion_state(const TransferId& id) {
+    if (!has_deletion(id)) return DeletionState::kNone;
+    const bool is_restated = select_integer("SELECT 1 FROM restated_deletions WHERE id = ?", id) != 0;
+    return is_restated ? DeletionState::kRestated : DeletionState::kFinal;
   }
 
   SQLite::Database database;
@@ -255,6 +267,7 @@ class CatalogDatabase::Connection {
   }
 
   void set_deleted(const TransferId& id, bool is_deleted) {
+    execute_statement("DELETE FROM restated_deletions WHERE id = ?", id);
     execute_statement(
         is_deleted ? "INSERT OR IGNORE INTO deletions VALUES (?)" : "DELETE FROM deletions WHERE id = ?", id);
     if (auto status = select_status("id = ?", id)) write_row({*std::move(status), /*is_amendment=*/true});
@@ -263,6 +276,7 @@ class CatalogDatabase::Connection {
   void clear_deletions() {
     execute_statement("DELETE FROM deletions");
     execute_statement("DELETE FROM removals");
+    execute_statement("DELETE FROM restated_deletions");
     for (const auto& [category, node_name] : select_categories({.is_deleted = true})) {
       while (auto status = select_status("category = ?", category))
         write_row({*std::move(status), /*is_amendment=*/true});
@@ -401,6 +415,23 @@ std::optional<TransferStatus> CatalogDatabase::read_by_idempotency_key(const std
   return run_reader([&](Connection& connection) {
     return connection.select_status("idempotency_key = ? AND idempotency_key != '' ORDER BY cursor DESC",
                                     key);
+  });
+}
+
+DeletionState CatalogDatabase::read_deletion_state(const TransferId& id) {
+  return run_reader([&](Connection& connection) { return connection.select_deletion_state(id); });
+}
+
+std::vector<TransferStatus> CatalogDatabase::list_restated_deletions(const TransferId& after_id,
+                                                                     std::size_t limit) {
+  return run_reader([&](Connection& connection) {
+    const auto rows = connection.select_statuses(
+        "id IN (SELECT id FROM restated_deletions CROSS JOIN transfers USING (id) "
+        "WHERE restated_deletions.id > ? ORDER BY restated_deletions.id LIMIT ?) ORDER BY id",
+        after_id, limit);
+    std::vector<TransferStatus> statuses;
+    while (rows->executeStep()) statuses.push_back(decode_row(*rows));
+    return statuses;
   });
 }
 

@@ -152,16 +152,40 @@ def test_deletion_after_the_backup_is_no_abandonment(cluster, is_missing_in_back
     wait_for_state(cluster, transfer, "visible")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restated-deletion-hides-returned-file.md")
-def test_deleted_file_of_the_backup_can_be_copied_back_after_accept(cluster):
+def restate_deletion(cluster):
+    """Returns a file that the restored store lacks at `accept`, its path, and the path of its copy."""
     transfer = cluster.publish_file("a")
     create_backup(cluster)
     lose_deletion_record(cluster, transfer)
     path = cluster.store / "objects/sat-01/s/00000001"
     saved_path = path.rename(cluster.directory / "saved-file")
     finish_recovery(cluster)
+    assert cluster.get_status(transfer)["is_deleted"]
+    return transfer, path, saved_path
+
+
+def test_deleted_file_of_the_backup_can_be_copied_back_after_accept(cluster):
+    transfer, path, saved_path = restate_deletion(cluster)
     saved_path.rename(path)
-    wait_until(lambda: cluster.list_files().get(1) == "a", timeout_s=12)  # The check interval is 5 s.
+    cluster.run_command("archive-1", "prune", "--keep", 10)
+    wait_until(lambda: cluster.list_files().get(1) == "a")
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: cluster.list_files().get(1) == "a")
+    wait_until(lambda: not cluster.get_status(transfer, "sat-01").get("is_deleted"))
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    assert 1 not in cluster.list_files()
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned(cluster):
+    _, path, _ = restate_deletion(cluster)
+    path.mkdir()
+    (path / "a").write_text("")
+    cluster.run_command("archive-1", "prune", "--keep", 10)
+    assert (path / "a").exists() and 1 not in cluster.list_files()
+    (path / "a").write_text("a")
+    wait_until(lambda: cluster.list_files().get(1) == "a")
 
 
 def test_second_restore_undoes_an_abandonment_in_orbit(cluster):
