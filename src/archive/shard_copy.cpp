@@ -58,6 +58,8 @@ class ShardCopier {
   std::map<std::string, NameVersions> copy_live_names() {
     std::map<std::string, NameVersions> names;
     for (int pass_count = 1;; ++pass_count) {
+      for (const char* parent_key : {kShardRetirementsKey, kShardDeletionsKey})
+        retirement_keys_[parent_key] = list_keys(source_, parent_key, 1);
       auto previous_names = std::exchange(names, list_all_names(source_));
       KeyList name_hashes;
       for (const auto& [name_hash, versions] : names) {
@@ -256,10 +258,13 @@ class ShardCopier {
   void copy_children(const std::string& parent_key) {
     // Gateways read only the keys of these. The others describe encodings and bases, or request a collection.
     const bool is_key_sufficient = parent_key == kShardSequenceKey;
-    visit_in_parallel(list_keys(source_, parent_key, 1), kRecordThreadCount, [&](const std::string& key) {
+    const bool has_retirements = retirement_keys_.contains(parent_key);
+    const KeyList keys =
+        has_retirements ? retirement_keys_.at(parent_key) : list_keys(source_, parent_key, 1);
+    visit_in_parallel(keys, kRecordThreadCount, [&](const std::string& key) {
       copier_.run_job(key, [&] {
         const std::optional<Bytes> record = copier_.read_intact_record(source_, key);
-        if (record && (parent_key == kShardDeletionsKey || parent_key == kShardRetirementsKey) &&
+        if (record && has_retirements &&
             std::ranges::any_of(decode_record<Retirement>(key, *record).entries,
                                 std::bind_front(&ShardCopier::lacks_successor, this)))
           return;  // A gateway would finish this deletion after a restore.
@@ -277,7 +282,7 @@ class ShardCopier {
     std::erase_if(name_hashes,
                   [&](const std::string& name_hash) { return source_names.contains(name_hash); });
     if (name_hashes.empty()) return;
-    for (const std::string& key : list_keys(source_, kShardDeletionsKey, 1)) {
+    for (const std::string& key : retirement_keys_.at(kShardDeletionsKey)) {
       const Retirement deletion = load_intact_record<Retirement>(source_, key).value_or(Retirement());
       for (const ShardEntry& entry : deletion.entries) {
         if (!std::ranges::binary_search(name_hashes, compute_name_hash(entry.object)) ||
@@ -322,6 +327,9 @@ class ShardCopier {
   ObjectStore& source_ = copier_.get_source();
   ObjectStore& destination_ = copier_.get_destination();
   std::array<PayloadPartition, kObjectThreadCount> payload_partitions_;
+  // The keys of Retirement records, by parent key. They are listed before the names, because a later record
+  // may delete a shard in favor of one that the listing of the names lacks.
+  std::map<std::string, KeyList> retirement_keys_;
   std::mutex mutex_;                             // Guards the remaining members while copy_name() runs.
   std::set<std::string> finished_hashes_;        // Of the names that are copied, or reported as errors.
   std::map<std::string, ShardEntry> deletions_;  // By the key of the tombstone.

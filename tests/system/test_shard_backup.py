@@ -3,7 +3,7 @@
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import remove_path
-from backup_support import copy_archive, flip_bit, restore_on_empty_gateway
+from backup_support import copy_archive, flip_bit, get_store_argument, restore_on_empty_gateway
 from command_support import read_tree
 from lab_support import run_obt, wait_until
 from s3_support import BUCKET, FaultyProxy, format_archive_settings
@@ -159,3 +159,25 @@ def test_deletion_waits_for_the_copy_of_later_shards(cluster, tmp_path, damaged_
     assert read_shards(cluster) == {"model/2": new_content}
     restore_on_empty_gateway(cluster, tmp_path / "incomplete")
     assert read_shards(cluster, "model/") == {"model/1": old_content}
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_deletion_after_the_last_listing_of_names_is_not_copied(minio, cluster, tmp_path):
+    backup = tmp_path / "backup"
+    old_content = put_shard(cluster, "model/1")
+    new_contents = []
+
+    def intercept_request(request, body):
+        # The copy lists the checkpoint records after the names.
+        if "shards/checkpoints" in request.path.replace("%2F", "/") and not new_contents:
+            new_contents.append(put_shard(cluster, "model/2"))
+            cluster.run_command("archive-1", "prune", "shards/model/", "--keep", 1)
+
+    with FaultyProxy(minio.port, [None]) as proxy:
+        proxy.intercept_request = intercept_request
+        endpoint = f"http://127.0.0.1:{proxy.server_port}"
+        copy_archive(cluster, backup, "--from", get_store_argument(cluster), "--from-endpoint", endpoint)
+    assert new_contents
+    assert not list(backup.glob("shards/retirements/*")) and not list(backup.glob("shards/deletions/*"))
+    restore_on_empty_gateway(cluster, backup)
+    assert read_shards(cluster) == {"model/1": old_content}
