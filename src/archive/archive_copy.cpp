@@ -109,7 +109,7 @@ ArchiveCopyResult copy_archive(GuardedStore& source, GuardedStore& destination) 
   // A directory store writes whole tar archives for these gateways. copy_shards() reports any error.
   for (const std::string& gateway : list_outdated_gateways(source))
     copier.try_job([&] { add_outdated_gateway(destination, gateway); });
-  ArchiveFileCopy files(copier);
+  ArchiveFileCopy files(copier, std::bind_front(remove_collected_bases, std::ref(copier)));
   copy_files(copier, logs, files);
   copy_transfer_state(copier, logs.get_contents(), files);
   copy_shards(copier);

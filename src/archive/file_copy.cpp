@@ -89,7 +89,9 @@ bool ArchiveFileCopy::remove_expendable_files(const LogContents& logs) {
     if (!unsafe_keys.contains(key) || (has_snapshot && key > snapshot.last_key))
       copier_.run_job(key, [&] { copier_.remove_file(key); });
   }
-  return list_removable_keys() != removable_keys;
+  std::set<Sha256Digest> deleted_digests;
+  for (const std::string& key : removable_keys) deleted_digests.insert(deletions_.at(key).sha256);
+  return remove_duplicates_(deleted_digests) || list_removable_keys() != removable_keys;
 }
 
 // Without the record, a full destination only keeps more files.

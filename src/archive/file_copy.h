@@ -10,7 +10,11 @@ inline constexpr const char* kObjectsKey = "objects";
 // Methods block and throw Error.
 class ArchiveFileCopy {
  public:
-  explicit ArchiveFileCopy(StoreCopier& copier) : copier_(copier) {}
+  // Frees space in the destination, which has deleted files with these digests. Returns whether it has.
+  using DuplicateRemover = std::function<bool(const std::set<Sha256Digest>& digests)>;
+
+  ArchiveFileCopy(StoreCopier& copier, DuplicateRemover remove_duplicates)
+      : copier_(copier), remove_duplicates_(std::move(remove_duplicates)) {}
 
   void list_unlogged_files(const LogContents& logs);  // Call it first.
   // Copies or verifies the files that are not deleted, unless an earlier call has tried them. Returns an
@@ -40,6 +44,7 @@ class ArchiveFileCopy {
   std::set<std::string> list_unsafe_keys(const LogContents& logs) const;
 
   StoreCopier& copier_;
+  DuplicateRemover remove_duplicates_;
   std::mutex mutex_;
   KeyList unlogged_keys_;
   std::map<std::string, Deletion> deletions_;  // By key.

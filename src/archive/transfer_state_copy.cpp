@@ -95,6 +95,16 @@ void copy_transfer_state(StoreCopier& copier, const LogContents& logs, const Arc
   copy_children("decommissioned", wrap_record({}));  // They read only the keys.
 }
 
+bool remove_collected_bases(StoreCopier& copier, const std::set<Sha256Digest>& digests) {
+  std::set<std::string> keys;
+  for (const auto& [key, copy] : list_stored_bases(copier.get_destination())) {
+    if (digests.contains(copy.base.sha256)) keys.insert(key);
+  }
+  const std::set<std::string> collected_keys = copier.get_source().find_absent_objects(keys);
+  for (const std::string& key : collected_keys) copier.get_destination().remove_object(key);
+  return !collected_keys.empty();
+}
+
 void remove_damaged_records(ObjectStore& store) {
   std::vector<BlockingJob> jobs;
   for (const char* parent_key : {kPlansKey, kShardDeletionsKey}) {

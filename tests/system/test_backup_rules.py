@@ -17,6 +17,7 @@ from test_compression import (
     list_retained_sequences,
     move_to_ground_and_wipe_node,
     submit_pending_delta,
+    write_checkpoint,
 )
 from test_foreign_tar import send_directory
 from test_full_disks import mount_disk  # noqa: F401
@@ -413,6 +414,17 @@ def test_full_backup_disk_keeps_all_ranks_of_a_checkpoint(mount_disk, cluster, b
         cluster.run_command("archive-1", "prune", "--keep", 2)
         copy_archive(cluster, backup, expected_status=expected_status)
         assert len(list(backup.glob("objects/*/*/0000000[12]/*"))) == 2
+
+
+def test_full_backup_disk_drops_the_base_of_a_pruned_checkpoint(mount_disk, cluster, backup, tmp_path):
+    mount_disk(backup, 10)  # Two checkpoints fit, or one and its base.
+    for step in (1, 2):
+        path = write_checkpoint(tmp_path, step, weight_count=2_000_000)
+        push_path(cluster, path, "--wait", stream="checkpoints")
+        cluster.run_command("archive-1", "prune", "--keep", 1)
+        wait_until(lambda step=step: list_retained_sequences(cluster) == [step])
+        copy_archive(cluster, backup)
+        assert list_names(backup) == [path.name]
 
 
 def test_deleted_stream_makes_room_on_a_full_backup_disk(mount_disk, cluster, backup, tmp_path):
