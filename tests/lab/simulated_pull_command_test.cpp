@@ -145,6 +145,48 @@ TEST_P(SimulatedPullCommandTest, RestoredNodeNamesTheOutcomeThatItsLostDiskRepor
   for (const Reason& reason : reasons) EXPECT_EQ(reason.code, ReasonCode::kLostWithDisk);
 }
 
+// gs-1 is cut off with the outcome, and is not awaited, until the search of the restored disk has ended.
+TEST_P(SimulatedPullCommandTest, OutcomeThatArrivesAfterTheSearchIsListedAsLost) {
+  add_pull(1s, 1'000'000, kArchive);
+  add_pass(kStation, 10s, 17s);
+  add_pass(kOtherStation, 25s, 28s);
+  add_pass(kOtherStation, 60s, 65s);
+  scenario.events = {{9s, kPartition, kStation, 26s}, {20s, kRollback, kSatellite, 1s, 5s}};
+  simulation_case.decommissions = {{kArchive, 22s, kStation}};
+  TransferStatus status;
+  actions.emplace_back(64s, kArchive, [&](Engine& engine) { status = get_status(engine, 0); });
+  run_fleet();
+  EXPECT_EQ(status.state, TransferState::kVisible);
+  EXPECT_EQ(status.reason.code, ReasonCode::kLostWithDisk);
+}
+
+// The new disk publishes more prefetched pulls than one batch of the search, before it reaches a gateway.
+TEST_P(SimulatedPullCommandTest, PullsOfANewDiskDoNotHideALostOne) {
+  constexpr std::size_t kNewPullCount = 70;
+  add_pull(0s, 1000);
+  for (std::size_t index = 0; index < kNewPullCount; ++index) add_pull(12s, 1000, kArchive);
+  add_pass(kStation, 1s, 5s);
+  add_pass(kStation, 25s, 35s);
+  add_pass(kStation, 60s, 70s);
+  for (const EventAction gateway_fault : {kKill, kWipe}) {
+    scenario.events = {
+        {8s, kWipe, kSatellite, 1s}, {24s, kKill, kArchive, 16s}, {50s, gateway_fault, kArchive, 1s}};
+    std::vector<ReasonCode> codes;
+    actions = {{55s, kSatellite,
+                [&](Engine& engine) {
+                  EXPECT_EQ(engine.get_catalog().get_counts().by_state[TransferState::kVisible],
+                            kNewPullCount);
+                }},
+               {69s, kArchive, [&](Engine& engine) {
+                  for (std::size_t index = 0; index <= kNewPullCount; ++index)
+                    codes.push_back(get_status(engine, index).reason.code);
+                }}};
+    run_fleet();
+    EXPECT_EQ(codes.at(0), ReasonCode::kLostWithDisk);
+    EXPECT_EQ(std::ranges::count(codes, ReasonCode::kLostWithDisk), 1);
+  }
+}
+
 // A wrong clock causes the refusal. The new disk gets the offer that has waited at a station which is cut
 // off.
 TEST_P(SimulatedPullCommandTest, PublicationOnANewDiskOverridesARefusalOnTheLostOne) {

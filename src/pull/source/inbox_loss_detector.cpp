@@ -1,11 +1,15 @@
 #include "pull/source/inbox_loss_detector.h"
 
+#include "core/rounding.h"
+
 namespace obt {
 namespace {
 
 // Outcomes can overtake each other on their way to the log, so one known pull does not end the search.
 constexpr std::size_t kMinimumBatchSize = 8;
 constexpr std::size_t kCatalogBatchSize = 64;  // The catalog is in the order of requests, not of outcomes.
+// Bounds the search of a gateway that has not heard the node for long, which delays the next search.
+constexpr std::uint64_t kMaximumUncheckedRecords = 1024;
 
 }  // namespace
 
@@ -16,10 +20,26 @@ void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
 }
 
 // A search starts where the log ended when it became due, so that later pulls cannot hide the lost ones.
-void InboxLossDetector::check_inbox(const SearchKey& key, std::uint64_t end_index) {
+void InboxLossDetector::check_inbox(const SearchKey& key, std::uint64_t end_index,
+                                    std::uint64_t last_ticket_number) {
   log_end_index_ = end_index;
-  if (std::exchange(key_, key) != key) searches_.push_back({end_index});
+  if (std::exchange(key_, key) != key) {
+    searches_.push_back({end_index});
+    last_inherited_ticket_ = last_ticket_number;
+    has_inherited_outcome_ = false;
+  } else if (searches_.empty() && std::exchange(has_inherited_outcome_, false)) {
+    searches_.push_back({.start_index = end_index, .is_incremental = true});
+  }
+  if (searches_.empty() || end_index < checked_index_) set_checked_index(end_index);
   continue_search();
+}
+
+void InboxLossDetector::handle_visible_outcome(std::uint64_t ticket_number) {
+  has_inherited_outcome_ |= ticket_number <= last_inherited_ticket_;
+}
+
+void InboxLossDetector::set_checked_index(std::uint64_t index) {
+  if (std::exchange(checked_index_, index) != index) put_node_record(local_store_, record_name_, index);
 }
 
 void InboxLossDetector::continue_search() {
@@ -40,9 +60,18 @@ std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& an
   const bool has_differences = !answer.unknown_ids.empty() || !changes.empty();
   search.has_changes |= !changes.empty();
   search.has_differences |= has_differences;
-  // A repetition first passes the returned pulls that the interrupted search has corrected.
-  if (!has_differences && (!search.is_repetition || search.has_differences || !queried_batch_.is_from_log))
-    queried_batch_.position = {.is_at_end = !queried_batch_.is_from_log};
+  const std::uint64_t first_unchecked_index =
+      std::max(checked_index_, subtract_saturating(search.start_index, kMaximumUncheckedRecords));
+  if (!has_differences && !queried_batch_.is_from_log) {
+    queried_batch_.position = {.is_at_end = true};
+  } else if (!has_differences && search.is_repetition) {
+    // It first passes the returned pulls that the interrupted search has corrected.
+    if (search.has_differences) queried_batch_.position = {};
+  } else if (!has_differences && search.is_incremental) {
+    queried_batch_.position.is_at_end = queried_batch_.position.log_end_index <= first_unchecked_index;
+  } else if (!has_differences && queried_batch_.last_record_index < first_unchecked_index) {
+    queried_batch_.position = {};
+  }
   read_earlier_outcomes();
   return changes;
 }
@@ -79,7 +108,8 @@ void InboxLossDetector::finish_search() {
   loop_.submit_work(
       WorkLane::kRequest,
       [this, marker_names, search = searches_.front(), marker_key = format_marker_key()] {
-        if (!search.is_repetition) *marker_names = log_.get_store().list_children(markers_key_);
+        if (!search.is_repetition && !search.is_incremental)
+          *marker_names = log_.get_store().list_children(markers_key_);
         if (search.is_repetition && !search.has_changes) log_.get_store().remove_record(marker_key);
       },
       [this, marker_names](const std::optional<Error>& error) {
@@ -88,6 +118,7 @@ void InboxLossDetector::finish_search() {
         const Search search = searches_.front();
         searches_.pop_front();
         has_search_started_ = false;
+        if (!search.is_repetition) set_checked_index(std::min(search.start_index, log_end_index_));
         for (const std::string& name : *marker_names) {
           const std::uint64_t index = std::strtoull(name.c_str(), nullptr, 10);
           if (index != search.start_index || !search.has_marker)
@@ -109,6 +140,7 @@ void InboxLossDetector::read_log_batch(OutcomeBatch& batch) const {
       index = 0;
       break;
     }
+    if (batch.visible_ids.empty()) batch.last_record_index = index;
     for (const PullOutcome& outcome : decode_record<PullRecord>(log_.get_key(), *record).outcomes) {
       const std::optional<TransferStatus> status = catalog_.read_status(outcome.request.id);
       if (status) batch.add_status(*status);

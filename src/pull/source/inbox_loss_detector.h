@@ -2,6 +2,9 @@
 // the latest ones, and goes back through the log until the node knows all of a batch. It then does the same
 // with the catalog, which keeps the outcomes that a restored store has lost.
 //
+// Outcomes that were logged since the last report may come from any of the node's disks, so a search asks
+// about all of those. The outcome of a pull that is older than the boot starts a search of only those.
+//
 // A search that finds a change leaves a marker in the store. After a restart, any gateway repeats that
 // search, which newer pulls would otherwise hide. A repetition without a change removes the marker.
 #pragma once
@@ -12,17 +15,19 @@
 #include "pull/messages.h"
 #include "pull/source/pull_log.h"
 #include "status/catalog.h"
+#include "store/node_records.h"
 
 namespace obt {
 
 class InboxLossDetector {
  public:
   InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const RecordLog& log,
-                    NodeId orbital_node, std::string node_name)
+                    CustodyStore& local_store, NodeId orbital_node, std::string node_name)
       : loop_(loop),
         router_(router),
         catalog_(catalog),
         log_(log),
+        local_store_(local_store),
         orbital_node_(orbital_node),
         node_name_(std::move(node_name)) {}
 
@@ -30,7 +35,8 @@ class InboxLossDetector {
   using SearchKey = std::pair<BootId, bool>;
 
   // Call it regularly while the node is in contact. The log ends before end_index.
-  void check_inbox(const SearchKey& key, std::uint64_t end_index);
+  void check_inbox(const SearchKey& key, std::uint64_t end_index, std::uint64_t last_ticket_number);
+  void handle_visible_outcome(std::uint64_t ticket_number);  // It has been logged. 0: the ticket is unknown.
   // Returns the pulls that the node's answer shows to be lost (true), or no longer lost.
   std::map<TransferId, bool> handle_answer(const InboxCheck& answer);
 
@@ -43,6 +49,7 @@ class InboxLossDetector {
   struct Search {
     std::uint64_t start_index = 0;
     bool is_repetition = false;
+    bool is_incremental = false;  // Unless it finds a difference, it ends at checked_index_.
     bool has_changes = false;
     bool has_marker = false;
     bool has_differences = false;  // The node lacks a pull, or has one that is listed as lost.
@@ -52,6 +59,7 @@ class InboxLossDetector {
     std::vector<TransferId> visible_ids;
     std::set<TransferId> lost_ids;  // Those of visible_ids that are listed as lost.
     bool is_from_log = false;
+    std::uint64_t last_record_index = 0;  // Of the newest outcome in visible_ids, if is_from_log.
 
     void add_status(const TransferStatus& status);
   };
@@ -59,6 +67,7 @@ class InboxLossDetector {
   void continue_search();
   void read_earlier_outcomes();
   void finish_search();
+  void set_checked_index(std::uint64_t index);
   std::string format_marker_key() const;
   // Both run on a worker thread.
   void read_log_batch(OutcomeBatch& batch) const;
@@ -68,11 +77,17 @@ class InboxLossDetector {
   MessageRouter& router_;
   const Catalog& catalog_;
   const RecordLog& log_;
+  CustodyStore& local_store_;
   NodeId orbital_node_;
   std::string node_name_;
   SearchKey key_{};
   const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
-  std::deque<Search> searches_;  // The first one runs.
+  const std::string record_name_ = fmt::format("inbox_checked_index/{}", orbital_node_);
+  // Each outcome before this record was checked, or came from the process that was reporting.
+  std::uint64_t checked_index_ = read_node_record<std::uint64_t>(local_store_, record_name_);
+  std::uint64_t last_inherited_ticket_ = 0;  // An earlier process may have published the tickets up to it.
+  bool has_inherited_outcome_ = false;       // Of such a ticket, and no search covers it yet.
+  std::deque<Search> searches_;              // The first one runs.
   std::uint64_t log_end_index_ = 0;
   bool has_search_started_ = false;
   OutcomeBatch queried_batch_{.position = {.is_at_end = true}};

@@ -17,7 +17,7 @@ PullSource::NodePulls::NodePulls(PullSource& source, NodeId orbital_node)
     : issuer(source.context_, source.ledger_, source.statuses_, source.catalog_, source.sources_,
              source.shards_, source, source.locator_, orbital_node),
       loss_detector(source.context_.loop, source.router_, source.catalog_, issuer.get_follower().get_log(),
-                    orbital_node, source.context_.get_name(orbital_node)) {}
+                    source.context_.store, orbital_node, source.context_.get_name(orbital_node)) {}
 
 PullSource::PullSource(NodeContext& context, PeerTable& peers, MessageRouter& router, Ledger& ledger,
                        ClaimAuditor& auditor, StatusPublisher& statuses, Catalog& catalog,
@@ -144,7 +144,7 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
   // The search is repeated after the history wait, because a silent node may have held outcomes.
   if (follower.is_at_end())
     node.loss_detector.check_inbox({boot_id, !history_gate_(orbital_node, boot_id)},
-                                   follower.get_position().next_index);
+                                   follower.get_position().next_index, node.issuer.get_last_number());
   if (peers_.get_open_gateways().size() + 1 < context_.cluster.list_nodes(Role::kArchive).size())
     follower.schedule_read();
   resume_requests(orbital_node);
@@ -307,6 +307,9 @@ void PullSource::handle_ticket(CustodyEntry& entry) {
 
 void PullSource::handle_outcome(const PullOutcome& outcome) {
   const Manifest& request = outcome.request;
+  if (request.state == TransferState::kVisible)
+    get_node(request.orbital_node)
+        .loss_detector.handle_visible_outcome(shards_.get_ticket_number(request.id));
   TransferStatus status = describe_manifest(request);
   if (const std::optional<TransferStatus> known = catalog_.find_status(request.id);
       known && overrides_outcome(request.state, known->state) && !outcome.refusal_reason) {
