@@ -4,7 +4,6 @@ Testers, all models, saw these but could not repeat or trace them.
 
 | Tester | Lead |
 |---|---|
-| `core` | In five load runs, a gateway showed an old priority after it had acknowledged a new one. |
 | `core` | If 5% of packets are duplicated, and the copy skips the link's delay, the downlink carries 10 times the payload. |
 | `core`, `deadlines` | Two admitted transfers were late with stations of 4 MB, one of them wiped. So were 2 of 9,376 without a fault. |
 | `clocks` | During drains, transfers that wait for a station's storage are `on_track`. |

@@ -58,14 +58,14 @@ void CommandExecutor::submit_command(const LoggedCommand& command, StatusCallbac
 
 void CommandExecutor::apply_commands(TransferStatus& status) const {
   const CustodyEntry* entry = ledger_.find_entry(status.id);
-  const AppliedCommands& applied = applied_commands_.get(status.id);
+  const LoggedCommand* confirmation = log_.find_command(status.id, kConfirmPriority);
   if (const LoggedCommand* command = log_.find_command(status.id, kSetPriority);
       command != nullptr && (entry == nullptr || entry->requested_priority)) {
     status.priority = command->priority;
-  } else if (applied.confirmed_priority && entry != nullptr && entry->manifest &&
-             entry->manifest->revision == applied.manifest_revision &&
+  } else if (confirmation != nullptr && entry != nullptr && entry->manifest &&
+             entry->manifest->revision < confirmation->confirmed_revision &&
              status.priority == entry->manifest->priority) {
-    status.priority = *applied.confirmed_priority;
+    status.priority = confirmation->priority;
   }
   if (entry != nullptr || log_.find_command(status.id, kAbandon) == nullptr ||
       status.reason.code == ReasonCode::kAbandonmentRequested)
@@ -109,11 +109,8 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
     if (log_.find_command(id, kAbandonPredecessors) != nullptr) successor_ids_.insert(id);
     CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
-    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) {
-      applied_commands_.edit(*entry).confirmed_priority = entry->requested_priority;
-      applied_commands_.edit(*entry).manifest_revision = entry->get_manifest_revision();
-      confirm_priority(*entry);
-    }
+    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) confirm_priority(*entry);
+    statuses_.schedule_update(id);
     update_entry(*entry);
   }
   catalog_.load_statuses(ids, [this, ids] {
@@ -139,7 +136,12 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
     entry.requested_priority = command->priority;
     entry.priority_nonce = command->nonce;
     applied_commands_.edit(entry).manifest_revision = entry.get_manifest_revision();
+    applied_commands_.edit(entry).set_last_priority({command->nonce, command->priority});
   }
+  if (const LoggedCommand* command = take_new_command(kConfirmPriority);
+      command != nullptr && command->confirmed_revision > 0)
+    applied_commands_.edit(entry).set_last_priority(
+        {command->confirmed_nonce, command->priority, command->confirmed_revision});
   if (entry.manifest) repeat_lost_priority(entry);
   // A node of release 0.3.0 returns no nonce. An equal priority alone is no confirmation, because an earlier
   // command may still be on its way to the node.
@@ -154,18 +156,24 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
     predecessor_observers.notify_observers(entry);
 }
 
-// After a rollback, a node can sign a newer revision that lacks a command which it had confirmed.
+// A node can sign a newer revision that lacks a command which it had confirmed: after a rollback, or if a
+// gateway that lags behind the log has repeated an earlier command.
 void CommandExecutor::repeat_lost_priority(CustodyEntry& entry) {
-  const std::uint64_t nonce = entry.manifest->priority_nonce;
-  if (nonce == 0 && applied_commands_.get(entry.id).signed_nonces.empty()) return;
+  const Manifest& manifest = *entry.manifest;
+  const std::uint64_t nonce = manifest.priority_nonce;
+  if (nonce == 0 && !applied_commands_.get(entry.id).has_signed_nonce) return;
   AppliedCommands& applied = applied_commands_.edit(entry);
-  if (nonce != 0 && std::ranges::count(applied.signed_nonces, nonce) == 0)
-    applied.signed_nonces.push_back(nonce);
-  if (nonce == applied.signed_nonces.back()) {
-    applied.signed_priority = entry.manifest->priority;
-  } else if (!entry.requested_priority) {
-    entry.requested_priority = applied.signed_priority;
-    entry.priority_nonce = applied.signed_nonces.back();
+  applied.has_signed_nonce = true;
+  const PriorityCommand& last = applied.last_priority;
+  const bool is_newer_revision =
+      last.nonce == 0 || (last.signed_revision && manifest.revision > *last.signed_revision);
+  const bool is_unread_command =
+      nonce != 0 && applied.priority_nonces.insert(nonce).second && is_newer_revision;
+  if (nonce == last.nonce || is_unread_command) {
+    applied.set_last_priority({nonce, manifest.priority, manifest.revision});
+  } else if (is_newer_revision && !entry.requested_priority) {
+    entry.requested_priority = last.priority;
+    entry.priority_nonce = last.nonce;
     ledger_.raise_event(entry, EntryEvent::kRequestChanged);
   }
 }
@@ -175,8 +183,13 @@ void CommandExecutor::confirm_priority(CustodyEntry& entry) {
   entry.requested_priority.reset();
   ledger_.save_entry(entry);
   ledger_.raise_event(entry, EntryEvent::kRequestChanged);
-  if (const LoggedCommand* command = log_.find_command(entry.id, kSetPriority))
-    log_.submit_command({.type = kConfirmPriority, .id = entry.id, .confirmed_nonce = command->nonce});
+  if (const LoggedCommand* command = log_.find_command(entry.id, kSetPriority)) {
+    log_.submit_command({.type = kConfirmPriority,
+                         .id = entry.id,
+                         .priority = command->priority,
+                         .confirmed_nonce = command->nonce,
+                         .confirmed_revision = entry.get_manifest_revision()});
+  }
 }
 
 // The notice repeats the commands, because an owner on release 23e9e9e does not read the log.

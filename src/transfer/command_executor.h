@@ -32,12 +32,22 @@ class CommandExecutor {
   void notify_gateways(const CommandRecord& record);
   void handle_command_list(const MessageOrigin& origin, const CommandList& list);
 
+  struct PriorityCommand {
+    std::uint64_t nonce = 0;
+    std::int32_t priority = 0;  // It includes later changes in orbit, which keep the nonce.
+    std::optional<std::uint64_t> signed_revision;  // Of a manifest with `nonce`.
+  };
   struct AppliedCommands {
     std::set<std::uint64_t> nonces;
-    std::vector<std::uint64_t> signed_nonces;  // The values of Manifest::priority_nonce so far, in order.
-    std::int32_t signed_priority = 0;          // Of the last manifest with the last of them.
-    std::uint64_t manifest_revision = 0;  // When requested_priority was set, or confirmed by another gateway.
-    std::optional<std::int32_t> confirmed_priority;  // It overrides the manifest of that revision.
+    std::uint64_t manifest_revision = 0;      // When requested_priority was set.
+    std::set<std::uint64_t> priority_nonces;  // From the log and from manifests.
+    PriorityCommand last_priority;
+    bool has_signed_nonce = false;  // A node of release 0.3.0 signs none.
+
+    void set_last_priority(const PriorityCommand& command) {
+      last_priority = command;
+      priority_nonces.insert(command.nonce);
+    }
   };
 
   const PeerTable& peers_;

@@ -135,10 +135,15 @@ void CommandLog::apply_command(const LoggedCommand& command) {
     changed_names_.insert(command.node_name);
   } else if (command.type == CommandType::kConfirmPriority) {
     const LoggedCommand* pending = find_command(command.id, CommandType::kSetPriority);
-    if (pending == nullptr || pending->nonce != command.confirmed_nonce) return;
+    if (pending != nullptr ? pending->nonce != command.confirmed_nonce
+                           : find_command(command.id, command.type) != nullptr)
+      return;
     transfer_commands_.erase({command.id, CommandType::kSetPriority});
+    transfer_commands_[{command.id, command.type}] = command;
     changed_ids_.push_back(command.id);
   } else if (command.type != CommandType::kUnknown) {
+    if (command.type == CommandType::kSetPriority)
+      transfer_commands_.erase({command.id, CommandType::kConfirmPriority});
     transfer_commands_[{command.id, command.type}] = command;
     changed_ids_.push_back(command.id);
   }

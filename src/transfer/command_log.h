@@ -35,9 +35,11 @@ struct LoggedCommand {
   std::string token_name;
   NodeId node = kNoNode;  // Without it, as from release 0.3.0, `service` applies to any id of node_name.
   std::optional<std::uint64_t> last_ticket_number;  // When the predecessors of a pull were abandoned.
+  // Of the manifest that confirmed `priority`. 0 from release 0.3.0, whose confirmation has no `priority`.
+  std::uint64_t confirmed_revision = 0;
 
   OBT_FIELDS(type, id, priority, confirmed_nonce, node_name, service, nonce, token_name, node,
-             kRetiredField<WallTime>, last_ticket_number)
+             kRetiredField<WallTime>, last_ticket_number, confirmed_revision)
 };
 
 struct CommandRecord {
@@ -57,9 +59,9 @@ class CommandLog final : private LogClient<CommandRecord> {
   void schedule_read() { follower_.schedule_read(); }
   bool has_reached_end() const { return follower_.has_reached_end(); }
 
-  const LoggedCommand* find_command(const TransferId& id,
-                                    CommandType type) const;  // Null unless it is pending.
-  void erase_commands(const TransferId& id);                  // The transfer is final.
+  // Null unless it is pending. kConfirmPriority stays until the next kSetPriority.
+  const LoggedCommand* find_command(const TransferId& id, CommandType type) const;
+  void erase_commands(const TransferId& id);  // The transfer is final.
   // The state of the id, with the highest version of either the id or the name.
   ServiceRecord get_service(const std::string& node_name, NodeId node) const;
   const LoggedCommand* find_service_command(const std::string& node_name, NodeId node) const;

@@ -356,6 +356,50 @@ TEST_P(SimulatedPullCommandTest, GatewayThatDoesNotOwnTheNodeKeepsAnAcknowledged
   EXPECT_THAT(priorities, testing::ElementsAre(5));
 }
 
+// The pull log has only the revision of the request from before the command.
+TEST_P(SimulatedPullCommandTest, GatewayWithAnOlderManifestListsAConfirmedPriority) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(0s, 4'000'000);
+  add_pass(kStation, 1s, 10s);
+  add_pass(kStation, 60s, 80s);
+  simulation_case.priority_changes = {{kArchive, 5s, 0, 5}};
+  for (const EventAction fault : {kKill, kWipe}) {
+    scenario.events = {{20s, fault, kArchive, 1s},
+                       {20s, fault, kOtherArchive, 1s},
+                       {20s, kWipe, kStation, 1s},
+                       {20s, kWipe, kOtherStation, 1s}};
+    std::vector<std::int32_t> priorities;
+    actions.clear();
+    for (const NodeId gateway : {kArchive, kOtherArchive})
+      actions.emplace_back(40s, gateway,
+                           [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+    run_fleet();
+    EXPECT_THAT(priorities, testing::ElementsAre(5, 5));
+  }
+}
+
+// The owner has not read the second command when the node applies it, so it sends the first one again.
+TEST_P(SimulatedPullCommandTest, OwnerThatLagsBehindTheLogDoesNotUndoALaterPriority) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(0s, 4'000'000);
+  add_pass(kStation, 1s, 5s);
+  add_pass(kStation, 20s, 40s);
+  for (const auto& [healthy, lagging] :
+       {std::pair(kArchive, kOtherArchive), std::pair(kOtherArchive, kArchive)}) {
+    for (Duration time = 19s; time <= 20s; time += 500ms) {
+      simulation_case.priority_changes = {{healthy, 10s, 0, 5}, {healthy, time, 0, 7}};
+      simulation_case.device_faults = {{DeviceFaultType::kStoreOutage, lagging, time - 10ms, 1500ms}};
+      std::vector<std::int32_t> priorities;
+      actions.clear();
+      for (const NodeId node : {kSatellite, kArchive, kOtherArchive})
+        actions.emplace_back(28s, node,
+                             [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+      run_fleet();
+      EXPECT_THAT(priorities, testing::Each(7)) << "lagging=" << lagging << " time=" << to_seconds(time);
+    }
+  }
+}
+
 // The second pass has no uplink, so the gateway hears the successor's outcome before the node hears the
 // command.
 TEST_P(SimulatedPullCommandTest, AbandonmentOfPredecessorsOutlastsItsSuccessorAndAGatewayWipe) {
