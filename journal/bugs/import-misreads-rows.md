@@ -10,6 +10,7 @@ Found by the `guards` tester (`stk_table_takes_previous_pair`, `stk_object_path_
 | An STK table without a recognized title | Passes of the previous section's station |
 | An STK path with `Satellite` in the scenario's name | A node named `inks` |
 | ION's `c contact` with the confidence 0 | A certain contact |
+| ION's `add contact` and `delete contact`, which `ionadmin` reads by their first letter (the `clients` tester, a model) | Nothing, without a warning |
 | Loopback, zero-rate and zero-length contacts; a row with the id `#2` | Nothing, without a warning |
 | `2027-01-08T12:0105` | 12:01 at the offset +05 |
 | `--deadline 20270108`, `2027010812` or `8.1.2027 12h` | 235 days, a time in 2034, and 12 hours |
@@ -20,7 +21,7 @@ A section's title stayed in force, a class name was searched as a substring, and
 
 ## Fix
 
-A title names one table. Paths are read from the component after the scenario. Each skipped contact has a warning. An offset needs a sign and at most 14 h, each term of
+A title names one table. An ION command is read by its first letter. Paths are read from the component after the scenario. Each skipped contact has a warning. An offset needs a sign and at most 14 h, each term of
 a duration needs a unit, and a deadline that reads as a compact date is rejected.
 
 ## Cost

@@ -15,3 +15,6 @@ stream if the node has a pull in it.
 one whose name is a number is selected without `inbox/`.
 
 **Tests.** `tests/system/test_reserved_names.py`.
+
+**A regression.** The `clients` tester, a model, showed that a token with prefixes could no longer select `inbox/`, because its query for that stream was
+forbidden. For such a token the selector now means the root (`test_token_with_prefixes_selects_the_inbox_root`).

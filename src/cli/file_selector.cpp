@@ -12,7 +12,12 @@ bool selects_inbox_stream(ClientSession& session, const Path& selector) {
   const std::string sequence = second_component == selector.end() ? "" : second_component->native();
   if (sequence != "latest" && sequence.find_first_not_of("0123456789") != std::string::npos) return false;
   const QueryParameters query{{"stream", "inbox"}, {"direction", "pull"}, {"limit", "1"}};
-  return !session.client.get_json("/v1/status", query)["transfers"].empty();
+  try {
+    return !session.client.get_json("/v1/status", query)["transfers"].empty();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kUnauthorized) throw;
+    return false;  // The token's prefixes exclude that stream.
+  }
 }
 
 // Removes the part up to objects/ or inbox/ from a URL, a path on this machine, or a path within the store.

@@ -152,6 +152,14 @@ TEST_F(PlanImportTest, AppliesTheConfidenceOfAnIonChange) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("confidence is 0.5")));
 }
 
+TEST_F(PlanImportTest, ReadsAnIonCommandByItsFirstLetter) {
+  options.roles = {{"2", Role::kStation}};
+  EXPECT_THAT(import_text("ion",
+                          "a contact +0 +9 1 2 125000\nadd contact +20 +29 1 2 125000\n"
+                          "change contact +20 1 2 250000\ndelete contact +0 1 2"),
+              ElementsAre("1 2 20 29 2 0"));
+}
+
 TEST_F(PlanImportTest, NamesEachSkippedContact) {
   import_text("ion", "a contact +0 +9 1 1 1000\na contact +0 +9 1 2 0\nd contact +5 1 2");
   for (const char* text : {":1: skipped", ":2: skipped", ":3: skipped"})

@@ -1,5 +1,7 @@
 """Names that mean something else to MinIO or in a selector."""
 
+import os
+
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from command_support import write_random_file
@@ -40,3 +42,18 @@ def test_selector_names_a_stream_called_inbox(cluster):
             ]
     cluster.run_command("sat-01", "prune", "inbox", "--keep", 0)
     assert [file["stream"] for file in cluster.run_json("sat-01", "ls")["files"]] == ["s"]
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_token_with_prefixes_selects_the_inbox_root(cluster):
+    put_shard(cluster, "a")
+    pulls = [
+        cluster.run_json("sat-01", "pull", "a", "--stream", name, "--wait") for name in ("job-1", "inbox")
+    ]
+    arguments = ("job", "--role", "admin", "--stream-prefix", "job-")
+    token = cluster.run_command("sat-01", "token", "create", *arguments).stdout.strip()
+    environment = os.environ | {"OBT_TOKEN": token}
+    files = cluster.run_json("sat-01", "ls", "inbox/", env=environment)["files"]
+    assert [file["id"] for file in files] == [pulls[0]["id"]]
+    cluster.run_command("sat-01", "prune", "inbox/", "--stream", "job-1", "--keep", 0, env=environment)
+    assert [file["id"] for file in cluster.run_json("sat-01", "ls")["files"]] == [pulls[1]["id"]]

@@ -39,9 +39,9 @@ class IonReader {
       reference_time_ = words[1] == "0" ? builder_.get_epoch() : parse_ion_time(words[1]);
     }
     if (words.size() < 2 || words[1] != "contact") return;
-    if (words[0] == "a") add_contact(words);
-    if (words[0] == "c") change_contact(words);
-    if (words[0] == "d") delete_contacts(words);
+    if (words[0].starts_with('a')) add_contact(words);
+    if (words[0].starts_with('c')) change_contact(words);
+    if (words[0].starts_with('d')) delete_contacts(words);
   }
 
   WallTime parse_ion_time(const std::string& text) const {
