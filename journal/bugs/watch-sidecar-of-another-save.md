@@ -14,15 +14,20 @@ that the job rewrites during training.
 
 ## Fix
 
-None. The earlier code treated the database as state and restarted the upload for any change, and then pushed nothing beside a metrics database or an active status file (watch-active-sidecars.md).
-A second push for a rewritten sidecar was rejected on paper: it sends each checkpoint of such a job twice. `watch` names the file in both cases. To avoid them, write the database after the weights,
-and every file of a save before its marker.
+1. None is possible. `test_open_database_stops_no_push` requires a push in a history that differs only in the database's name, and in its writer being alive, which ends with the job.
+   Treating databases as state was tried, and pushed nothing beside a metrics database (watch-active-sidecars.md). `watch` names the file.
+2. The time of the old content decides. A file that followed the previous marker within 30 s, and is nearer to it than to this save, is stale. A running watcher waits up to 15 s for its rewrite.
+   If the stale content was pushed, a rewrite within 30 s causes a second push. A status file, or the first file of each save, is written shortly before the state files, and causes neither.
+
+   One case remains: the file is written shortly before the state files, and again after the push. Its times equal those of an overwrite that began with that file and crashed, where a second push would make a mixture `latest`.
+
+To avoid both, write the database after the weights, and every file of a save before its marker.
 
 ## Cost
 
-None.
+A push is up to 15 s later, and later checkpoints wait with it. A checkpoint crosses the link twice if its stale file is rewritten after the push: at a directory's first push, with `--once`, or after the timeout.
 
 ## Test
 
-`test_database_that_is_newer_than_the_marker_is_reported`. `test_overwrite_that_crashed_after_its_database_is_not_pushed` and
-`test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten` are expected to fail. The latter rewrites the file after the upload, which forces the order.
+In `test_watch_sidecars.py`, from `test_database_that_is_newer_than_the_marker_is_reported` on. `test_overwrite_that_crashed_after_its_database_is_not_pushed` and
+`test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten` show what remains, and are expected to fail.

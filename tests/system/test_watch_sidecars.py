@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 from lab_support import wait_until
-from test_watch_rules import HUGGING_FACE, MARKER, run_without_capabilities, save_marked
+from test_watch_rules import HUGGING_FACE, MARKER, replace_file, run_without_capabilities, save_marked
 from watch_support import SAFETENSORS_BYTES, TORCH_BYTES, read_birth_time_ns
 
 
@@ -146,7 +146,89 @@ def test_overwrite_that_crashed_after_its_database_is_not_pushed(training):
     assert training.watch_once(*MARKER, expected_status=None) == []
 
 
-@pytest.mark.xfail(strict=True, reason="a sidecar that changes after its snapshot causes no second push")
+def set_write_times(training, names, time_s):
+    for name in names:
+        os.utime(training.path / "current" / name, (time_s, time_s))
+
+
+def save_at_time(training, label, time_s):
+    save_marked(training, "current", label)
+    set_write_times(training, ("model.pt", "optimizer.pt", "DONE"), time_s)
+
+
+def write_sidecar_at_time(training, name, content, time_s):
+    training.write_files("current", {name: content})
+    set_write_times(training, [name], time_s)
+
+
+def list_archived_texts(training, name="progress.json"):
+    return [(path / name).read_text() for path in training.list_archived_paths()]
+
+
+@pytest.mark.parametrize("name", ["progress.json", "step.txt"])
+@pytest.mark.parametrize("is_previous_save_pushed", [False, True])
+def test_rewrite_of_a_stale_sidecar_causes_one_more_push(training, name, is_previous_save_pushed):
+    start_time_s = time.time() - 1000
+    save_at_time(training, "first", start_time_s)
+    write_sidecar_at_time(training, name, b"1", start_time_s + 3)
+    if is_previous_save_pushed:
+        assert training.watch_once(*MARKER) == ["current"]
+    save_at_time(training, "second", start_time_s + 600)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, name, b"2", start_time_s + 603)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, name, b"3", start_time_s + 606)
+    assert training.watch_once(*MARKER) == []
+    assert list_archived_texts(training, name)[-2:] == ["1", "2"]
+
+
+@pytest.mark.parametrize(
+    ("write_offset_s", "rewrite_offset_s", "content"),
+    [
+        pytest.param(599, 603, b"2", id="first file of each save, or a status file"),
+        pytest.param(300, 603, b"2", id="written between the saves"),
+        pytest.param(3, 900, b"2", id="rewritten long after the save"),
+        pytest.param(3, 603, b"1", id="same content"),
+    ],
+)
+def test_other_rewrites_of_a_sidecar_cause_no_push(training, write_offset_s, rewrite_offset_s, content):
+    start_time_s = time.time() - 1000
+    save_at_time(training, "first", start_time_s)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, "progress.json", b"1", start_time_s + write_offset_s)
+    save_at_time(training, "second", start_time_s + 600)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, "progress.json", content, start_time_s + rewrite_offset_s)
+    assert training.watch_once(*MARKER) == []
+
+
+def push_save_with_late_sidecar(training):
+    start_time_s = time.time() - 1000
+    save_at_time(training, "first", start_time_s)
+    write_sidecar_at_time(training, "progress.json", b"1", start_time_s + 3)
+    assert training.watch_once(*MARKER) == ["current"]
+
+
+def test_running_watcher_awaits_the_rewrite_of_a_stale_sidecar(training):
+    push_save_with_late_sidecar(training)
+    with training.run_watcher(*MARKER):
+        start_time_s = time.time()
+        save_marked(training, "current", "second")
+        time.sleep(3)  # Longer than the settle time.
+        replace_file(training.path / "current/progress.json", b"2")
+        is_timeout_expired = time.time() - start_time_s >= 15
+        wait_until(lambda: list_archived_texts(training)[-1] == "2")
+    assert list_archived_texts(training) == ["1", "2"] or is_timeout_expired
+
+
+def test_wait_for_a_stale_sidecar_has_a_timeout(training):
+    push_save_with_late_sidecar(training)
+    with training.run_watcher(*MARKER):
+        save_marked(training, "current", "second")
+        wait_until(lambda: list_archived_texts(training) == ["1", "1"])
+
+
+@pytest.mark.xfail(strict=True, reason="its timestamps equal those of an overwrite that began with that file")
 def test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten(training):
     training.write_files("current", {"progress.json": b"1"})
     save_marked(training, "current")

@@ -75,6 +75,33 @@ bool has_files_of(const CheckpointTree& tree, const Inspection& other) {
   });
 }
 
+bool follows_save(const FileMetadata& file, const SaveRecord& record) {
+  return file.write_time >= record.save_time && file.write_time - kSidecarWriteTime <= record.save_time;
+}
+
+// A job writes a file with a number in its path, such as eval-100.json, only once, unless its times show
+// more.
+bool may_be_rewritten_sidecar(const Path& file, const FileMetadata& metadata) {
+  if (metadata.is_state || is_scratch_file(file) || is_log_file(file) ||
+      (has_appendable_format(file) && file.extension() != ".txt"))
+    return false;
+  return mask_numbers(file.native()) == file.native() ||
+         metadata.birth_time.value_or(metadata.write_time) < metadata.write_time - kFileSettleTime;
+}
+
+// The first creation or write of a state file after previous_time. If that is FileTime::min(), a birth time
+// may be that of an earlier save.
+FileTime find_save_start_time(const Inspection& inspection, FileTime previous_time) {
+  FileTime start_time = inspection.save_time;
+  for (const auto& [file, metadata] : inspection.tree.files) {
+    if (!metadata.is_state || metadata.write_time <= previous_time) continue;
+    start_time = std::min(start_time, metadata.write_time);
+    if (previous_time != FileTime::min() && metadata.birth_time > previous_time)
+      start_time = std::min(start_time, *metadata.birth_time);
+  }
+  return start_time;
+}
+
 }  // namespace
 
 Assessment Assessor::assess_checkpoint(const Checkpoint& checkpoint) const {
@@ -131,12 +158,39 @@ bool Assessor::is_archived_as(const Checkpoint& checkpoint, const SaveRecord& re
 bool Assessor::has_completed_sidecar(const Checkpoint& checkpoint, const SaveRecord& record) const try {
   return checkpoint.version == record.version &&
          std::ranges::any_of(checkpoint.inspection.tree.files, [&](const auto& entry) {
-           return entry.second.write_time > record.sidecar_time &&
-                  state_.was_unfinished(record, entry.first) &&
-                  !is_unfinished_sidecar(checkpoint.inspection, entry.first);
+           const auto& [file, metadata] = entry;
+           const bool is_outdated =
+               (metadata.write_time > record.sidecar_time && state_.was_unfinished(record, file)) ||
+               (follows_save(metadata, record) && state_.was_stale(record, file));
+           return is_outdated && !is_unfinished_sidecar(checkpoint.inspection, file);
          });
 } catch (const std::runtime_error&) {
   return true;  // check_completeness() reports the cause.
+}
+
+const SaveRecord* Assessor::find_previous_save(const Checkpoint& checkpoint) const {
+  return find_last(state_.get_archived(), [&](const SaveRecord& record) {
+    return record.identity == checkpoint.identity && record.save_time < checkpoint.inspection.save_time;
+  });
+}
+
+// A sidecar belongs to the save that is nearer in time. One that a job writes shortly before its state files
+// is not stale, because its next version belongs to the next save.
+std::vector<Path> Assessor::list_stale_sidecars(const Checkpoint& checkpoint) const {
+  const Inspection& inspection = checkpoint.inspection;
+  const SaveRecord* previous = find_previous_save(checkpoint);
+  const FileTime start_time =
+      find_save_start_time(inspection, previous == nullptr ? FileTime::min() : previous->write_time);
+  std::vector<Path> files;
+  for (const auto& [file, metadata] : inspection.tree.files) {
+    if (file == inspection.marker_name || !may_be_rewritten_sidecar(file, metadata)) continue;
+    const Duration age = start_time - metadata.write_time;
+    if (previous == nullptr
+            ? age > kSidecarWriteTime
+            : follows_save(metadata, *previous) && age > metadata.write_time - previous->save_time)
+      files.push_back(file);
+  }
+  return files;
 }
 
 ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord& record) const {

@@ -26,6 +26,9 @@ class Assessor {
   // For a file of an unknown format: the size of its predecessors, if that suggests that it is truncated.
   std::optional<std::uint64_t> find_larger_expected_size(const Checkpoint& checkpoint) const;
   const SaveRecord* find_last_record(const Checkpoint& checkpoint) const;  // Of its inode, or else its name.
+  const SaveRecord* find_previous_save(const Checkpoint& checkpoint) const;  // To the same directory.
+  // The sidecars that seem to be from an earlier save, because the job rewrites them after each marker.
+  std::vector<Path> list_stale_sidecars(const Checkpoint& checkpoint) const;
 
  private:
   bool is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const;

@@ -106,7 +106,7 @@ ExitStatus run_watch(ClientSession& session, const WatchOptions& options) {
   if (session.node.role != Role::kOrbital)
     throw UsageError(fmt::format("--node: {} is not an orbital node", session.node.name));
   Watcher watcher(session, options.common, scan, open_state(options),
-                  options.should_exit_when_idle ? 0s : kIdleReportDelay);
+                  options.should_exit_when_idle ? 0s : kIdleReportDelay, !options.should_exit_when_idle);
   if (options.should_exit_when_idle) return push_once(watcher, options);
   std::string last_error;
   for (Duration delay = 0s;; std::this_thread::sleep_for(delay)) {

@@ -61,9 +61,9 @@ std::string get_skip_note(const SaveRecord& record) {
   return fmt::format("skipped {} {}", record.identity, record.kind == Kind::kPending ? record.version : "");
 }
 
-std::string get_unfinished_note(const SaveRecord& record, const Path& file) {
-  return fmt::format("unfinished {} {} {} {}", record.identity, record.version,
-                     get_count(record.sidecar_time), file.string());
+std::string format_file_note(std::string_view kind, const SaveRecord& record, const Path& file) {
+  return fmt::format("{} {} {} {} {}", kind, record.identity, record.version, get_count(record.sidecar_time),
+                     file.string());
 }
 
 void set_content_digests(SaveRecord& record, const CheckpointTree& tree) try {
@@ -156,11 +156,20 @@ void WatchState::mark_skipped(const SaveRecord& record, std::string_view cause) 
 }
 
 bool WatchState::was_unfinished(const SaveRecord& record, const Path& file) const {
-  return has_note(get_unfinished_note(record, file));
+  return has_note(format_file_note("unfinished", record, file));
 }
 
 void WatchState::mark_unfinished(const SaveRecord& record, const Path& file) {
-  add_note(get_unfinished_note(record, file));
+  add_note(format_file_note("unfinished", record, file));
+}
+
+bool WatchState::was_stale(const SaveRecord& record, const Path& file) const {
+  return has_note(format_file_note("stale", record, file));
+}
+
+void WatchState::mark_stale(const SaveRecord& record, const std::vector<Path>& files) {
+  for (const Path& file : files) notes_.insert(compute_digest(format_file_note("stale", record, file)));
+  if (!files.empty()) save_file();
 }
 
 bool WatchState::add_note(std::string_view text) {

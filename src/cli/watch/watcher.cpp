@@ -141,9 +141,14 @@ ScanOutcome Watcher::push_ready_checkpoints() {
       wait_messages_.push_back(
           fmt::format("{} waits for {}", checkpoint.name, blocker.empty() ? active_name : blocker));
       outcome.is_settling = true;
+    } else if (const std::optional<Path> file = find_awaited_sidecar(checkpoint)) {
+      wait_messages_.push_back(fmt::format("{} waits for a rewrite of {}, which followed the previous save",
+                                           checkpoint.name, file->string()));
+      blocker = checkpoint.name;
     } else {
       outcome.error = try_push(checkpoint, assessment);
       if (outcome.error) blocker = checkpoint.name;
+      if (!outcome.error) delayed_save_times_.erase(checkpoint.identity);
     }
   }
   return outcome;
@@ -236,6 +241,21 @@ const UnreadablePath* Watcher::find_unreadable_predecessor(const Checkpoint& che
            });
   });
   return path == result_.unreadable_paths.end() ? nullptr : &*path;
+}
+
+// The wait avoids a second push. It ends well before the next save is due, and if that overwrites the
+// checkpoint anyway, it is not delayed too.
+std::optional<Path> Watcher::find_awaited_sidecar(const Checkpoint& checkpoint) {
+  const FileTime save_time = checkpoint.inspection.save_time;
+  const SaveRecord* previous = get_assessor().find_previous_save(checkpoint);
+  if (!awaits_stale_sidecars_ || previous == nullptr ||
+      !is_recent(save_time, std::min<Duration>(kMaximumHoldTime, (save_time - previous->save_time) / 2)))
+    return std::nullopt;
+  const std::vector<Path> files = get_assessor().list_stale_sidecars(checkpoint);
+  if (files.empty() ||
+      delayed_save_times_.try_emplace(checkpoint.identity, save_time).first->second != save_time)
+    return std::nullopt;
+  return files.front();
 }
 
 // Whether the job has finished a later save, so that this one is unlikely to end.
@@ -340,6 +360,7 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   if (original != nullptr) record.layout = kUnknownDigest;
   if (record.kind == Kind::kLate) submission.stream = format_late_stream(options_.stream);
   for (const Path& file : unfinished_files) state_.mark_unfinished(record, file);
+  state_.mark_stale(record, get_assessor().list_stale_sidecars(current));
   Json transfer;
   try {
     transfer = push_upload(session_.client, upload, submission);

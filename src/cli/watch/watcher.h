@@ -18,12 +18,13 @@ struct ScanOutcome {
 class Watcher {
  public:
   Watcher(ClientSession& session, const SubmissionOptions& options, const CheckpointScan& scan,
-          WatchState state, Duration report_delay)
+          WatchState state, Duration report_delay, bool awaits_stale_sidecars)
       : session_(session),
         options_(options),
         scan_(scan),
         state_(std::move(state)),
-        idle_report_(scan, report_delay) {}
+        idle_report_(scan, report_delay),
+        awaits_stale_sidecars_(awaits_stale_sidecars) {}
 
   ScanOutcome push_ready_checkpoints();  // Throws if the directory or the state file is unusable.
   void print_wait_reasons() { idle_report_.print_new_conditions(result_, wait_messages_); }
@@ -35,6 +36,7 @@ class Watcher {
   bool has_vanished(const SaveRecord& record) const;
   void update_unpushed();
   const UnreadablePath* find_unreadable_predecessor(const Checkpoint& checkpoint) const;
+  std::optional<Path> find_awaited_sidecar(const Checkpoint& checkpoint);
   bool is_overtaken(const Checkpoint& checkpoint) const;
   void report_waiting(const Checkpoint& checkpoint, const Assessment& assessment, ScanOutcome& outcome);
   void report_added_files(const Checkpoint& checkpoint, const SaveRecord& record);
@@ -54,6 +56,8 @@ class Watcher {
   const CheckpointScan& scan_;
   WatchState state_;
   IdleReport idle_report_;
+  const bool awaits_stale_sidecars_;
+  std::map<std::string, FileTime> delayed_save_times_;  // The first since the last push, by identity.
   RenameTracker rename_tracker_;
   ScanResult result_;                    // Of the last scan.
   std::vector<Assessment> assessments_;  // Of its checkpoints, before any of them was pushed.
