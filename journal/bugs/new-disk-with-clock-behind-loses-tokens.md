@@ -17,7 +17,7 @@ lost its tokens at a station that remembered a much older disk.
 
 **Limit.** Take a device image of a disk, revoke a token, and lose the disk before it has any contact. After the next disk, restore the image. The
 bytes on the node and on every witness are then those of a new disk whose clock was behind, and the token is valid. The same image also passes
-without the disk in between, whatever the rule. So does `rsync` onto the original, which skips `node_id`.
+without the disk in between, whatever the rule. `rsync` onto the original [is recognized](rsync-restores-revoked-token.md).
 
 **Cost.** A new data directory that is copied, or gets another owner, before its first contact loses its tokens in that contact, if the node has had another disk.
 

@@ -1,5 +1,6 @@
 #include "node/directory_fingerprint.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "platform/resolved_path.h"
@@ -12,6 +13,15 @@ std::uint64_t read_directory_fingerprint(const Path& data_directory) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) throw_errno("stat", path);
   return (static_cast<std::uint64_t>(status.st_ctim.tv_sec) << 32) ^ status.st_ctim.tv_nsec;
+}
+
+bool is_copied_file(const Path& path) {
+  constexpr unsigned kMask = STATX_MTIME | STATX_BTIME;
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, kMask, &status) != 0 || (status.stx_mask & kMask) != kMask)
+    return false;
+  return std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec) <
+         std::pair(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 }  // namespace obt

@@ -8,4 +8,8 @@ namespace obt {
 // The directory must have been claimed. Blocks and throws Error.
 std::uint64_t read_directory_fingerprint(const Path& data_directory);
 
+// Whether the file's mtime precedes its birth time, as after `rsync -a` or `cp -p`. False if either is
+// unknown.
+bool is_copied_file(const Path& path);
+
 }  // namespace obt

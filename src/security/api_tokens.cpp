@@ -55,6 +55,7 @@ TokenStore::TokenStore(FileSystem& file_system, Path path)
   try {
     const auto document = nlohmann::json::parse(read_mirrored_file(file_system_, path_));
     restore_id_ = document.value("restore_id", "");
+    directory_fingerprint_ = document.value("directory_fingerprint", std::uint64_t{0});
     for (const nlohmann::json& entry : document.at("tokens")) {
       tokens_[entry.at("sha256")] = {
           entry.at("name"), parse_enum<TokenRole, kTokenRoleNames>(entry.at("role").get<std::string>()),
@@ -89,15 +90,34 @@ std::string TokenStore::create_token(const ApiToken& token, const std::string& c
 
 void TokenStore::revoke_restored_tokens(const std::string& restore_id) {
   const std::scoped_lock lock(change_mutex_);
-  if (std::exchange(restore_id_, restore_id) == restore_id) return;
+  if (std::exchange(restore_id_, restore_id) != restore_id) revoke_loaded_tokens("old_disk");
+}
+
+void TokenStore::bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied) {
+  const std::scoped_lock lock(change_mutex_);
+  const bool is_same_directory =
+      std::exchange(directory_fingerprint_, directory_fingerprint) == directory_fingerprint;
+  if (copy_tokens().empty()) return;
+  if (!is_same_directory) {
+    try_save_tokens();
+  } else if (is_file_copied) {
+    revoke_loaded_tokens("restored_file");
+  }
+}
+
+void TokenStore::revoke_loaded_tokens(std::string_view cause) {
   {
     const std::scoped_lock tokens_lock(mutex_);
-    std::erase_if(tokens_, [this](const auto& entry) {
+    std::erase_if(tokens_, [&](const auto& entry) {
       const bool is_restored = !fresh_names_.contains(entry.second.name);
-      if (is_restored) spdlog::warn("event=token_revoked name={} cause=old_disk", entry.second.name);
+      if (is_restored) spdlog::warn("event=token_revoked name={} cause={}", entry.second.name, cause);
       return is_restored;
     });
   }
+  try_save_tokens();
+}
+
+void TokenStore::try_save_tokens() {
   try {
     save_tokens(copy_tokens());
   } catch (const Error& error) {
@@ -144,9 +164,9 @@ void TokenStore::save_tokens(TokensByHash tokens) {
                        {"stream_prefixes", token.stream_prefixes},
                        {"creation_time", format_time(token.creation_time)}});
   }
-  replace_file_durably(file_system_, path_,
-                       encode_mirrored_file(as_bytes(
-                           nlohmann::json{{"tokens", entries}, {"restore_id", restore_id_}}.dump())));
+  const nlohmann::json document = {
+      {"tokens", entries}, {"restore_id", restore_id_}, {"directory_fingerprint", directory_fingerprint_}};
+  replace_file_durably(file_system_, path_, encode_mirrored_file(as_bytes(document.dump())));
   const std::scoped_lock lock(mutex_);
   tokens_ = std::move(tokens);
 }

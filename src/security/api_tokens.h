@@ -39,15 +39,22 @@ class TokenStore {
   // token except those that the node's own token has created in this process, directly or through another.
   // If that cannot be saved, it is logged, and the next process must call this again.
   void revoke_restored_tokens(const std::string& restore_id);
+  // Call it before the first change. The file records the fingerprint of the directory in which it was
+  // written. A copy that has replaced it in that same directory is a backup, so all of its tokens are
+  // revoked.
+  void bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied);
   ApiToken revoke_token(const std::string& name);  // Throws kNotFound.
   std::vector<ApiToken> list_tokens() const;       // Sorted by name.
   std::optional<ApiToken> find_token(std::string_view secret) const;
+  const Path& get_path() const { return path_; }
 
  private:
   using TokensByHash = std::map<std::string, ApiToken>;
 
   TokensByHash copy_tokens() const;
+  void revoke_loaded_tokens(std::string_view cause);
   void save_tokens(TokensByHash tokens);
+  void try_save_tokens();  // Logs an error.
 
   FileSystem& file_system_;
   const Path path_;
@@ -56,6 +63,7 @@ class TokenStore {
   TokensByHash tokens_;
   // change_mutex_ guards these.
   std::string restore_id_;
+  std::uint64_t directory_fingerprint_ = 0;
   std::set<std::string> fresh_names_{kNodeTokenName};
 };
 

@@ -33,5 +33,20 @@ TEST(TokenStoreTest, OldDiskRevokesItsTokensAndThoseThatTheyCreated) {
   EXPECT_THAT(list_names(restarted_store), testing::IsEmpty());
 }
 
+TEST(TokenStoreTest, CopiedFileLosesItsTokensOnlyInTheDirectoryThatWroteIt) {
+  SimulatedFileSystem disk;
+  const auto list_names_after_start = [&](std::uint64_t directory_fingerprint, bool is_file_copied) {
+    TokenStore store(disk, "/tokens");
+    store.bind_to_directory(directory_fingerprint, is_file_copied);
+    return list_names(store);
+  };
+  TokenStore(disk, "/tokens").create_token({"job"});
+  EXPECT_THAT(list_names_after_start(1, true), testing::ElementsAre("job"));
+  EXPECT_THAT(list_names_after_start(1, false), testing::ElementsAre("job"));
+  EXPECT_THAT(list_names_after_start(2, true), testing::ElementsAre("job"));
+  EXPECT_THAT(list_names_after_start(2, true), testing::IsEmpty());
+  EXPECT_THAT(list_names_after_start(2, false), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace obt

@@ -190,19 +190,22 @@ def test_token_of_a_new_disk_stays_valid_if_its_clock_was_behind(cluster):
 
 
 @pytest.mark.parametrize(
-    ("is_overwritten", "skipped_names"),
+    ("is_overwritten", "skipped_names", "copy_function"),
     [
-        (False, []),
-        (True, []),
+        (False, [], shutil.copy2),
+        (True, [], shutil.copy2),
+        pytest.param(True, ["node_id"], shutil.copy2, id="rsync"),
         pytest.param(
             True,
             ["node_id"],
-            marks=pytest.mark.xfail(strict=True, reason="rsync and device images keep its ctime"),
+            shutil.copy,  # As in a device image, no mtime precedes a birth time.
+            id="device image",
+            marks=pytest.mark.xfail(strict=True, reason="no timestamp shows that a device image is a copy"),
         ),
     ],
 )
 def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
-    cluster, tmp_path, is_overwritten, skipped_names
+    cluster, tmp_path, is_overwritten, skipped_names, copy_function
 ):
     cluster.kill_nodes("sat-01")
     for node in ("gs-01", "archive-1"):
@@ -227,6 +230,7 @@ def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_had_no_contact(
         cluster.get_data_directory("sat-01"),
         dirs_exist_ok=True,
         ignore=lambda *_: skipped_names,
+        copy_function=copy_function,
     )
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
     assert not is_accepted(cluster, "sat-01", token)
@@ -268,3 +272,26 @@ def test_moved_directory_keeps_its_tokens_if_a_station_remembers_a_much_older_di
     cluster.processes["gs-01"].send_signal(signal.SIGCONT)
     wait_until(lambda: "disk_replaced" in cluster.list_problem_kinds("sat-01"))
     assert is_accepted(cluster, "sat-01", token)
+
+
+def test_tokens_survive_a_move_but_not_a_restore_of_their_file(cluster, tmp_path):
+    cluster.kill_nodes("gs-01")
+    directory = cluster.get_data_directory("sat-01")
+    token = create_token(cluster, "sat-01", "job")
+    cluster.kill_nodes("sat-01")
+    directory.rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", directory)
+    for _ in range(2):
+        restart_with_log(cluster, "sat-01")
+        assert is_accepted(cluster, "sat-01", token)
+
+    shutil.copy2(directory / "api_tokens", tmp_path / "backup")
+    restart_with_log(cluster, "sat-01")
+    cluster.run_command("sat-01", "token", "revoke", "job")
+    cluster.kill_nodes("sat-01")
+    shutil.copy2(tmp_path / "backup", directory / "api_tokens")
+    assert "name=job cause=restored_file" in restart_with_log(cluster, "sat-01").read_text()
+    new_token = create_token(cluster, "sat-01", "new")
+    restart_with_log(cluster, "sat-01")
+    assert not is_accepted(cluster, "sat-01", token)
+    assert is_accepted(cluster, "sat-01", new_token)
