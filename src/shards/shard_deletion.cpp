@@ -17,6 +17,16 @@ void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
   store.create_record(format_tombstone_key(entry), encode_record(entry));
 }
 
+void apply_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
+  std::vector<BlockingJob> jobs;
+  jobs.reserve(deletion.entries.size());
+  for (const ShardEntry& entry : deletion.entries) {
+    jobs.emplace_back([&] { create_tombstone(store, entry); });
+  }
+  store.run_jobs(jobs);
+  store.create_record(join_key(kShardDeletionsKey, name), encode_record(deletion));
+}
+
 // Returns the entries whose names it has removed.
 std::vector<ShardEntry> delete_without_records(ObjectStore& store, std::span<const ShardEntry> entries,
                                                const ShardUsageReader& get_usage) {
@@ -53,11 +63,15 @@ void delete_shards(ObjectStore& store, std::span<const ShardEntry> entries, Wall
   require_upgraded_gateways(store);
   const std::string name = store.create_staging_name();
   const Retirement deletion{{entries.begin(), entries.end()}, time};
-  const auto record_deletion = [&] { record_shard_deletion(store, name, deletion); };
-  if (!try_write(record_deletion)) {
+  // `name` is new, so no earlier attempt can have finished.
+  const auto record_new_deletion = [&] {
+    store.create_record(join_key(kShardRetirementsKey, name), encode_record(deletion));
+    apply_deletion(store, name, deletion);
+  };
+  if (!try_write(record_new_deletion)) {
     const Retirement removal{delete_without_records(store, entries, get_usage), time};
     try {
-      record_deletion();
+      record_shard_deletion(store, name, deletion);
     } catch (const Error&) {
       const bool is_complete = removal.entries.size() == entries.size();
       if (!removal.entries.empty()) defer_deletion(is_complete ? name : store.create_staging_name(), removal);
@@ -90,15 +104,8 @@ bool remove_name_records(ObjectStore& store, const ShardEntry& entry, const Shar
 }
 
 void finish_shard_deletion(ObjectStore& store, const std::string& name, const Retirement& deletion) {
-  const std::string history_key = join_key(kShardDeletionsKey, name);
-  if (load_intact_record<Retirement>(store, history_key)) return;
-  std::vector<BlockingJob> jobs;
-  jobs.reserve(deletion.entries.size());
-  for (const ShardEntry& entry : deletion.entries) {
-    jobs.emplace_back([&] { create_tombstone(store, entry); });
-  }
-  store.run_jobs(jobs);
-  store.create_record(history_key, encode_record(deletion));
+  if (!load_intact_record<Retirement>(store, join_key(kShardDeletionsKey, name)))
+    apply_deletion(store, name, deletion);
 }
 
 std::vector<Retirement> list_shard_deletions(ObjectStore& store,

@@ -1,5 +1,6 @@
 """The S3 back end with single responses that are incomplete, ambiguous or late."""
 
+import itertools
 import re
 import threading
 
@@ -206,3 +207,32 @@ def test_page_does_not_confirm_the_deletion_of_a_shard(proxy, cluster, tmp_path)
     proxy.intercept_request = send_page
     cluster.run_command("archive-1", "rm", "shards/shard")
     assert cluster.run_json("archive-1", "shards")["shards"] == []
+
+
+@pytest.mark.parametrize(
+    ("is_range", "fault"),
+    [*itertools.product([False, True], ["static page", "truncated body"]), (True, "range of a static page")],
+)
+def test_page_of_a_proxy_does_not_fail_a_pull(proxy, cluster, tmp_path, is_range, fault):
+    source = write_random_file(tmp_path / "shard", 1_000_000)
+    cluster.run_command("archive-1", "put", source, "shard")
+    paths = []
+
+    def send_page(request, body):
+        is_selected = "Range" in request.headers if is_range else request.path.endswith(".put")
+        if request.command != "GET" or not is_selected or len(paths) == 3:
+            return None
+        paths.append(request.path)
+        status, headers, content = 200, [("ETag", '"5f-f"')], b"<html>OK</html>"
+        if fault == "range of a static page":
+            status, headers = 206, [*headers, ("Content-Range", "bytes 0-14/15")]
+        elif fault == "truncated body":
+            status, headers, content = request.forward_request(body)
+            content = content[: len(content) // 2]
+        headers = [(name, value) for name, value in headers if name != "Content-Length"]
+        return status, [*headers, ("Content-Length", len(content))], content
+
+    proxy.intercept_request = send_page
+    arguments = ("pull", "shard", "--stream", "s", "--to", "sat-01", "--timeout", 60)
+    [transfer] = cluster.run_json("archive-1", *arguments)["transfers"]
+    assert paths and transfer["state"] == "visible"

@@ -21,6 +21,13 @@ bool has_root(const std::string& key, std::initializer_list<std::string_view> ro
   return std::ranges::count(roots, key.substr(0, key.find('/'))) > 0;
 }
 
+bool is_intact_record(const std::string& key, ByteView bytes) try {
+  unwrap_record(key, bytes);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 bool S3Records::create_record(const std::string& key, ByteView bytes) {
@@ -89,7 +96,25 @@ std::optional<Bytes> S3Records::get_object(const std::string& key) {
   const S3Response response = client_.send_request({"GET", key});
   if (response.is_missing()) return std::nullopt;
   response.check_success();
+  if (!is_intact_record(key, as_bytes(response.body))) confirm_object_size(key, response.body.size());
   return Bytes(response.body.begin(), response.body.end());
+}
+
+void S3Records::confirm_object_size(const std::string& key, std::uint64_t size_bytes, bool is_upper_bound) {
+  const S3Response response = client_.send_request(
+      {.method = "GET",
+       .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", client_.get_prefix() + key}}});
+  response.check_success();
+  pugi::xml_document document;
+  if (!document.load_string(response.body.c_str())) document.reset();
+  const std::uint64_t listed_bytes =
+      document.child("ListBucketResult").child("Contents").child("Size").text().as_ullong(UINT64_MAX);
+  if (is_upper_bound ? listed_bytes > size_bytes : listed_bytes != size_bytes) {
+    throw Error(ErrorCode::kUnavailable,
+                "a response for {} ends at offset {}, which a listing does not confirm; a proxy may have "
+                "truncated or replaced it",
+                client_.format_location(key), size_bytes);
+  }
 }
 
 void S3Records::delete_object(const std::string& key) {

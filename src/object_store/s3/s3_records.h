@@ -20,6 +20,10 @@ class S3Records {
   std::optional<Bytes> read_record(const std::string& key);
   void remove_record(const std::string& key);
   std::vector<std::string> list_children(const std::string& key, const std::string& name_prefix);
+  // For a response that suggests a damaged object. A proxy may have truncated it, or sent a static page with
+  // an ETag, so this throws kUnavailable unless a listing gives the object size_bytes, or less if
+  // is_upper_bound.
+  void confirm_object_size(const std::string& key, std::uint64_t size_bytes, bool is_upper_bound = false);
 
  private:
   // Requires that the key has expected_etag or, if that is empty, does not exist.

@@ -31,6 +31,7 @@ constexpr std::uint64_t kMaximumObjectBytes = INT64_MAX;
 constexpr std::size_t kMaximumConcurrentCopies = 128;
 constexpr std::uint64_t kMaximumCopiedPartBytes = 512 * kMebibyte;
 constexpr long kNotImplemented = 501;
+constexpr long kPartialContent = 206;
 constexpr long kRangeNotSatisfiable = 416;
 constexpr std::string_view kConflictCode = "ConditionalRequestConflict";
 constexpr auto kCompletionRejectionCodes =
@@ -274,6 +275,7 @@ class S3Store final : public ObjectStore {
   void read_range(const std::string& key, std::uint64_t offset, MutableByteView bytes) override {
     const std::string chunk = download_range(key, {offset, offset + bytes.size()});
     if (chunk.size() < bytes.size()) {
+      records_.confirm_object_size(key, offset + chunk.size(), /*is_upper_bound=*/true);
       throw Error(ErrorCode::kMalformedData, "{} ends before offset {}", format_location(key),
                   offset + bytes.size());
     }
@@ -370,7 +372,12 @@ class S3Store final : public ObjectStore {
          .headers = {{"range", fmt::format("bytes={}-{}", range.begin, range.end - 1)}}});
     if (response.status == kRangeNotSatisfiable) return {};
     response.check_success();
-    if (response.body.size() > range.size())
+    const bool is_partial = response.status == kPartialContent;
+    const std::uint64_t end_offset = (is_partial ? range.begin : 0) + response.body.size();
+    if (!is_partial || (end_offset < range.end &&
+                        !response.headers["content-range"].ends_with(fmt::format("/{}", end_offset))))
+      records_.confirm_object_size(key, end_offset);
+    if (response.body.size() > range.size() || (!is_partial && range.begin > 0))
       throw Error(ErrorCode::kIo, "{} ignored the Range header", response.request_line);
     return std::move(response.body);
   }
