@@ -9,6 +9,9 @@ Found by the `copies` tester, a model (`repeated_pauses`). A regression of [anot
 **Fix.** While a station delivers its grant at no more than a quarter of the planned rate, the node repeats its demand every 100 ms. On a slow downlink
 it waits up to a second, to keep demands within 0.1% of the link.
 
-**Cost.** Those demands. Each stall still costs 200 ms and the wait for the next demand. A node on 0.3.0 repeats only every second, so the bug remains for it until it is upgraded.
+**Cost.** Those demands. Each stall still costs 200 ms and the wait for the next demand.
 
-**Test.** `StationServesAPullBetweenRepeatedPauses`.
+**Open.** A node on 0.3.0, or with a downlink of about 0.2 Mbit/s, still repeats only every second. The station cannot serve the ignored demand after the 200 ms
+instead: it may be a beacon of an earlier pass, which no closed contact has erased.
+
+**Test.** `StationServesAPullBetweenRepeatedPauses`. `KnownIssuePullBarelyAdvancesWithASlowDownlink` is expected to fail.

@@ -1,4 +1,6 @@
 // The order of pulls under faults, and how stations share a backhaul among them.
+#include <gtest/gtest-spi.h>
+
 #include "lab/scenario_file.h"
 #include "lab/simulated_fleet.h"
 
@@ -246,22 +248,40 @@ TEST_P(SimulatedPullTest, StationsFetchLittleMoreThanTheNodeReceives) {
             count_bytes(arrivals, kSatellite) / 10 * 14);
 }
 
-TEST_P(SimulatedPullTest, StationServesAPullBetweenRepeatedPauses) {
-  constexpr std::uint64_t kCapacityBytes = 2'250'000;  // Of the uplink in 10 intervals of 900 ms.
-  add_pass(kStation, 1s, 60s);
-  add_pull(0s, 6'000'000);
-  for (Duration time = 5s; time < 25s; time += 2s)
-    scenario.events.push_back({time, kPause, kStation, 1100ms});
-  std::uint64_t initial_bytes = 0;
-  std::uint64_t final_bytes = 0;
-  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
-    nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
-      if (context.get_time() <= 6s) initial_bytes = status.custody_bytes;
-      if (context.get_time() <= 25s) final_bytes = status.custody_bytes;
-    });
-  };
-  expect_all_visible();
-  EXPECT_GT(final_bytes - initial_bytes, kCapacityBytes / 3);
+struct PausingStationTest : SimulatedPullTest {
+  static constexpr std::uint64_t kCapacityBytes = 2'250'000;  // Of the uplink in 10 intervals of 900 ms.
+
+  // Returns the bytes of a pull that arrive during those intervals.
+  std::uint64_t measure_pulled_bytes(BitRate downlink_rate) {
+    add_pass(kStation, 1s, 60s);
+    scenario.plan.back().downlink = scenario.contacts.back().downlink = downlink_rate;
+    add_pull(0s, 6'000'000);
+    for (Duration time = 5s; time < 25s; time += 2s)
+      scenario.events.push_back({time, kPause, kStation, 1100ms});
+    std::uint64_t initial_bytes = 0;
+    std::uint64_t final_bytes = 0;
+    options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+      nodes.at(kSatellite).get_engine().get_catalog().visit_statuses([&](const TransferStatus& status) {
+        if (context.get_time() <= 6s) initial_bytes = status.custody_bytes;
+        if (context.get_time() <= 25s) final_bytes = status.custody_bytes;
+      });
+    };
+    expect_all_visible();
+    return final_bytes - initial_bytes;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PausingStationTest, testing::Values(LinkProtocol::kCompact),
+                         [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+TEST_P(PausingStationTest, StationServesAPullBetweenRepeatedPauses) {
+  EXPECT_GT(measure_pulled_bytes(BitRate{8 * kBytesPerSecond}), kCapacityBytes / 3);
+}
+
+// The node then repeats its demand only once a second, as 0.3.0 always does.
+TEST_P(PausingStationTest, KnownIssuePullBarelyAdvancesWithASlowDownlink) {
+  const std::uint64_t pulled_bytes = measure_pulled_bytes(BitRate::from_mbps(0.2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(pulled_bytes, kCapacityBytes / 3), "pulled_bytes");
 }
 
 }  // namespace
