@@ -28,9 +28,10 @@ class ArchiveMonitor {
   Receipt get_receipt(const std::string& log_key) const;  // In this epoch.
   LogRegistry& get_registry() const { return registry_; }
   // Whether the logs of this epoch have the outcomes that only that gateway had.
-  bool has_recovered(NodeId gateway) const {
-    return (recovered_epochs_.contains(gateway) ? recovered_epochs_.at(gateway) : 0) >= get_epoch();
-  }
+  bool has_recovered(NodeId gateway) const { return get_recovered_epoch(gateway) >= get_epoch(); }
+  // The same for this gateway and the newest epoch on its disk. After a restart, get_epoch() is 0 until a
+  // probe succeeds.
+  bool has_recovered_stored_epoch() const { return get_recovered_epoch(context_.self) >= memory_.epoch; }
   void record_recovery(NodeId gateway, std::uint64_t epoch);
   // Begins an epoch: the operator declares that the store is the archive, whatever it lacks.
   void accept_store(EventLoop::Completion completion);
@@ -61,6 +62,9 @@ class ArchiveMonitor {
     }
   };
 
+  std::uint64_t get_recovered_epoch(NodeId gateway) const {
+    return recovered_epochs_.contains(gateway) ? recovered_epochs_.at(gateway) : 0;
+  }
   Probe create_probe();
   void start_probe();
   // Both run on a worker thread, one probe at a time.

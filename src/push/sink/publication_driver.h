@@ -25,7 +25,7 @@ class PublicationDriver final : private PublisherClient {
   bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
   // False from a rollback until the catalog says which files the store has lost.
   bool may_release_pushes() const {
-    return monitor_.get_failed_receipts().empty() && recovery_.is_finished();
+    return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch();
   }
   void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
