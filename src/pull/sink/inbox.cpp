@@ -192,9 +192,11 @@ void Inbox::replace_content(CustodyEntry& entry, const Content& content) {
 
 void Inbox::adopt_outcome(CustodyEntry& entry, TransferState state) {
   if (state == TransferState::kAbandoned) return abandon_pull(entry);
+  // An empty payload is whole before the request has its content, which no node sends for a final pull.
+  const bool is_complete =
+      entry.manifest->content && (ledger_.has_whole_payload(entry) || copied_ids_.contains(entry.id));
   const bool may_be_published =
-      !awaits_ticket(*entry.manifest) &&
-      (ledger_.has_whole_payload(entry) || copied_ids_.contains(entry.id) || !publisher_->has_read_logs());
+      !awaits_ticket(*entry.manifest) && (is_complete || !publisher_->has_read_logs());
   if (may_be_published) return;
   refuse_pull(entry, explain_lost_outcome(state));
   advance_stream(entry.manifest->stream);
