@@ -84,16 +84,24 @@ Lineage ChainPlanner::find_unlogged_report() const {
 }
 
 // If older records have expired, the disk's undecided chains before a linked one get the ordinals that no
-// chain has.
+// chain has. Release 0.3.0 can close a chain before an older, undecided one, which then follows it in
+// disk_history_. So the search skips the ordinals of the disk's own chains.
 std::vector<ChainDecision> ChainPlanner::restore_lost_ordinals() const {
+  std::set<std::uint64_t> disk_ordinals;
+  for (const ChainHeader& header : disk_history_) {
+    if (const auto ordinal = order_.find_ordinal(header.chain)) disk_ordinals.insert(*ordinal);
+  }
   std::vector<ChainDecision> decisions;
   std::uint64_t ordinal = 0;
   for (const ChainHeader& header : std::views::reverse(disk_history_)) {
     if (order_.is_decided(header.chain)) {
       ordinal = order_.find_ordinal(header.chain).value_or(ordinal);
-    } else if (ordinal > 1 && !order_.list_ordinals().contains(ordinal - 1)) {
-      decisions.push_back({.chain = header.chain, .ordinal = --ordinal});
+      continue;
     }
+    while (ordinal > 1 && disk_ordinals.contains(ordinal - 1)) --ordinal;
+    if (ordinal <= 1 || order_.list_ordinals().contains(ordinal - 1)) continue;
+    decisions.push_back({.chain = header.chain, .ordinal = --ordinal});
+    disk_ordinals.insert(ordinal);
   }
   return decisions;
 }

@@ -73,6 +73,17 @@ TEST_F(ChainPlannerTest, LinkRestoresThePreviousOneIfItsRecordHasExpired) {
   EXPECT_EQ(reread_order.find_ordinal({1}), 1);
 }
 
+// The records of chains 1 to 3 have expired. The node, of release 0.3.0, has closed chain 3 before chain 2.
+TEST_F(ChainPlannerTest, ExpiredOrdinalsAreRestoredBehindAChainThatWasClosedEarly) {
+  order.apply_decision({.chain = {4}, .ordinal = 4, .previous_head = {3}});
+  const Lineage lineage{make_header(2), make_header(4), make_header(5)};
+  add_push(lineage);
+  planner.set_disk_history({.chains = {ChainId{1}, ChainId{3}}}, lineage);
+  EXPECT_THAT(log_decisions(), ElementsAre("link 2", "link 1"));
+  EXPECT_THAT(log_decisions(), ElementsAre("link 5"));
+  for (std::uint8_t number = 1; number <= 5; ++number) EXPECT_EQ(order.find_ordinal({number}), number);
+}
+
 TEST_F(ChainPlannerTest, ChainWithALostLinkWaitsForTheReportOfItsAncestors) {
   planner.add_lineage({ChainHeader{.chain = {2}}}, LineageSource::kLinkedManifest);
   EXPECT_THAT(log_decisions(), IsEmpty());
