@@ -31,3 +31,10 @@ its node could know. The drain now continues until it does, and fails if that st
 
 **Replaced shard.** 64001689, `retry_after_replacement_of_delivered_shard`. A file appeared before its shard was replaced. The checker compared it
 with the reply to a later retry, which had pulled the new version.
+
+**Repeated submission.** 71012406 and 1071003366, `both_attempts_of_push_abandoned`. A push is lost with its disk before the reply, and its retry is a second
+transfer (`forgotten_fact`). Both are abandoned, and each consumes a sequence number. The checker allowed one number for each row. After such a loss, it now
+allows one for each of the row's transfers that a node lists as abandoned.
+
+**Base of a replaced shard.** 1071010284, `lost_base_of_replaced_shard`. Faults destroyed the base in the store and in orbit (`destroyed_copies`). The checker
+looked that base up only among the shards' first versions, and so found neither fault.

@@ -20,5 +20,5 @@ the fix; later commits give it another timing.
 ## Seed 66015380
 
 A node is wiped, starts with its clock behind, and restarts with the right time before any gateway hears it. That is the documented
-conditional adoption, so the product is right. The checker looks for the end of the push's process from the time of the reply, which came from a later process.
-`OpenHistoryTest.KnownIssuePushOfTheCurrentDiskIsRecovered` shows that.
+conditional adoption, so the product is right. The checker looked for the end of the push's process from the time of the reply, which came from a later process.
+It now looks from the time at which the node stored the manifest. The test is the history `retried_push_in_conditional_adoption`.

@@ -98,17 +98,6 @@ shard_put time=8 row=1 is_replacement=true
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
 }
 
-// Expected to fail, in the first of its timings that does.
-TEST(OpenHistoryTest, KnownIssuePushOfTheCurrentDiskIsRecovered) {
-  constexpr int kTimingCount = 200;
-  SimulationCase simulation_case =
-      read_history(kHistoryDirectory / "../open_histories/retried_push_in_conditional_adoption.history");
-  std::optional<std::string> violation;
-  for (int index = 0; index < kTimingCount && !violation; ++index, ++simulation_case.scenario.seed)
-    violation = find_first_violation(simulation_case);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "recovered although its node has not lost it");
-}
-
 // Expected to fail: gs-2 receives only from the nodes to which it has sent, and has no cause to send to gs-1.
 TEST(OpenHistoryTest, KnownIssueStationBehindANatTakesNoCopyDuringAnArchiveOutage) {
   const auto count_copied_bytes = [](bool has_nat) {
@@ -198,6 +187,23 @@ std::string record_event_log(const SimulationCase& simulation_case) {
   std::ostringstream log;
   run_simulation(simulation_case, {.event_log = &log});
   return log.str();
+}
+
+TEST(HistoryTest, LossOfAPulledBaseNamesTheCheckpoint) {
+  const std::string log = record_event_log(parse_history(R"(
+settings seed=1 duration=30 drain=1
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=1 end=5 downlink_mbps=4 uplink_mbps=2 delay=0.03
+contact node=sat-1 station=gs-1 start=20 end=25 downlink_mbps=4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=pull stream=model size_bytes=97195 content=checkpoint
+transfer row=2 time=10 node=sat-1 direction=push stream=model size_bytes=97195 content=checkpoint
+base_fault type=corrupt_copy time=15 node=sat-1
+store_fault type=lost_shards time=15 duration=100
+)"));
+  EXPECT_THAT(log, testing::ContainsRegex("have lost its base, the pulled checkpoint row-1.bin "
+                                          "[^;]*; restore the shard or file that was pulled"));
 }
 
 TEST(HistoryTest, ReplaysEveryEventOfRandomCase) {

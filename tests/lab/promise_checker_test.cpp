@@ -262,6 +262,22 @@ TEST_F(PromiseCheckerTest, DetectsRepeatedAndSkippedSequence) {
   expect_violation("stream_order", "has sequence=3");
 }
 
+TEST_F(PromiseCheckerTest, SecondAbandonmentOfARowLeavesAGapOnlyAfterALostSubmission) {
+  observation.transfers[0].abandon_request_time = 3s;
+  observation.files[1].sequence = 3;
+  TransferStatus first_attempt = set_final_state(0, TransferState::kAbandoned);
+  observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms}};
+  expect_violation("stream_order", "has sequence=3");
+  first_attempt.id.creation_ms += 100;
+  observation.final_statuses[kArchive].push_back(first_attempt);
+  expect_no_violation();
+  observation.files[0].sequence = 4;
+  expect_violation("stream_order", "has sequence=4");
+  observation.files[0].sequence = 3;
+  observation.faults.clear();
+  expect_violation("stream_order", "has sequence=3");
+}
+
 TEST_F(PromiseCheckerTest, DetectsDroppedTransfer) {
   set_final_state(1, TransferState::kQueued);
   observation.final_statuses[kSatellite].pop_back();

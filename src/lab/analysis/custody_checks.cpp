@@ -173,10 +173,7 @@ void check_rebuilt_copies(const RunIndex& run, Findings& findings) {
 // A delta's base is lost only if faults have hit it both in the store and in orbit.
 const ObservedFault* find_base_loss(const RunIndex& run, const TransferStatus& status, Duration time) {
   if (!status.content || !status.content->base) return nullptr;
-  const std::vector<ObservedTransfer>& transfers = run.observation.transfers;
-  const std::size_t base_index =
-      std::ranges::find(transfers, status.content->base->sha256, &ObservedTransfer::source_sha256) -
-      transfers.begin();
+  const std::size_t base_index = run.observation.find_content_row(status.content->base->sha256);
   if (!run.faults.find_file_loss(kObjectStore, base_index, time)) return nullptr;
   // A node that has forgotten the delta does not keep its base.
   const ObservedFault* loss = run.faults.find_file_loss(status.orbital_node, base_index, time);

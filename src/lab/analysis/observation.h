@@ -146,6 +146,14 @@ struct Observation {
       reported_traffic;                            // By sender and receiver. Of the senders that are up.
   std::map<NodeId, ResourceUsage> resource_usage;  // Empty in the simulator.
   std::uint64_t emulator_overrun_count = 0;
+
+  // The index of the first row whose file or replaced shard has this digest, or transfers.size().
+  std::size_t find_content_row(const std::optional<Sha256Digest>& sha256) const {
+    const auto has_content = [&](const ObservedTransfer& row) {
+      return sha256 && (row.source_sha256 == sha256 || row.replacement_sha256 == sha256);
+    };
+    return std::ranges::find_if(transfers, has_content) - transfers.begin();
+  }
 };
 
 }  // namespace obt

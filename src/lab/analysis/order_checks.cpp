@@ -58,8 +58,7 @@ class OrderChecker {
     const ObservedFile* last_file = nullptr;
     std::uint64_t decided_count = 0;
     for (const std::size_t index : row_indexes_) {
-      decided_count +=
-          run_.rows[index].files.size() + run_.observation.transfers[index].abandon_request_time.has_value();
+      decided_count += run_.rows[index].files.size() + count_abandoned_transfers(index);
       for (const ObservedFile* file : run_.rows[index].files) {
         if (!last_file || file->sequence > last_file->sequence) last_file = file;
       }
@@ -91,6 +90,20 @@ class OrderChecker {
 
   bool is_exempt(Limit limit, std::size_t row_index, const ObservedFault* fault) {
     return findings_.add_exemption(Promise::kStreamOrder, limit, row_index, fault);
+  }
+
+  // A submission that is lost before its reply is repeated, and is then a second transfer.
+  std::size_t count_abandoned_transfers(std::size_t row_index) {
+    const ObservedTransfer& observed = run_.observation.transfers[row_index];
+    if (!observed.abandon_request_time) return 0;
+    std::set<TransferId> ids;
+    for (const auto& [node, status] : run_.rows[row_index].final_statuses) {
+      if (status->state == TransferState::kAbandoned) ids.insert(status->id);
+    }
+    const bool is_repeated =
+        ids.size() > 1 && is_exempt(Limit::kForgottenFact, row_index,
+                                    run_.find_submission_loss(row_index, observed.reply_time));
+    return is_repeated ? ids.size() : 1;
   }
 
   const ObservedFile* find_first_file(std::size_t row_index) const {
@@ -209,7 +222,7 @@ class OrderChecker {
     const Duration submission_time = run_.scenario.transfers[row_index].time;
     const auto has_forgotten = [&](NodeId gateway) {
       // A snapshot that contains the row's manifest counts as containing its order.
-      const Duration manifest_time = get_manifest_time(row_index, gateway, time);
+      const Duration manifest_time = run_.get_manifest_time(row_index, gateway, time);
       if (run_.faults.find_disk_loss(gateway, {submission_time, manifest_time}, time)) return true;
       const ObservedFault* loss = run_.find_ledger_loss(gateway, manifest_time, time);
       return loss != nullptr && loss->type == FaultType::kDiskLoss;
@@ -219,16 +232,6 @@ class OrderChecker {
       return fault.logs_with_lost_order.contains(run_.get_log_key(row_index)) &&
              covers_record(fault, {submission_time, time}) && fault.start <= time;
     });
-  }
-
-  // When `gateway` first stored the row's manifest, or `time` if that is earlier.
-  Duration get_manifest_time(std::size_t row_index, NodeId gateway, Duration time) const {
-    const auto& reply = run_.observation.transfers[row_index].reply;
-    for (const auto& [event_time, node, event] : run_.observation.trace) {
-      if (event.type == TraceEventType::kManifestStored && node == gateway && reply && event.id == reply->id)
-        time = std::min(time, event_time);
-    }
-    return time;
   }
 
   // The ground nodes that had the row's manifest throughout `period`.

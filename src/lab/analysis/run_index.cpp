@@ -89,6 +89,15 @@ const ObservedFault* RunIndex::find_command_loss(std::size_t row_index, Period w
   return loss ? loss : faults.find_record_loss(fmt::format("{}/commands", kFleetLogsKey), write_period, time);
 }
 
+Duration RunIndex::get_manifest_time(std::size_t row_index, NodeId node, Duration time) const {
+  const auto& reply = observation.transfers[row_index].reply;
+  for (const auto& [event_time, event_node, event] : observation.trace) {
+    if (event.type == TraceEventType::kManifestStored && event_node == node && reply && event.id == reply->id)
+      time = std::min(time, event_time);
+  }
+  return time;
+}
+
 std::string RunIndex::get_log_key(std::size_t row_index) const {
   const ScenarioTransfer& transfer = scenario.transfers[row_index];
   return format_log_key(transfer.direction, scenario.get_node(transfer.node).name);
@@ -150,8 +159,11 @@ const ObservedFault* RunIndex::find_ambiguous_disk_loss(std::size_t row_index, D
   // Two disks that were both lost have no provable order. A current one is dated by the node's clock.
   const ObservedFault* submission_loss = find_submission_loss(row_index, time);
   const ObservedFault* process_end = submission_loss;
-  if (process_end == nullptr && faults.find_fault(transfer.node, {kClockError}, {{}, time}))
-    process_end = faults.find_fault(transfer.node, {kCrash, kDiskLoss}, {reply_time, time});
+  if (process_end == nullptr && faults.find_fault(transfer.node, {kClockError}, {{}, time})) {
+    // A later process may have replied, to a retry.
+    const Duration acceptance_time = get_manifest_time(row_index, transfer.node, reply_time);
+    process_end = faults.find_fault(transfer.node, {kCrash, kDiskLoss}, {acceptance_time, time});
+  }
   if (process_end == nullptr) return nullptr;
   // No gateway need have learnt of the disk between the two faults.
   return faults.find_fault([&](const ObservedFault& fault) {

@@ -74,6 +74,8 @@ class RunIndex {
   const ObservedFault* find_object_loss(std::size_t row_index, Duration time) const;
   // The fault by `time` that removed a command for the row, or its effect, from the store.
   const ObservedFault* find_command_loss(std::size_t row_index, Period write_period, Duration time) const;
+  // When `node` first stored the manifest of the transfer in the row's reply, or `time` if that is earlier.
+  Duration get_manifest_time(std::size_t row_index, NodeId node, Duration time) const;
   std::string get_log_key(std::size_t row_index) const;         // Of the store's log that decides the row.
   std::uint64_t get_payload_bytes(const TransferId& id) const;  // `id` must belong to a row.
   // Whether the transfer was visible, refused or being abandoned at the time of the event.

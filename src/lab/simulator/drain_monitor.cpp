@@ -24,10 +24,8 @@ void visit_pending_statuses(const SimulatedNodes& nodes,
 
 bool has_fault_hit_base(const SimulationContext& context, const TransferStatus& file) {
   if (!file.content || !file.content->base) return false;
-  const std::vector<ObservedTransfer>& transfers = context.observation.transfers;
-  const auto base =
-      std::ranges::find(transfers, file.content->base->sha256, &ObservedTransfer::source_sha256);
-  return context.index_faults().find_file_loss(kObjectStore, base - transfers.begin(), context.get_time());
+  const std::size_t base_index = context.observation.find_content_row(file.content->base->sha256);
+  return context.index_faults().find_file_loss(kObjectStore, base_index, context.get_time());
 }
 
 bool awaits_unknown_pushes(const TransferStatus& status) {

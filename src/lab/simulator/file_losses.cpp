@@ -25,10 +25,8 @@ void add_file_copies(const SimulationContext& context, SimulatedFileSystem& disk
     });
   }
   disk.visit_files(root / "bases", [&](const Path& path, const SparseBytes&) {
-    const std::vector<ObservedTransfer>& transfers = context.observation.transfers;
-    const auto row = std::ranges::find(transfers, hash_path(disk, path), &ObservedTransfer::source_sha256);
-    if (row != transfers.end())
-      copies.insert({node, static_cast<std::size_t>(row - transfers.begin()), path});
+    const std::size_t row_index = context.observation.find_content_row(hash_path(disk, path));
+    if (row_index < context.observation.transfers.size()) copies.insert({node, row_index, path});
   });
 }
 

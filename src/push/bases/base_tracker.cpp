@@ -8,7 +8,14 @@ constexpr Duration kWaitLifetime = 5s;  // Longer than the publisher's retry int
 
 std::string describe_base(const Manifest& manifest) {
   const BaseFile& base = *manifest.content->base;
-  return fmt::format("its base, sequence {} (sha256={})", base.sequence, format_hex(base.sha256));
+  const std::string file = is_pulled_base(base.sequence) ? "the pulled checkpoint " + base.name
+                                                         : fmt::format("sequence {}", base.sequence);
+  return fmt::format("its base, {} (sha256={})", file, format_hex(base.sha256));
+}
+
+std::string describe_base_repair(const Manifest& manifest) {
+  return is_pulled_base(manifest.content->base->sequence) ? "restore the shard or file that was pulled"
+                                                          : "copy that file back to its path in objects/";
 }
 
 }  // namespace
@@ -32,7 +39,7 @@ void BaseTracker::handle_missing_base(CustodyEntry& entry) {
   context_.problems.report_problem(
       kBaseMissing, {to_string(entry.id), entry.orbital_node,
                      fmt::format("the store has no readable copy of {}", describe_base(*entry.manifest)),
-                     "wait for the node to send it again, or copy the file back to its path in objects/",
+                     "wait for the node to send it again, or " + describe_base_repair(*entry.manifest),
                      to_string(entry.id)});
   if (decommissions_.is_decommissioned(entry.orbital_node)) return fail_push(entry);
   send_requests(entry.orbital_node);
@@ -65,9 +72,9 @@ void BaseTracker::fail_push(CustodyEntry& entry) {
   if (failures_.find_failure(entry.id)) return;
   failures_.record_permanent_failure(
       entry, {ReasonCode::kBaseLost,
-              fmt::format("both the store and {} have lost {}; copy that file back to its path in objects/, "
-                          "or push this file again",
-                          context_.get_name(entry.orbital_node), describe_base(*entry.manifest))});
+              fmt::format("both the store and {} have lost {}; {}, or push this file again",
+                          context_.get_name(entry.orbital_node), describe_base(*entry.manifest),
+                          describe_base_repair(*entry.manifest))});
 }
 
 void BaseTracker::end_wait(TransferId id) {
