@@ -263,6 +263,37 @@ def test_admitted_compressed_pulls_share_their_decoding_space(mount_disk, fleet)
         fleet.run_command("archive-1", "wait", pull["id"])
 
 
+@pytest.mark.parametrize(("disk_mebibytes", "has_space"), [(220, False), (400, True)])
+def test_admission_counts_the_decoding_space_of_a_begun_pull(mount_disk, fleet, disk_mebibytes, has_space):
+    mount_disk(fleet.get_data_directory("sat-01"), disk_mebibytes)
+    plan = fleet.directory / "plan.csv"
+    plan.write_text(plan.read_text().replace(",400,100", ",400,2"))  # Each pull takes minutes.
+    fleet.start_nodes(*fleet.nodes)
+    put_compressible_shard(fleet, "bulk", 70 * MEBIBYTE)
+    put_compressible_shard(fleet, "urgent", 50 * MEBIBYTE)
+    bulk = fleet.run_json("sat-01", "pull", "bulk", "--stream", "bulk")
+    wait_until(lambda: fleet.get_status(bulk, "sat-01")["custody_bytes"])
+
+    def request_pull(policy):
+        options = ("--stream", "urgent", "--priority", 9, "--deadline", "30m")
+        return fleet.run_json(
+            "sat-01", "pull", "urgent", *options, "--if-infeasible", policy, expected_status=None
+        )
+
+    def wait_for_status(pull, **fields):
+        wait_until(lambda: fields.items() <= fleet.get_status(pull, "sat-01").items())
+
+    urgent = request_pull("refuse")
+    if has_space:
+        wait_for_status(urgent, state="active", deadline_status="on_track")
+        return
+    wait_for_status(urgent, state="refused", reason_code="deadline_infeasible")
+    queued = request_pull("queue")
+    wait_for_status(queued, reason_code="waiting_for_node_storage", deadline_status="infeasible")
+    fleet.run_command("sat-01", "abandon", bulk["id"])
+    wait_for_status(queued, state="active", deadline_status="on_track")
+
+
 def test_push_leaves_the_decoding_space_of_an_admitted_pull(mount_disk, fleet, tmp_path):
     disk = fleet.get_data_directory("sat-01")
     mount_disk(disk, 200)

@@ -72,8 +72,10 @@ std::vector<CustodyEntry*> PullReserver::select_pulls(std::uint64_t lookahead_by
     const bool is_deferred = !is_due || deferred_streams.contains(request.stream);
     if (!is_deferred && !has_data && lookahead_bytes > 0 && !paused_streams.contains(request.stream) &&
         !space_.reserve_file(*entry, get_storage_bytes(*entry)) && will_free_decoding_space(*entry) &&
-        space_.reserve_file(*entry, get_storage_bytes(*entry), /*is_data_due=*/false))
+        space_.reserve_file(*entry, get_storage_bytes(*entry), /*is_data_due=*/false)) {
       paused_streams.insert(request.stream);
+      statuses_.schedule_update(entry->id);
+    }
     const bool is_paused = !has_data && paused_streams.contains(request.stream);
     const bool is_data_due = !is_paused && (has_data || lookahead_bytes > 0 || is_unreserved(*entry));
     if (is_deferred || (is_paused && !is_urgent && !space_.is_reserved(entry->id))) {
@@ -103,6 +105,12 @@ bool PullReserver::admit_fragment(const CustodyEntry& entry, const PayloadDescri
 }
 
 std::optional<Reason> PullReserver::explain_storage_wait(const CustodyEntry& entry) const {
+  if (awaits_less_urgent_pull(entry)) {
+    return Reason{ReasonCode::kWaitingForNodeStorage,
+                  fmt::format("waiting for storage on the node: the disk lacks {} bytes to decode it beside "
+                              "a less urgent pull that has begun",
+                              space_.count_missing_disk_bytes(entry))};
+  }
   if (space_.is_reserved(entry.id) || !unreserved_ids_.contains(entry.manifest->stream)) return std::nullopt;
   std::string cause = is_unreserved(entry)
                           ? fmt::format("size_bytes={} exceeds the {} bytes that are free for pulls",
@@ -137,6 +145,33 @@ bool PullReserver::will_free_decoding_space(const CustodyEntry& entry) const {
         return id != entry.id && goes_first && inbox_.get_queue().find_predecessor(other) == nullptr &&
                !is_blocked(other) && !inbox_.find_failure(other);
       });
+}
+
+// The schedule does not know that a pull pauses until one that it outranks has been decoded.
+bool PullReserver::awaits_less_urgent_pull(const CustodyEntry& entry) const {
+  const auto& decoding_reservations = space_.get_decoding_reservations();
+  if (!space_.is_reserved(entry.id) || decoding_reservations.contains(entry.id) ||
+      !ledger_.get_held_ranges(entry).empty() || !entry.manifest->content ||
+      entry.manifest->content->compression == Compression::kNone)
+    return false;
+  const std::uint64_t missing_bytes = space_.count_missing_disk_bytes(entry);
+  if (missing_bytes == 0) return false;
+  const SendRank rank = schedule_.get_rank(entry);
+  bool has_less_urgent_pull = false;
+  std::uint64_t freed_bytes = 0;  // Before the turn of `entry`.
+  for (const auto& [id, size_bytes] : decoding_reservations) {
+    const CustodyEntry& other = *ledger_.find_entry(id);
+    const SendRank other_rank = schedule_.get_rank(other);
+    const bool is_about_to_end = ledger_.has_whole_payload(other) && !is_blocked(other);
+    if (!ledger_.get_held_ranges(other).empty() && !is_about_to_end &&
+        other.manifest->stream != entry.manifest->stream &&
+        std::pair(rank.level, rank.deadline) < std::pair(other_rank.level, other_rank.deadline)) {
+      has_less_urgent_pull = true;
+    } else {
+      freed_bytes += size_bytes;
+    }
+  }
+  return has_less_urgent_pull && missing_bytes > freed_bytes;
 }
 
 bool PullReserver::is_unreserved(const CustodyEntry& entry) const {

@@ -1,0 +1,14 @@
+# An admitted pull waited for a less urgent one, and was late
+
+Found by the `fleet` tester, a model (`admitted_pull_waits_for_decoding_space`). It was a regression of [sharing the decoding space](decoding-space-of-admitted-pulls.md).
+
+**How it showed.** A disk held two files, but only one of their compressed payloads. A pull of priority 9 was `on_track`, got no data until a pull of priority 0 was
+visible, and was late. Its reasons named the uplink.
+
+**Cause.** A pull that has begun keeps its decoding space, whatever its rank. Neither admission nor the status knew of that pause.
+
+**Fix.** Such a pull is `waiting_for_node_storage`, so it is `infeasible`, or refused if it asks for that. It keeps its reservation, and goes next.
+
+**Cost.** That holds even if its deadline would allow the wait. 0.3.0 began both pulls at once, and could fill the disk.
+
+**Test.** `test_admission_counts_the_decoding_space_of_a_begun_pull`.
