@@ -101,13 +101,14 @@ struct PullOfferList {
   OBT_FIELDS(offers, last_requests)
 };
 
-// From a gateway: pulls that the log records as visible. The orbital node returns it, with unknown_ids.
+// From a gateway: pulls that the log records as visible. The orbital node returns it, with the other fields.
 struct InboxCheck {
   static constexpr MessageType kType = MessageType::kInboxCheck;
   std::vector<TransferId> ids;
   std::vector<TransferId> unknown_ids;
+  std::vector<std::uint64_t> sequences;  // One for each of `ids`. Empty from release 0.3.0.
 
-  OBT_FIELDS(ids, unknown_ids)
+  OBT_FIELDS(ids, unknown_ids, sequences)
 };
 
 // From an orbital node: shards whose current content it must know. The gateway returns it, with `digests`.

@@ -187,6 +187,26 @@ TEST_P(SimulatedPullCommandTest, PullsOfANewDiskDoNotHideALostOne) {
   }
 }
 
+// gs-2 is cut off with the second pull, which the new disk publishes as its first.
+TEST_P(SimulatedPullCommandTest, GatewayListsThePathOfAPullThatANewDiskHasRepeated) {
+  add_pull(0s, 1000);
+  add_pull(8s, 1000, kArchive);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 20s, 23s);
+  scenario.plan.pop_back();  // So gs-2 prefetches.
+  add_pass(kOtherStation, 30s, 50s);
+  scenario.events = {
+      {18s, kPartition, kOtherStation, 17s}, {25s, kWipe, kSatellite, 1s}, {51s, kWipe, kArchive, 1s}};
+  scenario.duration = 60s;
+  std::vector<std::string> paths;
+  for (const auto& [time, node] : {std::pair(24s, kArchive), std::pair(49s, kSatellite),
+                                   std::pair(49s, kArchive), std::pair(58s, kArchive)})
+    actions.emplace_back(time, node, [&](Engine& engine) { paths.push_back(get_status(engine, 1).path); });
+  run_fleet();
+  const auto has_new_path = HasSubstr("/00000001/");
+  EXPECT_THAT(paths, testing::ElementsAre(HasSubstr("/00000002/"), has_new_path, has_new_path, has_new_path));
+}
+
 // A wrong clock causes the refusal. The new disk gets the offer that has waited at a station which is cut
 // off.
 TEST_P(SimulatedPullCommandTest, PublicationOnANewDiskOverridesARefusalOnTheLostOne) {

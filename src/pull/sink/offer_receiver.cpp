@@ -66,10 +66,13 @@ void OfferReceiver::handle_offer(NodeId gateway, const PullOffer& offer) {
 void OfferReceiver::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& check) {
   if (!context_.is_gateway(origin.node)) return;
   catalog_.load_statuses(check.ids, [this, gateway = origin.node, ids = check.ids] {
-    InboxCheck answer{ids, ids};
-    std::erase_if(answer.unknown_ids, [this](const TransferId& id) {
-      return catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kVisible;
-    });
+    InboxCheck answer{ids};
+    for (const TransferId& id : ids) {
+      const bool is_visible =
+          catalog_.has_final_status(id) && catalog_.find_status(id)->state == TransferState::kVisible;
+      if (!is_visible) answer.unknown_ids.push_back(id);
+      answer.sequences.push_back(is_visible ? catalog_.find_status(id)->sequence : 0);
+    }
     router_.send_message(gateway, answer);
   });
 }

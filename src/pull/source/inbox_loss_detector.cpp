@@ -16,6 +16,7 @@ constexpr std::uint64_t kMaximumUncheckedRecords = 1024;
 void InboxLossDetector::OutcomeBatch::add_status(const TransferStatus& status) {
   if (status.state != TransferState::kVisible) return;
   visible_ids.push_back(status.id);
+  sequences.push_back(status.sequence);
   if (status.reason.code == ReasonCode::kLostWithDisk) lost_ids.insert(status.id);
 }
 
@@ -48,14 +49,21 @@ void InboxLossDetector::continue_search() {
   router_.send_message(orbital_node_, InboxCheck{queried_batch_.visible_ids});
 }
 
-std::map<TransferId, bool> InboxLossDetector::handle_answer(const InboxCheck& answer) {
+std::map<TransferId, InboxSequence> InboxLossDetector::handle_answer(const InboxCheck& answer) {
   if (answer.ids.empty() || answer.ids != queried_batch_.visible_ids) return {};
-  const std::set<TransferId> listed_lost_ids = std::exchange(queried_batch_.lost_ids, {});
-  std::map<TransferId, bool> changes;
-  for (const TransferId& id : std::exchange(queried_batch_.visible_ids, {})) {
-    const bool is_lost = std::ranges::count(answer.unknown_ids, id) > 0;
-    if (is_lost != listed_lost_ids.contains(id)) changes[id] = is_lost;
+  const std::vector<std::uint64_t>& sequences =
+      answer.sequences.size() == answer.ids.size() ? answer.sequences : queried_batch_.sequences;
+  std::map<TransferId, InboxSequence> changes;
+  for (std::size_t index = 0; index < answer.ids.size(); ++index) {
+    const TransferId& id = answer.ids[index];
+    const bool is_listed_as_lost = queried_batch_.lost_ids.contains(id);
+    if (std::ranges::count(answer.unknown_ids, id) > 0) {
+      if (!is_listed_as_lost) changes[id] = std::nullopt;
+    } else if (is_listed_as_lost || sequences[index] != queried_batch_.sequences[index]) {
+      changes[id] = sequences[index];
+    }
   }
+  queried_batch_.visible_ids.clear();
   Search& search = searches_.front();
   const bool has_differences = !answer.unknown_ids.empty() || !changes.empty();
   search.has_changes |= !changes.empty();

@@ -37,8 +37,8 @@ class InboxLossDetector {
   // Call it regularly while the node is in contact. The log ends before end_index.
   void check_inbox(const SearchKey& key, std::uint64_t end_index, std::uint64_t last_ticket_number);
   void handle_visible_outcome(std::uint64_t ticket_number);  // It has been logged. 0: the ticket is unknown.
-  // Returns the pulls that the node's answer shows to be lost (true), or no longer lost.
-  std::map<TransferId, bool> handle_answer(const InboxCheck& answer);
+  // Returns the pulls for which the node's answer differs from the catalog.
+  std::map<TransferId, InboxSequence> handle_answer(const InboxCheck& answer);
 
  private:
   struct SearchPosition {
@@ -57,7 +57,8 @@ class InboxLossDetector {
   struct OutcomeBatch {
     SearchPosition position;  // After the batch.
     std::vector<TransferId> visible_ids;
-    std::set<TransferId> lost_ids;  // Those of visible_ids that are listed as lost.
+    std::vector<std::uint64_t> sequences;  // One for each of visible_ids.
+    std::set<TransferId> lost_ids;         // Those of visible_ids that are listed as lost.
     bool is_from_log = false;
     std::uint64_t last_record_index = 0;  // Of the newest outcome in visible_ids, if is_from_log.
 

@@ -36,6 +36,9 @@ struct PullOutcome {
   OBT_FIELDS(request, time, refusal_reason)
 };
 
+// The sequence number of a visible pull on its node's current disk. nullopt: that disk lacks the pull.
+using InboxSequence = std::optional<std::uint64_t>;
+
 struct PullRecord {
   std::vector<IssuedTicket> tickets;
   std::map<std::string, TransferId> last_requests;  // By stream.
@@ -45,14 +48,15 @@ struct PullRecord {
   // replies with a file that neither these nor `tickets` name.
   std::vector<IssuedTicket> final_tickets;
 
-  std::vector<TransferId> found_ids;  // Lost pulls whose disk has returned.
+  // Of lost pulls whose disk has returned, and of those that another disk has published again.
+  std::map<TransferId, std::uint64_t> found_sequences;
 
   bool empty() const {
     return tickets.empty() && outcomes.empty() && lost_ids.empty() && final_tickets.empty() &&
-           found_ids.empty();
+           found_sequences.empty();
   }
   OBT_FIELDS(kRetiredField<std::uint64_t>, tickets, last_requests, outcomes, lost_ids, final_tickets,
-             found_ids)
+             kRetiredField<std::vector<TransferId>>, found_sequences)
 };
 
 }  // namespace obt

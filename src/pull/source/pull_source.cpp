@@ -153,8 +153,8 @@ void PullSource::handle_report(NodeId orbital_node, const BootId& boot_id) {
 void PullSource::handle_inbox_check(const MessageOrigin& origin, const InboxCheck& answer) {
   if (!context_.is_orbital(origin.node)) return;
   NodePulls& node = get_node(origin.node);
-  for (const auto& [id, is_lost] : node.loss_detector.handle_answer(answer))
-    node.issuer.add_presence_change(id, is_lost);
+  for (const auto& [id, sequence] : node.loss_detector.handle_answer(answer))
+    node.issuer.add_presence_change(id, sequence);
 }
 
 void PullSource::handle_final_notice(NodeId sender, const CustodyEntry& entry, const FinalNotice& notice) {
@@ -365,11 +365,12 @@ void PullSource::amend_final_status(TransferStatus status) {
   catalog_.amend_status(std::move(status));
 }
 
-void PullSource::handle_presence_change(const TransferId& id, bool is_lost) {
-  catalog_.load_statuses({id}, [this, id, is_lost] {
+void PullSource::handle_presence_change(const TransferId& id, InboxSequence sequence) {
+  catalog_.load_statuses({id}, [this, id, sequence] {
     std::optional<TransferStatus> status = catalog_.find_status(id);
     if (!status || status->state != TransferState::kVisible) return;
-    if (!is_lost) return amend_final_status(*std::move(status));
+    status->sequence = sequence.value_or(status->sequence);
+    if (sequence) return amend_final_status(*std::move(status));
     status->path.clear();
     status->reason = {ReasonCode::kLostWithDisk,
                       fmt::format("it was lost with the disk of {}; pull it again if it is still needed",

@@ -67,7 +67,7 @@ class PullSource final : private TicketListener {
   bool may_order_requests(NodeId orbital_node, const std::string& stream) const override;
   void handle_ticket(CustodyEntry& entry) override;
   void handle_outcome(const PullOutcome& outcome) override;
-  void handle_presence_change(const TransferId& id, bool is_lost) override;
+  void handle_presence_change(const TransferId& id, InboxSequence sequence) override;
   void handle_log_advance(NodeId orbital_node, bool is_own_record) override;
   void handle_log_end(NodeId orbital_node) override;
 

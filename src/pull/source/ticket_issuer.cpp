@@ -90,8 +90,8 @@ void TicketIssuer::add_outcome(Manifest request, TransferState state, std::uint6
   follower_.schedule_proposal();
 }
 
-void TicketIssuer::add_presence_change(const TransferId& id, bool is_lost) {
-  presence_changes_[id] = is_lost;
+void TicketIssuer::add_presence_change(const TransferId& id, InboxSequence sequence) {
+  presence_changes_[id] = sequence;
   follower_.schedule_proposal();
 }
 
@@ -146,8 +146,13 @@ std::optional<PullRecord> TicketIssuer::propose_record() {
     if (ticket.number == 0) ticket.number = ++number;
   }
   propose_outcomes(record);
-  for (const auto& [id, is_lost] : presence_changes_ | std::views::take(kBatchSize))
-    (is_lost ? record.lost_ids : record.found_ids).push_back(id);
+  for (const auto& [id, sequence] : presence_changes_ | std::views::take(kBatchSize)) {
+    if (sequence) {
+      record.found_sequences[id] = *sequence;
+    } else {
+      record.lost_ids.push_back(id);
+    }
+  }
   propose_contents(record);
   if (!record.tickets.empty()) gateway_names_ = list_gateway_names(context_.cluster);
   return record.empty() ? std::nullopt : std::optional(std::move(record));
@@ -323,13 +328,8 @@ void TicketIssuer::apply_records(const LogSegment<PullRecord>& segment) {
       put_record(stream, id);
     }
     for (const PullOutcome& outcome : record.outcomes) apply_outcome(outcome);
-    for (const bool is_lost : {true, false}) {
-      for (const TransferId& id : is_lost ? record.lost_ids : record.found_ids) {
-        if (presence_changes_.contains(id) && presence_changes_.at(id) == is_lost)
-          presence_changes_.erase(id);
-        listener_.handle_presence_change(id, is_lost);
-      }
-    }
+    for (const TransferId& id : record.lost_ids) apply_presence_change(id, std::nullopt);
+    for (const auto& [id, sequence] : record.found_sequences) apply_presence_change(id, sequence);
   }
   put_record("", StoredPosition{last_number_, segment.end, follower_.get_log().get_key()});
   ledger_.commit_changes([] {});             // The entries share a commit with the position.
@@ -400,6 +400,11 @@ void TicketIssuer::apply_outcome(PullOutcome outcome) {
   original_numbers_.erase(outcome.request.id);
   book_.remove_pull(outcome.request.id);
   listener_.handle_outcome(outcome);
+}
+
+void TicketIssuer::apply_presence_change(const TransferId& id, InboxSequence sequence) {
+  if (presence_changes_.contains(id) && presence_changes_.at(id) == sequence) presence_changes_.erase(id);
+  listener_.handle_presence_change(id, sequence);
 }
 
 void TicketIssuer::handle_store_error(const Error& error, const std::optional<PullRecord>&) {

@@ -26,7 +26,7 @@ class TicketListener {
   virtual bool may_order_requests(NodeId orbital_node, const std::string& stream) const = 0;
   virtual void handle_ticket(CustodyEntry& entry) = 0;
   virtual void handle_outcome(const PullOutcome& outcome) = 0;
-  virtual void handle_presence_change(const TransferId& id, bool is_lost) = 0;  // Of a visible pull.
+  virtual void handle_presence_change(const TransferId& id, InboxSequence sequence) = 0;
   virtual void handle_log_advance(NodeId orbital_node, bool is_own_record) = 0;
   virtual void handle_log_end(NodeId orbital_node) = 0;
 };
@@ -44,7 +44,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
                              ErrorCallback error_callback);
   void add_request(const CustodyEntry& entry);  // Call it again when the node turns out to have lost it.
   void add_outcome(Manifest request, TransferState state, std::uint64_t sequence, WallTime time);
-  void add_presence_change(const TransferId& id, bool is_lost);
+  void add_presence_change(const TransferId& id, InboxSequence sequence);
   void finalize_content(const TransferId& id);  // It is provisional, or its object has been put.
   // Lets the request follow previous_request, if that is its stream's last. Returns whether it is.
   bool confirm_previous_request(const CustodyEntry& entry, const std::optional<TransferId>& previous_request);
@@ -82,6 +82,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void apply_ticket(const IssuedTicket& ticket);
   void issue_reply(const IssuedTicket& ticket);
   void apply_outcome(PullOutcome outcome);
+  void apply_presence_change(const TransferId& id, InboxSequence sequence);
   void forget_proposals(const TransferId& id);
 
   NodeContext& context_;
@@ -108,7 +109,7 @@ class TicketIssuer final : private LogClient<PullRecord> {
   std::map<std::string, std::uint64_t> passed_numbers_;  // By stream. Its tickets must move above the number.
   std::map<TransferId, std::uint64_t> original_numbers_;  // Of pending tickets of earlier epochs.
   std::map<TransferId, PullOutcome> outcomes_;
-  std::map<TransferId, bool> presence_changes_;  // true: it is lost.
+  std::map<TransferId, InboxSequence> presence_changes_;
   std::set<TransferId> finalized_ids_;
   GatewayNames gateway_names_;  // For complete_record(), which cannot read the cluster on its thread.
 };
