@@ -295,3 +295,25 @@ def test_tokens_survive_a_move_but_not_a_restore_of_their_file(cluster, tmp_path
     restart_with_log(cluster, "sat-01")
     assert not is_accepted(cluster, "sat-01", token)
     assert is_accepted(cluster, "sat-01", new_token)
+
+
+@pytest.mark.xfail(strict=True, reason="it equals a moved directory whose earlier disk met the other nodes")
+def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_met_only_a_station(cluster, tmp_path):
+    add_second_station(cluster)
+    for node in ("sat-01", "gs-01", "archive-1"):  # They may have met already.
+        shutil.rmtree(cluster.get_data_directory(node))
+    cluster.start_nodes("gs-01")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-01")
+    token = create_token(cluster, "sat-01", "revoked")
+    cluster.submit_file("a")  # Commits the witness's answer.
+    cluster.kill_nodes("sat-01", "gs-01")
+    shutil.copytree(cluster.get_data_directory("sat-01"), tmp_path / "backup")
+    cluster.start_nodes("sat-01")
+    cluster.run_command("sat-01", "token", "revoke", "revoked")
+    cluster.wipe_node("sat-01")
+    cluster.start_nodes("gs-02", "archive-1")
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-02", "archive-1")
+    cluster.wipe_node("sat-01")
+    (tmp_path / "backup").rename(cluster.get_data_directory("sat-01"))
+    wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-02", "archive-1")
+    assert not is_accepted(cluster, "sat-01", token)
