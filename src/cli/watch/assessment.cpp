@@ -50,10 +50,15 @@ bool has_gained_rank(const CheckpointTree& tree, FileTime previous_write_time) {
       .has_value();
 }
 
-// A copy can give the marker an older mtime, but only a step of the clock gives it an older ctime.
+// A copy can give the marker an older mtime, but only a step of the clock gives it an older ctime. A final
+// model's save time can exceed its marker's ctime without a step, so no state file may look restored either.
 bool is_marked_after_clock_step(const Inspection& inspection, const SaveRecord& earlier) {
   return inspection.marker_write_time &&
-         std::max(inspection.save_time, inspection.marker_change_time) < earlier.save_time;
+         std::max(inspection.save_time, inspection.marker_change_time) < earlier.save_time &&
+         !inspection.tree.find_state_file([&](const Path&, const FileMetadata& file) {
+           return file.write_time < earlier.save_time && file.change_time > earlier.save_time &&
+                  file.change_time <= FileTime::clock::now();
+         });
 }
 
 // `cp -p` puts an earlier save back file by file, so that no file is newer than the marker.
@@ -91,15 +96,31 @@ bool may_be_rewritten_sidecar(const Path& file, const FileMetadata& metadata) {
 
 // The first creation or write of a state file after previous_time. If that is FileTime::min(), a birth time
 // may be that of an earlier save.
-FileTime find_save_start_time(const Inspection& inspection, FileTime previous_time) {
+FileTime find_save_start_time(const Inspection& inspection, FileTime previous_time,
+                              const std::set<Path>& excluded_files) {
   FileTime start_time = inspection.save_time;
   for (const auto& [file, metadata] : inspection.tree.files) {
-    if (!metadata.is_state || metadata.write_time <= previous_time) continue;
+    if (!metadata.is_state || metadata.write_time <= previous_time || excluded_files.contains(file)) continue;
     start_time = std::min(start_time, metadata.write_time);
     if (previous_time != FileTime::min() && metadata.birth_time > previous_time)
       start_time = std::min(start_time, *metadata.birth_time);
   }
   return start_time;
+}
+
+// The state files that the job writes beside those of a known framework.
+std::set<Path> list_job_files(const Inspection& inspection) {
+  const CheckpointTree& tree = inspection.tree;
+  std::set<Path> files;
+  if (inspection.is_user_marker ||
+      !tree.find_state_file([](const Path& file, const FileMetadata&) { return is_framework_file(file); }))
+    return files;
+  for (const auto& [file, metadata] : tree.files) {
+    if (metadata.is_state && !is_framework_file(file) &&
+        !(tree.files.contains("training_args.bin") && is_trainer_file(file)))
+      files.insert(file);
+  }
+  return files;
 }
 
 }  // namespace
@@ -174,23 +195,48 @@ const SaveRecord* Assessor::find_previous_save(const Checkpoint& checkpoint) con
   });
 }
 
-// A sidecar belongs to the save that is nearer in time. One that a job writes shortly before its state files
-// is not stale, because its next version belongs to the next save.
-std::vector<Path> Assessor::list_stale_sidecars(const Checkpoint& checkpoint) const {
+// A file belongs to the save that is nearer in time. One that a job writes shortly before its other files is
+// not stale, because its next version belongs to the next save.
+std::vector<Path> Assessor::list_stale_files(const Checkpoint& checkpoint) const {
   const Inspection& inspection = checkpoint.inspection;
   const SaveRecord* previous = find_previous_save(checkpoint);
-  const FileTime start_time =
-      find_save_start_time(inspection, previous == nullptr ? FileTime::min() : previous->write_time);
+  const std::set<Path> job_files = list_job_files(inspection);
+  const FileTime start_time = find_save_start_time(
+      inspection, previous == nullptr ? FileTime::min() : previous->write_time, job_files);
   std::vector<Path> files;
   for (const auto& [file, metadata] : inspection.tree.files) {
-    if (file == inspection.marker_name || !may_be_rewritten_sidecar(file, metadata)) continue;
-    const Duration age = start_time - metadata.write_time;
-    if (previous == nullptr
-            ? age > kSidecarWriteTime
-            : follows_save(metadata, *previous) && age > metadata.write_time - previous->save_time)
+    if (file == inspection.marker_name) continue;
+    const FileTime time = metadata.write_time;
+    const bool was_pushed_as_addition = previous != nullptr && metadata.is_state &&
+                                        !is_framework_file(file) && time > previous->save_time &&
+                                        time <= previous->write_time;
+    const bool has_stale_time = previous == nullptr ? start_time - time > kSidecarWriteTime
+                                                    : follows_save(metadata, *previous) &&
+                                                          start_time - time > time - previous->save_time;
+    if (was_pushed_as_addition ||
+        (has_stale_time && (job_files.contains(file) || may_be_rewritten_sidecar(file, metadata))))
       files.push_back(file);
   }
   return files;
+}
+
+// Whether the save is that of `earlier`, and the job has since replaced only state files that were stale. A
+// large file takes long, so the limit is half of the interval between the saves.
+bool Assessor::has_replaced_stale_files(const Checkpoint& checkpoint, const SaveRecord* earlier) const {
+  const CheckpointTree& tree = checkpoint.inspection.tree;
+  if (earlier == nullptr || earlier->identity != checkpoint.identity ||
+      earlier->save_time != checkpoint.inspection.save_time ||
+      checkpoint.get_write_time() <= earlier->write_time)
+    return false;
+  const SaveRecord* previous = find_previous_save(checkpoint);
+  const Duration maximum_delay = std::max<Duration>(
+      kSidecarWriteTime, previous == nullptr ? 0s : (earlier->save_time - previous->save_time) / 2);
+  return create_record(Kind::kPending, checkpoint).state_file_count == earlier->state_file_count &&
+         !tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
+           return metadata.write_time > earlier->write_time &&
+                  (metadata.write_time - earlier->save_time > maximum_delay ||
+                   !state_.was_stale(*earlier, file));
+         });
 }
 
 ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord& record) const {
@@ -209,6 +255,7 @@ ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord&
     return {};
   const SaveRecord* earlier = find_pending_record(checkpoint);
   if (earlier == nullptr) earlier = find_last_record(checkpoint);
+  if (has_replaced_stale_files(checkpoint, earlier)) return {};
   const FileTime commit_time = infer_commit_time(
       inspection, earlier != nullptr && earlier->identity == checkpoint.identity ? earlier : nullptr);
   if (check_uncommitted_files(inspection, commit_time).is_ready()) {
@@ -218,7 +265,9 @@ ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord&
   }
   const auto tensor_file =
       inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
-        return metadata.write_time > inspection.commit_time && has_tensor_extension(file);
+        // A copy in progress creates its files in any order, and an overwrite finds them there.
+        const bool may_be_copied = earlier == nullptr && metadata.birth_time >= inspection.commit_time;
+        return metadata.write_time > inspection.commit_time && has_tensor_extension(file) && !may_be_copied;
       });
   if (finding.readiness == kUnfinished && tensor_file && !may_have_later_commit(inspection)) return finding;
   return {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
@@ -243,7 +292,8 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
                                    : inspection.commit_time;
   for (const SaveRecord* earlier : {pending, find_last_record(checkpoint)}) {
     if (earlier == nullptr || earlier->identity != checkpoint.identity || inspection.tree.is_single_file() ||
-        inspection.save_time > earlier->save_time || is_marked_after_clock_step(inspection, *earlier))
+        inspection.save_time > earlier->save_time || is_marked_after_clock_step(inspection, *earlier) ||
+        has_replaced_stale_files(checkpoint, earlier))
       continue;
     const auto file = inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
       return metadata.write_time > std::max(earlier->write_time, marker_time) &&
@@ -324,7 +374,8 @@ bool Assessor::is_partly_deleted(const Checkpoint& checkpoint, const SaveRecord&
   if (const SaveRecord* pending = find_pending_record(checkpoint);
       pending != nullptr && record.save_time <= pending->save_time &&
       !is_marked_after_clock_step(checkpoint.inspection, *pending)) {
-    return record.file_count < pending->file_count || !has_only_gained_files(checkpoint, *pending);
+    return record.file_count < pending->file_count ||
+           (!has_only_gained_files(checkpoint, *pending) && !has_replaced_stale_files(checkpoint, pending));
   }
   // A file that is added later hides the removal from the times.
   if (!tree.removal_time && !state_.has_note("deleted " + checkpoint.identity + checkpoint.version))

@@ -27,12 +27,13 @@ class Assessor {
   std::optional<std::uint64_t> find_larger_expected_size(const Checkpoint& checkpoint) const;
   const SaveRecord* find_last_record(const Checkpoint& checkpoint) const;  // Of its inode, or else its name.
   const SaveRecord* find_previous_save(const Checkpoint& checkpoint) const;  // To the same directory.
-  // The sidecars that seem to be from an earlier save, because the job rewrites them after each marker.
-  std::vector<Path> list_stale_sidecars(const Checkpoint& checkpoint) const;
+  // The files that seem to be from an earlier save, because the job rewrites them after each marker.
+  std::vector<Path> list_stale_files(const Checkpoint& checkpoint) const;
 
  private:
   bool is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const;
   bool has_completed_sidecar(const Checkpoint& checkpoint, const SaveRecord& record) const;
+  bool has_replaced_stale_files(const Checkpoint& checkpoint, const SaveRecord* earlier) const;
   ReadinessReport check_commit(const Checkpoint& checkpoint, SaveRecord& record) const;
   ReadinessReport check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const;
   ReadinessReport check_ranks(const Checkpoint& checkpoint, SaveRecord& record) const;

@@ -57,6 +57,31 @@ void order_by_set_marker_times(std::vector<Checkpoint>& checkpoints) {
   }
 }
 
+// An edit of a framework's marker does not make a checkpoint newer than a later step that was saved after it.
+// Returns whether it has changed a save time, which can reveal another edit.
+bool correct_edited_marker_times(std::vector<Checkpoint>& checkpoints) {
+  bool has_changed = false;
+  std::map<std::string, const Checkpoint*> last_by_series;
+  for (Checkpoint& checkpoint : checkpoints) {
+    Inspection& inspection = checkpoint.inspection;
+    if (!inspection.marker_write_time || inspection.is_user_marker || !inspection.member_names.empty() ||
+        !inspection.undeclared_reason.empty())
+      continue;
+    const Checkpoint*& last = last_by_series[checkpoint.run + mask_numbers(checkpoint.name)];
+    const FileTime write_time = checkpoint.get_write_time();
+    if (last != nullptr && strverscmp(checkpoint.name.c_str(), last->name.c_str()) < 0 &&
+        write_time != FileTime::min() && write_time < inspection.save_time &&
+        !last->inspection.tree.find_state_file(
+            [&](const Path&, const FileMetadata& file) { return file.write_time <= write_time; })) {
+      inspection.save_time = write_time;
+      has_changed = true;
+    } else {
+      last = &checkpoint;
+    }
+  }
+  return has_changed;
+}
+
 // Of a checkpoint and its copy, such as `best`, the first gives the name in the archive.
 void move_originals_first(std::vector<Checkpoint>& checkpoints) {
   for (auto first = checkpoints.begin(); first != checkpoints.end(); ++first) {
@@ -84,7 +109,9 @@ class Scanner {
     append_children(scan_.directory, root_, "");
     // Links such as `latest` come last, so that a checkpoint has its own name.
     for (; !links_.empty(); links_.pop_front()) append_link(links_.front());
-    std::ranges::sort(result_.checkpoints, is_saved_earlier);
+    do {
+      std::ranges::sort(result_.checkpoints, is_saved_earlier);
+    } while (correct_edited_marker_times(result_.checkpoints));
     order_by_set_marker_times(result_.checkpoints);
     move_originals_first(result_.checkpoints);
     return std::move(result_);
@@ -123,7 +150,8 @@ class Scanner {
         result_.temporary_identities.push_back(compute_identity(entry.get_name(), read_metadata(entry.path)));
       Inspection inspection = scan_.inspect_path(entry.path);
       if (is_temporary) {
-        if (inspection.is_checkpoint) result_.other_paths[entry.get_name()] = "its name is a temporary one";
+        if (inspection.is_checkpoint || has_nested_checkpoint(entry.path))
+          result_.other_paths[entry.get_name()] = "its name is a temporary one";
         return;
       }
       const bool is_checkpoint = inspection.is_checkpoint;
@@ -134,7 +162,7 @@ class Scanner {
         visited_paths_.insert(real_path);
       }
       if (!may_have_checkpoints || !std::filesystem::is_directory(entry.path)) {
-        if (!is_checkpoint && has_tensor_extension(entry.path)) result_.unmatched_tensor_file = entry.path;
+        if (!is_checkpoint && has_tensor_extension(entry.path)) note_unmatched_file(entry);
         return;
       }
       const std::size_t checkpoint_count = result_.checkpoints.size();
@@ -148,7 +176,33 @@ class Scanner {
     }
   }
 
+  bool has_nested_checkpoint(const Path& path) const {
+    return scan_.is_recursive && std::filesystem::is_directory(path) &&
+           std::any_of(std::filesystem::directory_iterator(path), {},
+                       [this](const Path& child) { return scan_.inspect_path(child).is_checkpoint; });
+  }
+
+  bool is_member_of_final_model(const Path& path) const {
+    return std::ranges::any_of(result_.checkpoints, [&](const Checkpoint& checkpoint) {
+      return std::ranges::any_of(checkpoint.inspection.member_names, [&](const std::string& name) {
+        return (path / "").native().starts_with((checkpoint.get_path() / name / "").native());
+      });
+    });
+  }
+
+  // A download cache links to its weights.
+  void note_unmatched_file(const Entry& entry) {
+    if (is_member_of_final_model(entry.path)) return;
+    result_.unmatched_tensor_file = entry.path;
+    if (!is_model_weights_file(entry.path) || std::filesystem::is_symlink(entry.path)) return;
+    result_.has_unmatched_model = true;
+    if (!model_name_prefixes_.insert(entry.name_prefix).second) return;
+    result_.other_paths[entry.get_name()] =
+        "it has a model's weights, but nothing declares it a finished checkpoint";
+  }
+
   void note_unmatched_directory(const Entry& entry) {
+    if (is_member_of_final_model(entry.path)) return;
     for (const auto& child : std::filesystem::directory_iterator(entry.path)) {
       if (!has_tensor_extension(child)) continue;
       result_.unmatched_tensor_file = child;
@@ -168,7 +222,8 @@ class Scanner {
 
   const CheckpointScan& scan_;
   Path root_;
-  std::set<Path> visited_paths_;  // Canonical.
+  std::set<Path> visited_paths_;               // Canonical.
+  std::set<std::string> model_name_prefixes_;  // Of the directories in which a file of weights is reported.
   std::deque<Entry> links_;
   ScanResult result_;
 };

@@ -29,6 +29,7 @@ struct ScanResult {
   std::map<std::string, std::string> other_paths;  // Why each, by name, is none although it resembles one.
   std::vector<std::string> temporary_identities;   // Of the directories that have temporary names.
   Path unmatched_tensor_file;                      // An example of a file that belongs to no checkpoint.
+  bool has_unmatched_model = false;                // One of other_paths has a model's weights.
 };
 
 struct CheckpointScan {

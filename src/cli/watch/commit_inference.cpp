@@ -16,6 +16,17 @@ bool has_changed_every_file(const Inspection& inspection, FileTime last_write_ti
   });
 }
 
+// Whether the marker or tracker still has the mtime with which it committed the recorded save.
+bool is_marker_of_record(const Inspection& inspection, const SaveRecord& record) {
+  const CheckpointTree& tree = inspection.tree;
+  const FileTime time = inspection.marker_write_time
+                            ? *inspection.marker_write_time
+                            : read_metadata(tree.root.parent_path() / inspection.marker_name).write_time;
+  return time >= record.save_time && !tree.find_state_file([&](const Path&, const FileMetadata& file) {
+    return file.write_time > record.write_time && file.write_time - time <= time - record.write_time;
+  });
+}
+
 // Whether the job has rewritten every state file after previous_time, and then copied the marker with its
 // mtime over the previous one.
 bool is_marker_copied_after_save(const Inspection& inspection, const SaveRecord* record,
@@ -23,7 +34,9 @@ bool is_marker_copied_after_save(const Inspection& inspection, const SaveRecord*
   const CheckpointTree& tree = inspection.tree;
   const std::size_t file_count =
       std::ranges::count_if(tree.files, [](const auto& entry) { return entry.second.is_state; });
-  if (record != nullptr && file_count < record->state_file_count) return false;
+  if (record != nullptr &&
+      (file_count < record->state_file_count || is_marker_of_record(inspection, *record)))
+    return false;
   const bool is_marker_copied =
       inspection.marker_write_time &&
       (inspection.marker_write_time < read_metadata(tree.get_path(inspection.marker_name)).birth_time ||

@@ -81,11 +81,47 @@ Inspection inspect_file(const std::string& pattern, const Path& path) {
           .save_time = std::min(metadata.write_time, metadata.change_time)};
 }
 
-// DeepSpeed's tracker holds a name, and Megatron's the number in iter_0001000. It is empty during its write.
+std::string_view remove_leading_zeros(std::string_view number) {
+  return number.substr(std::min(number.find_first_not_of('0'), number.size() - 1));
+}
+
+bool has_step(std::string_view name, std::string_view step) {
+  constexpr std::string_view kDigits = "0123456789";
+  name = name.substr(0, name.find_last_of(kDigits) + 1);
+  return !name.empty() &&
+         remove_leading_zeros(name.substr(name.find_last_not_of(kDigits) + 1)) == remove_leading_zeros(step);
+}
+
+// Megatron's iter_0001000, or in another layout the directory whose last number is `step`. Of several, such
+// as step-20 and samples-20, it is the one with the most bytes of state.
+std::string find_step_name(const Path& directory, const std::string& step) {
+  std::string name = fmt::format("iter_{:0>7}", step);
+  if (exists(directory / name)) return name;
+  std::vector<Path> candidates;
+  for (const auto& child : std::filesystem::directory_iterator(directory)) {
+    const std::string child_name = child.path().filename();
+    if (mask_numbers(child_name) == "iter_#" && child_name.size() == name.size()) return name;
+    if (has_step(child_name, step) && !has_temporary_name(child) && !child.is_symlink() &&
+        child.is_directory())
+      candidates.push_back(child);
+  }
+  std::ranges::sort(candidates);
+  std::uint64_t maximum_bytes = 0;
+  for (const Path& candidate : candidates) {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [file, metadata] : read_checkpoint_tree(candidate).files)
+      size_bytes += metadata.is_state && !is_sidecar_file(file) ? metadata.size_bytes : 0;
+    if (size_bytes > maximum_bytes) name = candidate.filename();
+    maximum_bytes = std::max(maximum_bytes, size_bytes);
+  }
+  return name;
+}
+
+// DeepSpeed's tracker holds a name, and Megatron's a step. It is empty during its write.
 std::string read_tracked_name(const Path& tracker) {
   const std::string tag(trim_whitespace(read_marker_text(tracker, PATH_MAX)));
   if (mask_numbers(tag) == "#" && !exists(tracker.parent_path() / tag))
-    return fmt::format("iter_{:0>7}", tag);
+    return find_step_name(tracker.parent_path(), tag);
   return (Path(tag) / "").lexically_normal().parent_path().filename();
 }
 
@@ -186,8 +222,7 @@ FileTime find_weights_save_time(const Inspection& inspection) {
   for (const auto& [file, metadata] : inspection.tree.files) {
     if (matches_pattern(file, "*model*.index.json")) index_time = std::max(index_time, metadata.write_time);
     if (!metadata.is_state || file == inspection.marker_name) continue;
-    if (file.has_parent_path() || !is_trainer_file(file) || !matches_pattern(file, "*model*"))
-      return FileTime::min();
+    if (file.has_parent_path() || !is_model_weights_file(file)) return FileTime::min();
     if (metadata.write_time > inspection.marker_write_time &&
         has_unwritten_range(inspection.tree.get_path(file)))
       return FileTime::min();
@@ -269,6 +304,15 @@ Inspection inspect_orbax_directory(const Path& path) {
   return inspection;
 }
 
+Inspection inspect_dcp_directory(const Path& path) {
+  const Path marker = ".metadata";
+  Inspection inspection = inspect_marked_directory(marker, path);
+  if (inspection.is_checkpoint &&
+      !inspection.tree.find_state_file([&](const Path& file, const FileMetadata&) { return file != marker; }))
+    inspection.undeclared_reason = "it has no data files";
+  return inspection;
+}
+
 // The FSDP strategy ends a directory with meta.pt, and the DeepSpeed strategy with a tracker.
 Inspection inspect_lightning_path(const Path& path) {
   if (!is_directory(path)) return inspect_file("*.ckpt", path);
@@ -280,7 +324,7 @@ Inspection inspect_lightning_path(const Path& path) {
 }
 
 std::map<std::string, CompletionRule> create_framework_rules() {
-  return {{"dcp", std::bind_front(inspect_marked_directory, ".metadata")},
+  return {{"dcp", inspect_dcp_directory},
           {"deepspeed", create_tracker_rule("latest")},
           {"huggingface", inspect_hugging_face_directory},
           {"lightning", inspect_lightning_path},

@@ -25,6 +25,58 @@ bool has_all_indexed_shards(const CheckpointTree& tree, const Path& index_file) 
          });
 }
 
+// save_pretrained() leaves the index when it replaces shards by one file, which from_pretrained() prefers.
+bool is_obsolete_index(const CheckpointTree& tree, const Path& index_file) {
+  const std::array weights_files = {Path(index_file).replace_extension().replace_extension(),
+                                    index_file.parent_path() / "model.safetensors"};
+  return std::ranges::any_of(weights_files, [&](const Path& file) {
+    return tree.files.contains(file) &&
+           tree.files.at(file).write_time >= tree.files.at(index_file).write_time;
+  });
+}
+
+// rsync may send the marker first. It writes each file NAME as .NAME.XXXXXX, which stays if it is killed.
+ReadinessReport check_partial_copy(const Inspection& inspection, const Path& file) {
+  constexpr std::size_t kSuffixBytes = 7;
+  const std::string name = file.filename();
+  if (name.size() <= kSuffixBytes + 1 || !name.starts_with('.') ||
+      file.extension().native().size() != kSuffixBytes)
+    return {};
+  const Path target = file.parent_path() / name.substr(1, name.size() - kSuffixBytes - 1);
+  const FileTime change_time = inspection.tree.files.at(file).change_time;
+  if (is_log_file(target) || is_scratch_file(target) || change_time < inspection.marker_change_time)
+    return {};
+  const bool has_target = inspection.tree.files.contains(target);
+  if (has_tensor_extension(target) &&
+      (!has_target || query_writer_state(inspection.tree.get_path(file)) == WriterState::kOpen)) {
+    return {kUndecided, fmt::format("the copy of {} has not ended; if that file is no part of it, delete {}",
+                                    target.string(), file.string())};
+  }
+  // A job may keep rewriting a file such as .run.status.
+  const bool has_random_suffix = matches_pattern(file.extension(), "*[A-Z0-9]*");
+  if (!has_target && has_random_suffix && is_recent(change_time, kFileSettleTime))
+    return {kSettling, target.string() + " is being copied"};
+  return {};
+}
+
+// A copy may send DCP's .metadata first, and then stop. That pickle has each data file's name as plain text.
+std::optional<std::string> find_uncopied_dcp_file(const CheckpointTree& tree, const Path& metadata_file) {
+  constexpr std::uint64_t kMaximumReadBytes = 64 * kMebibyte;
+  constexpr std::string_view kExtension = ".distcp";
+  const FileMetadata& metadata = tree.files.at(metadata_file);
+  if (!metadata.birth_time || metadata.write_time >= *metadata.birth_time) return std::nullopt;
+  std::set<std::string> names;
+  for (const auto& entry : tree.files) names.insert(entry.first.filename());
+  const std::string text =
+      read_file_range(tree.get_path(metadata_file), {0, std::min(metadata.size_bytes, kMaximumReadBytes)});
+  for (std::size_t end = text.find(kExtension, 1); end != text.npos; end = text.find(kExtension, end + 1)) {
+    const std::size_t begin = text.find_last_not_of("0123456789_", end - 1) + 1;
+    std::string name = text.substr(begin, end + kExtension.size() - begin);
+    if (mask_numbers(name) == "__#_#.distcp" && !names.contains(name)) return name;
+  }
+  return std::nullopt;
+}
+
 // A file of an unknown type may be no part of the save.
 Readiness classify_active_file(const Path& file) {
   return has_tensor_extension(file) ? kUnfinished : kUndecided;
@@ -101,7 +153,15 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
   if (tree.is_single_file()) return check_single_file(tree.root, tree.files.at({}));
   ReadinessReport report;
   for (const auto& [file, metadata] : tree.files) {
-    if (is_scratch_file(file)) continue;
+    if (is_scratch_file(file)) {
+      if (const auto name =
+              file.filename() == ".metadata" ? find_uncopied_dcp_file(tree, file) : std::nullopt)
+        return {kUnfinished, "it lacks " + *name};
+      ReadinessReport finding = check_partial_copy(inspection, file);
+      if (finding.readiness == kUndecided) return finding;
+      if (!finding.is_ready()) report = finding;
+      continue;
+    }
     const Path path = tree.get_path(file);
     // The marker vouches for a file whose writers the kernel does not reveal.
     const bool is_open = query_writer_state(path) == WriterState::kOpen;
@@ -110,7 +170,8 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
       return {kUnfinished, file.string() + " is truncated"};
     if (is_open && metadata.is_state)
       return {classify_active_file(file), file.string() + " is open for writing"};
-    if (matches_pattern(file, "*model*.index.json") && !has_all_indexed_shards(tree, file))
+    if (matches_pattern(file, "*model*.index.json") && !is_obsolete_index(tree, file) &&
+        !has_all_indexed_shards(tree, file))
       return {kUnfinished, "it lacks shards of " + file.string()};
     if (!metadata.is_state && is_sidecar_in_progress(inspection, file))
       report = {kSettling, file.string() + " is being written"};

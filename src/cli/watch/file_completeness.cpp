@@ -96,7 +96,8 @@ Completeness check_file_completeness(const Path& path) {
   const bool is_torch_file =
       path.extension() == ".pt" || path.extension() == ".pth" || path.extension() == ".ckpt";
   if (is_torch_file && start.find_first_not_of('\0') == start.npos) return kTruncated;
-  const bool is_whole_pickle = is_pickle && (path.extension() == ".pkl" || size_bytes < kSignatureBytes);
+  const bool is_whole_pickle =
+      is_pickle && (path.extension() == ".pkl" || (is_torch_file && size_bytes < kSignatureBytes));
   return is_whole_pickle && read_file_range(path, {size_bytes - 1, size_bytes}) != "." ? kTruncated
                                                                                        : kUnknown;
 }

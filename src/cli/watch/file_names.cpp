@@ -36,6 +36,7 @@ bool has_temporary_name(const Path& path) {
   constexpr std::array kPatterns = {"tmp[-_.]*", ".*",          "*[-_.]tmp", "*.orbax-checkpoint-tmp*",
                                     "*.partial", "*.incomplete"};
   constexpr std::size_t kPythonTemporaryNameBytes = 11;  // "tmp" and eight random characters.
+  if (path.filename() == "tmp_trainer") return false;    // A default output directory of Hugging Face.
   const std::string stem = path.stem();
   return (stem.starts_with("tmp") && stem.size() == kPythonTemporaryNameBytes) ||
          matches_any_pattern(path, kPatterns);
@@ -82,6 +83,10 @@ bool is_trainer_file(const Path& path) {
   constexpr std::array kPatterns = {"model*.safetensors", "pytorch_model*.bin", "adapter_model*",
                                     "optimizer.*",        "scheduler.pt",       "scaler.pt"};
   return matches_any_pattern(path, kPatterns);
+}
+
+bool is_model_weights_file(const Path& path) {
+  return is_trainer_file(path) && has_tensor_extension(path) && matches_pattern(path, "*model*");
 }
 
 bool may_follow_marker(const Path& path) {

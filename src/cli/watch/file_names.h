@@ -28,6 +28,7 @@ bool is_sidecar_file(const Path& path);  // Scratch, appendable, or other text o
 bool is_framework_file(const Path& path);
 // The weights and optimizer state of the Hugging Face Trainer. Other jobs use these names too.
 bool is_trainer_file(const Path& path);
+bool is_model_weights_file(const Path& path);  // As save_pretrained() names it.
 // A rank other than 0 may write it after rank 0 has declared the checkpoint finished.
 bool may_follow_marker(const Path& path);
 

@@ -50,7 +50,10 @@ ExitStatus push_once(Watcher& watcher, const WatchOptions& options) {
     if (outcome.error)
       return outcome.error == ErrorCode::kStorageExhausted ? ExitStatus::kRefused : ExitStatus::kError;
     if (!options.framework.empty() && watcher.has_found_other_framework()) return ExitStatus::kError;
-    return watcher.has_skipped() || outcome.has_left_out || outcome.is_settling
+    // save_pretrained() writes no marker, so such a model may be whole. A user's marker or pattern excludes
+    // it.
+    const bool has_omitted_model = !options.framework.empty() && watcher.has_unmatched_model();
+    return watcher.has_skipped() || has_omitted_model || outcome.has_left_out || outcome.is_settling
                ? ExitStatus::kAbandonedOrFailed
                : ExitStatus::kSuccess;
   }

@@ -168,8 +168,9 @@ bool WatchState::was_stale(const SaveRecord& record, const Path& file) const {
 }
 
 void WatchState::mark_stale(const SaveRecord& record, const std::vector<Path>& files) {
+  const std::size_t note_count = notes_.size();
   for (const Path& file : files) notes_.insert(compute_digest(format_file_note("stale", record, file)));
-  if (!files.empty()) save_file();
+  if (notes_.size() != note_count) save_file();
 }
 
 bool WatchState::add_note(std::string_view text) {

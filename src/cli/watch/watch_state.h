@@ -62,7 +62,7 @@ class WatchState {
   // `file` was still being written when the checkpoint was pushed.
   bool was_unfinished(const SaveRecord& record, const Path& file) const;
   void mark_unfinished(const SaveRecord& record, const Path& file);
-  // `file` seemed to be from an earlier save when the checkpoint was pushed.
+  // `file` seemed to be from an earlier save when `record` was created.
   bool was_stale(const SaveRecord& record, const Path& file) const;
   void mark_stale(const SaveRecord& record, const std::vector<Path>& files);
   bool add_note(std::string_view text);  // Returns false if it was added before.

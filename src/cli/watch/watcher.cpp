@@ -141,7 +141,7 @@ ScanOutcome Watcher::push_ready_checkpoints() {
       wait_messages_.push_back(
           fmt::format("{} waits for {}", checkpoint.name, blocker.empty() ? active_name : blocker));
       outcome.is_settling = true;
-    } else if (const std::optional<Path> file = find_awaited_sidecar(checkpoint)) {
+    } else if (const std::optional<Path> file = find_awaited_file(checkpoint)) {
       wait_messages_.push_back(fmt::format("{} waits for a rewrite of {}, which followed the previous save",
                                            checkpoint.name, file->string()));
       blocker = checkpoint.name;
@@ -197,6 +197,8 @@ void Watcher::update_unpushed() {
           old_record->save_time < assessment.record.save_time &&
           old_record->version != assessment.record.version)
         report_skip(*old_record, kCause);
+      if (!has_old_record || *old_record != assessment.record)
+        state_.mark_stale(assessment.record, get_assessor().list_stale_files(checkpoint));
       records.push_back(assessment.record);
     } else if (has_old_record) {
       records.push_back(*old_record);
@@ -245,13 +247,13 @@ const UnreadablePath* Watcher::find_unreadable_predecessor(const Checkpoint& che
 
 // The wait avoids a second push. It ends well before the next save is due, and if that overwrites the
 // checkpoint anyway, it is not delayed too.
-std::optional<Path> Watcher::find_awaited_sidecar(const Checkpoint& checkpoint) {
+std::optional<Path> Watcher::find_awaited_file(const Checkpoint& checkpoint) {
   const FileTime save_time = checkpoint.inspection.save_time;
   const SaveRecord* previous = get_assessor().find_previous_save(checkpoint);
-  if (!awaits_stale_sidecars_ || previous == nullptr ||
+  if (!awaits_stale_files_ || previous == nullptr ||
       !is_recent(save_time, std::min<Duration>(kMaximumHoldTime, (save_time - previous->save_time) / 2)))
     return std::nullopt;
-  const std::vector<Path> files = get_assessor().list_stale_sidecars(checkpoint);
+  const std::vector<Path> files = get_assessor().list_stale_files(checkpoint);
   if (files.empty() ||
       delayed_save_times_.try_emplace(checkpoint.identity, save_time).first->second != save_time)
     return std::nullopt;
@@ -360,7 +362,8 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
   if (original != nullptr) record.layout = kUnknownDigest;
   if (record.kind == Kind::kLate) submission.stream = format_late_stream(options_.stream);
   for (const Path& file : unfinished_files) state_.mark_unfinished(record, file);
-  state_.mark_stale(record, get_assessor().list_stale_sidecars(current));
+  const std::vector<Path> stale_files = get_assessor().list_stale_files(current);
+  state_.mark_stale(record, stale_files);
   Json transfer;
   try {
     transfer = push_upload(session_.client, upload, submission);
@@ -398,6 +401,14 @@ bool Watcher::push_checkpoint(const Checkpoint& checkpoint, const Assessment& as
             "is pushed although {} is still being written; it is pushed again once that file is finished",
             file.string()));
   }
+  // A slow save to a new, numbered directory also has old files.
+  if (!stale_files.empty() &&
+      (!has_numbered_name(checkpoint.get_path()) || get_assessor().find_previous_save(checkpoint) != nullptr))
+    print_message(
+        checkpoint.name,
+        fmt::format("is pushed with {}, which may be from an earlier save; it is pushed again if the job "
+                    "rewrites that soon",
+                    stale_files.front().string()));
   for (const auto& [file, metadata] : current.inspection.tree.files) {
     if (is_database_file(file) &&
         metadata.write_time > std::max(record.write_time, checkpoint.inspection.commit_time))

@@ -18,17 +18,18 @@ struct ScanOutcome {
 class Watcher {
  public:
   Watcher(ClientSession& session, const SubmissionOptions& options, const CheckpointScan& scan,
-          WatchState state, Duration report_delay, bool awaits_stale_sidecars)
+          WatchState state, Duration report_delay, bool awaits_stale_files)
       : session_(session),
         options_(options),
         scan_(scan),
         state_(std::move(state)),
         idle_report_(scan, report_delay),
-        awaits_stale_sidecars_(awaits_stale_sidecars) {}
+        awaits_stale_files_(awaits_stale_files) {}
 
   ScanOutcome push_ready_checkpoints();  // Throws if the directory or the state file is unusable.
   void print_wait_reasons() { idle_report_.print_new_conditions(result_, wait_messages_); }
   bool has_skipped() const { return has_skipped_; }
+  bool has_unmatched_model() const { return result_.has_unmatched_model; }
   bool has_found_other_framework() const { return idle_report_.has_found_other_framework(); }
 
  private:
@@ -36,7 +37,7 @@ class Watcher {
   bool has_vanished(const SaveRecord& record) const;
   void update_unpushed();
   const UnreadablePath* find_unreadable_predecessor(const Checkpoint& checkpoint) const;
-  std::optional<Path> find_awaited_sidecar(const Checkpoint& checkpoint);
+  std::optional<Path> find_awaited_file(const Checkpoint& checkpoint);
   bool is_overtaken(const Checkpoint& checkpoint) const;
   void report_waiting(const Checkpoint& checkpoint, const Assessment& assessment, ScanOutcome& outcome);
   void report_added_files(const Checkpoint& checkpoint, const SaveRecord& record);
@@ -56,7 +57,7 @@ class Watcher {
   const CheckpointScan& scan_;
   WatchState state_;
   IdleReport idle_report_;
-  const bool awaits_stale_sidecars_;
+  const bool awaits_stale_files_;
   std::map<std::string, FileTime> delayed_save_times_;  // The first since the last push, by identity.
   RenameTracker rename_tracker_;
   ScanResult result_;                    // Of the last scan.
