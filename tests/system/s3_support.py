@@ -62,6 +62,7 @@ class MinioServer:
 
     def start_process(self):
         options = ["--quiet", "--certs-dir", "certs", "--address", f"127.0.0.1:{self.port}"]
+        options += ["--console-address", f"127.0.0.1:{find_free_port()}"]
         self.process = subprocess.Popen(["minio", "server", *options, "data"], cwd=self.directory)
         wait_until(self.is_ready)
 
