@@ -1,15 +1,15 @@
-# Open: a pull whose ticket is lost follows its successor
+# A pull whose ticket was lost followed its successor
 
-Found by a sweep of simulator seeds (1000000289), and minimized by a model. It shows in 5 to 15% of that history's timings.
+Found by a sweep of simulator seeds (1000000289). Models minimized and traced it. It showed in 6 of 60 timings of that history.
 
-**How it shows.** One record of a pull log is damaged, and the only gateway and the orbital node both lose their disks. After `obt archive accept`, two pulls
-of one stream appear in the wrong order. No file is lost.
+**How it showed.** One record of a pull log was damaged, and the only gateway and the orbital node both lost their disks. After `obt archive accept`, two pulls
+of one stream appeared in the wrong order. No file was lost.
 
-**Cause.** Inferred from the event log: a later record still has the successor's ticket. A station supplies the earlier request again, which gets a new
-ticket at the end of the stream.
+**Cause.** A later record still had the successor's ticket. A station supplied the earlier request again, which got a new ticket at the end of the stream.
 
-**Fix.** None; it was found too late for one. A gateway should refuse such a request as `out_of_order`, or renumber the tickets that name it as their previous request.
+**Fix.** That request has its lost number, which the node signed. The record with its new ticket also renumbers the stream's pending tickets that followed that number.
+A request that arrives after the new disk has taken the successor's ticket still follows it.
 
-**Cost.** None.
+**Cost.** None, unless a pull log has lost a record before its end.
 
-**Test.** `OpenHistoryTest.KnownIssuePullWithALostTicketFollowsItsSuccessor`, which expects the failure.
+**Test.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`. The history also passes 600 timings.

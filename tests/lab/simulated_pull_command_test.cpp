@@ -1,6 +1,4 @@
 // Ground requests and commands keep the order of a stream's pulls, and take effect once.
-#include <gtest/gtest-spi.h>
-
 #include "lab/simulated_fleet.h"
 #include "lab/simulator/history_minimizer.h"
 
@@ -438,17 +436,14 @@ TEST_P(SimulatedPullCommandTest, AbandonmentOfPredecessorsOutlastsItsSuccessorAn
   EXPECT_EQ(run_fleet().rows[0].state, RowState::kAbandoned);
 }
 
-// Expected to fail in some timings: the request whose ticket is lost gets a new one after its successor's.
-TEST(OpenHistoryTest, KnownIssuePullWithALostTicketFollowsItsSuccessor) {
-  constexpr std::uint64_t kMaximumSeed = 400;
-  SimulationCase simulation_case =
-      read_history(Path("tests/lab/open_histories/pull_with_lost_ticket_follows_its_successor.history"));
-  std::optional<std::string> violation;
-  for (std::uint64_t seed = 1; seed <= kMaximumSeed && !violation; ++seed) {
+// It failed in 6 of these timings.
+TEST(HistoryTest, PullWithALostTicketPrecedesItsSuccessor) {
+  constexpr std::uint64_t kMaximumSeed = 60;
+  SimulationCase simulation_case = read_history(Path("tests/lab/histories/pull_with_lost_ticket.history"));
+  for (std::uint64_t seed = 1; seed <= kMaximumSeed; ++seed) {
     simulation_case.scenario.seed = seed;
-    violation = find_first_violation(simulation_case);
+    EXPECT_EQ(find_first_violation(simulation_case), std::nullopt) << "seed=" << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "stream_order");
 }
 
 }  // namespace

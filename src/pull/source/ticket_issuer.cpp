@@ -231,23 +231,49 @@ void TicketIssuer::propose_renumbering(PullRecord& record) {
   }
 }
 
+// The stream's tickets from the first that is known to have followed lost_number, each with the number that
+// it had then, or UINT64_MAX. Numbers of different epochs prove no order.
+TicketIssuer::NumberedPulls TicketIssuer::list_later_tickets(const std::string& stream,
+                                                             std::uint64_t lost_number) const {
+  NumberedPulls pulls;
+  if (lost_number == 0 || !book_.find_next_pull(stream, 0)) return pulls;
+  for (const TransferId& id : book_.list_tickets(stream)) {
+    std::uint64_t number =
+        original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
+    const std::uint64_t signed_number = ledger_.find_entry(id)->manifest->ticket.value_or(Ticket{}).number;
+    if (signed_number > 0) number = std::min(number, signed_number);
+    const bool is_later =
+        number > lost_number && number >> kTicketEpochShift == lost_number >> kTicketEpochShift;
+    if (!is_later && pulls.empty()) continue;
+    pulls.emplace_back(std::max(is_later ? number : UINT64_MAX, pulls.empty() ? 0 : pulls.back().first), id);
+  }
+  return pulls;
+}
+
 void TicketIssuer::propose_requests(PullRecord& record) const {
   const auto may_order = [this](const std::string& stream) {
     return listener_.may_order_requests(orbital_node_, stream);
   };
   // The ground may hold a predecessor's request in a revision from before its turn.
   std::set<TransferId> proposed_ids;
+  std::set<std::string> streams;
+  NumberedPulls pulls;
   for (const auto& [number, id] : preordered_pulls_) {
-    if (record.tickets.size() >= kBatchSize) break;
+    if (proposed_ids.size() >= kBatchSize) break;
     const Manifest& request = *ledger_.find_entry(id)->manifest;
     if (!may_order(request.stream)) continue;
     std::vector<TransferId> ids =
         book_.list_request_chain(request.ticket.value_or(Ticket{}).previous_request);
     ids.push_back(id);
     for (const TransferId& next_id : ids) {
-      if (proposed_ids.insert(next_id).second) record.tickets.push_back(describe_ticket(next_id));
+      if (proposed_ids.insert(next_id).second) pulls.emplace_back(number, next_id);
     }
+    // The log may have lost this ticket and kept later ones, which must move behind it.
+    if (streams.insert(request.stream).second)
+      std::ranges::copy(list_later_tickets(request.stream, number), std::back_inserter(pulls));
   }
+  std::ranges::stable_sort(pulls, {}, &NumberedPulls::value_type::first);
+  for (const auto& [number, id] : pulls) record.tickets.push_back(describe_ticket(id));
   if (!record.tickets.empty()) return;
   const auto is_known_to_node = [this](const TransferId& id) {
     return sources_.is_confirmed(*ledger_.find_entry(id))

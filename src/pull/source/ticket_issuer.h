@@ -72,6 +72,8 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
   std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
   void propose_renumbering(PullRecord& record);
+  using NumberedPulls = std::vector<std::pair<std::uint64_t, TransferId>>;
+  NumberedPulls list_later_tickets(const std::string& stream, std::uint64_t lost_number) const;
   void propose_requests(PullRecord& record) const;
   void propose_refusals(PullRecord& record) const;
   void propose_outcomes(PullRecord& record) const;
