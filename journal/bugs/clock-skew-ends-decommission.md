@@ -17,9 +17,12 @@ Counting only the packets after the station has received the notice was rejected
 **Cost.** Two more fields in `PeerStatus`, which 0.3.0 ignores. A pass without an uplink ends no decommission if it is shorter than 2 s, if its
 station runs 0.3.0, or if that station restarts before it reaches a gateway. The node's next pass then does.
 
-**Open.** The `clocks` tester, a model, showed that it does not count either if its station is cut off from before the command until after the gateway's restart. The new
-pushes are `failed` until the node's next pass, as in 0.3.0. No monotonic clock spans the restart, so a pass before the command and one after it leave the same durations. Only
-wall clocks could order them. `SimulatedCommandTest.PassOverAPartitionedStationEndsADecommissionAfterAGatewayRestart` is expected to fail.
+**After a restart.** The `clocks` tester, a model, showed that a pass did not count either if its station was cut off from before the command until after the gateway's restart, which
+reset the command's age. The gateway now keeps that age on its disk. It writes it each second at first, and then whenever it has grown by 1/64.
+
+**Open.** The age omits the gateway's downtime, so a pass does not count if it follows the command by less than that, or if the gateway loses its disk. The new pushes are `failed` until the
+node's next pass, as in 0.3.0. No monotonic clock spans the downtime, so a pass before the command and one after it leave the same durations. Only wall clocks could order them. The second half of
+`SimulatedCommandTest.PassOverAPartitionedStationEndsADecommissionAfterAGatewayRestart` is expected to fail.
 
 **Tests.** `test_earlier_pass_does_not_end_a_decommission_under_clock_skew` in `test_service_states.py`;
 `SimulatedCommandTest.PassBeforeADecommissionDoesNotEndIt` and `PassWithoutAnUplinkEndsADecommissionDespiteAPartitionAndClockSkew`.

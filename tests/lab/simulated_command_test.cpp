@@ -235,6 +235,11 @@ TEST_P(SimulatedCommandTest, PassOverAPartitionedStationEndsADecommissionAfterAG
   run_at(45s, kArchive, [&](Engine& engine) { state = get_last_status(engine).state; });
   scenario.events = {{6s, kPartition, kStation, 24s}, {26s, kKill, kArchive, 1s}};
   expect_all_visible();
+  EXPECT_EQ(state, TransferState::kQueued);
+
+  // Expected to fail: if the gateway is down from the command until after the pass, no duration orders them.
+  scenario.events.back() = {11s, kKill, kArchive, 16s};
+  expect_all_visible();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, TransferState::kQueued), "state");
 }
 
@@ -250,6 +255,9 @@ TEST_P(SimulatedCommandTest, PassBeforeADecommissionDoesNotEndIt) {
   for (const EventAction action : {kPartition, kPause}) {
     scenario.events = {{.time = 0s, .action = kClockSkew, .target = kStation, .clock_offset = 4s},
                        {4s, action, kStation, 10s}};
+    expect_all_visible();
+    scenario.events.back().duration = 25s;
+    for (const Duration time : {12s, 20s}) scenario.events.push_back({time, kKill, kArchive, 1s});
     expect_all_visible();
   }
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/removed_node.h"
+#include "store/node_records.h"
 
 namespace obt {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr const char* kListKey = "decommissioned";  // Its children are named after the nodes.
 constexpr std::uint64_t kMaximumReportedVersion =
     UINT32_MAX;  // A faulty station cannot exhaust the versions.
+constexpr std::string_view kNoticesRecord = "decommission_notices";
+constexpr Duration kMinimumStoreInterval = 1s;
+constexpr int kAgePerStoreInterval = 64;
 
 }  // namespace
 
@@ -19,6 +23,7 @@ DecommissionList::DecommissionList(const NodeContext& context, PeerTable& peers,
       peers_(peers),
       router_(router),
       log_(log),
+      stored_notices_(read_node_record<std::map<NodeId, DecommissionNotice>>(context.store, kNoticesRecord)),
       listing_job_(context.loop, context.problems, {.subject = kListKey, .action = "list decommissioned/"},
                    [this, &store] { return prepare_listing(store); }) {
   peers.contact_observers.add_observer([this](NodeId node, ContactState state) {
@@ -68,11 +73,22 @@ std::map<NodeId, DecommissionNotice> DecommissionList::list_notices() const {
   std::map<NodeId, DecommissionNotice> notices;
   for (const auto& [key, read_time] : read_times_) {
     const auto [node, nonce] = key;
-    if (context_.is_orbital(node) && nonce == get_command_nonce(node) &&
-        get_service(node).state == ServiceState::kDecommissioned)
-      notices[node] = {nonce, context_.get_time() - read_time};
+    if (!context_.is_orbital(node) || nonce != get_command_nonce(node) ||
+        get_service(node).state != ServiceState::kDecommissioned)
+      continue;
+    notices[node] = {nonce, context_.get_time() - read_time};
+    if (stored_notices_.contains(node) && stored_notices_.at(node).nonce == nonce)
+      notices[node].minimum_age += stored_notices_.at(node).minimum_age;
   }
   return notices;
+}
+
+// The next process continues these ages. They omit its downtime, so they stay lower bounds.
+void DecommissionList::store_notices() {
+  const std::map<NodeId, DecommissionNotice> notices = list_notices();
+  if (!notices.empty()) put_node_record(context_.store, kNoticesRecord, notices);
+  for (const auto& [node, notice] : notices)
+    store_timer_.arm_after(std::max(kMinimumStoreInterval, notice.minimum_age / kAgePerStoreInterval));
 }
 
 bool DecommissionList::is_decommissioned(NodeId node) const {
@@ -119,6 +135,7 @@ void DecommissionList::handle_service_change() {
         !read_times_.try_emplace({node.id, get_command_nonce(node.id)}, context_.get_time()).second)
       continue;
     spdlog::warn("event=node_decommissioned node={}", node.name);
+    store_timer_.arm_after(kMinimumStoreInterval);
     context_.loop.schedule_callback(context_.get_time() + kReceiveQueueDelay, [this, id = node.id] {
       if (peers_.is_open(id)) router_.send_message(id, StatusRequest{});
     });

@@ -26,16 +26,19 @@ class DecommissionList {
   void end_decommission(NodeId node);
   void submit_service(NodeId node, const ServiceRecord& service);
   void handle_service_change();
+  void store_notices();
   JobAttempt prepare_listing(ObjectStore& store);
 
   const NodeContext& context_;
   const PeerTable& peers_;
   MessageRouter& router_;
   CommandLog& log_;
-  std::map<NodeId, ServiceRecord> submitted_services_;  // They count before the log has them.
-  std::set<std::string> listed_names_;                  // Release 23e9e9e stored its decommissions as a list.
+  const std::map<NodeId, DecommissionNotice> stored_notices_;  // From the previous process.
+  std::map<NodeId, ServiceRecord> submitted_services_;         // They count before the log has them.
+  std::set<std::string> listed_names_;  // Release 23e9e9e stored its decommissions as a list.
   std::map<std::pair<NodeId, std::uint64_t>, MonotonicTime> read_times_;  // By node and command nonce.
   RetriedJob listing_job_;
+  Timer store_timer_{context_.loop, [this] { store_notices(); }};
 };
 
 }  // namespace obt
