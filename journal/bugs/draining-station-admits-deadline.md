@@ -10,6 +10,9 @@ over its whole backlog.
 The checker also reports two cases that are right. The deadline can be met through another station. Or the station is full with a backlog that it is forwarding,
 which the estimate includes.
 
+The `clocks` tester, a model, later saw `on_track` with that reason during drains. Another model found no further fault: both estimates omit a draining station, and bytes that it has
+rejected keep no admission. The first of those two cases would explain the report; the tester's run was not repeated.
+
 **Cost.** None.
 
-**Test.** `SimulatedDeadlineTest.DrainingStationWithABacklogAddsNoCapacity`.
+**Tests.** `SimulatedDeadlineTest.DrainingStationWithABacklogAddsNoCapacity`. `BytesThatADrainingStationRejectsKeepNoAdmission` has always passed.

@@ -23,4 +23,4 @@ conditional transfer would give each retry another id.
 `--wait` does not wait for the deferred check.
 
 **Tests.** `test_keyed_pull_in_a_contact_delivers_a_replaced_shard_once`, `test_keyed_pull_between_contacts_requests_a_replaced_shard` and
-`test_abandonment_cancels_the_check_of_a_repeated_pull`.
+`test_abandonment_cancels_the_check_of_a_repeated_pull`. `test_keyed_pull_between_contacts_does_not_succeed_with_a_replaced_shard` is expected to fail.

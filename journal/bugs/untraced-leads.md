@@ -6,7 +6,6 @@ Testers, all models, saw these but could not repeat or trace them.
 |---|---|
 | `core` | If 5% of packets are duplicated, and the copy skips the link's delay, the downlink carries 10 times the payload. |
 | `core`, `deadlines` | Two admitted transfers were late with stations of 4 MB, one of them wiped. So were 2 of 9,376 without a fault. |
-| `clocks` | During drains, transfers that wait for a station's storage are `on_track`. |
 | `clients` | `watch` pushed Orbax's `metadata/` directory as a checkpoint, which was `latest` until the first step. |
 | `operator` | A restore that lacked only deletion records listed no `store_rolled_back` within 4 s, while two gateways' listings differed. |
 | `record` | After a damaged commit and `archive accept`, `verify` exited with 1 once, while `streams_await_report` was listed. |

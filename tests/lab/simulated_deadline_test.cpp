@@ -152,6 +152,23 @@ TEST_P(SimulatedDeadlineTest, DrainingStationWithABacklogAddsNoCapacity) {
   EXPECT_EQ(run_fleet().rows[1].state, RowState::kRefused);
 }
 
+// The push is admitted and sent before the node hears of the drain: blindly, or during the contact.
+TEST_P(SimulatedDeadlineTest, BytesThatADrainingStationRejectsKeepNoAdmission) {
+  add_pass(kStation, 5s, 60s);
+  for (const Duration submission_time : {2s, 6s}) {
+    scenario.transfers.clear();
+    add_transfer(Direction::kPush, "admitted", 10'000, submission_time, 30s);
+    simulation_case.station_drain = {kStation, submission_time + 1ms, 45s};
+    for (Duration time = 8s; time < 29s; time += 1s) {
+      checks[time] = [this] {
+        EXPECT_EQ(get_status("admitted").reason.code, ReasonCode::kWaitingForStationStorage);
+        EXPECT_EQ(get_status("admitted").deadline_status, kInfeasible);
+      };
+    }
+    run_fleet();
+  }
+}
+
 TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {
   add_pass(kStation, 5s, 15s);
   add_pass(kOtherStation, 20s, 30s);

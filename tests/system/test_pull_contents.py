@@ -253,6 +253,16 @@ def test_keyed_pull_between_contacts_requests_a_replaced_shard(fleet):
     assert read_inbox(fleet) == [b"unchanged", b"wrong", b"corrected"]
 
 
+@pytest.mark.xfail(strict=True, reason="between contacts, a replaced shard looks like an unchanged one")
+def test_keyed_pull_between_contacts_does_not_succeed_with_a_replaced_shard(fleet):
+    fleet.start_nodes(*fleet.nodes)
+    put_shard(fleet, b"wrong")
+    first = request_pull(fleet, "shard", *KEY, "--wait", node="sat-01")
+    fleet.kill_nodes("gs-01")
+    put_shard(fleet, b"corrected")
+    assert request_pull(fleet, "shard", *KEY, node="sat-01")["id"] != first["id"]
+
+
 def test_abandonment_cancels_the_check_of_a_repeated_pull(fleet):
     fleet.start_nodes(*fleet.nodes)
     foreign_file = fleet.get_data_directory("sat-01") / "inbox/sat-01"
