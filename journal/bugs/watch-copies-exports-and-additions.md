@@ -4,7 +4,7 @@ Found by the `clients` tester, a model. The fixes of watch-commit-regressions.md
 
 | Find | How it showed | Cause | Fix |
 |---|---|---|---|
-| `keeps_previous_tensor_file` | Each save had the previous `ema.pt`, which the job wrote 3 s after the marker. | Nothing awaited it, and its rewrite looked like the next save. | The rule for [stale sidecars](watch-sidecar-of-another-save.md) covers the job's state files. |
+| `keeps_previous_tensor_file` | Each save had the previous `ema.pt`, which the job wrote 3 s after the marker. | Nothing awaited it, and its rewrite looked like the next save. | The rule for [stale sidecars](watch-sidecar-of-another-save.md) covers the job's state files. Without a record of the save, such a rewrite gives status 5. |
 | `chmod_commits_crashed_overwrite` | A mixture became `latest`. | The ctime of a tracker or a restored marker counted as a copy over it. | A marker that still has the mtime of the recorded save is no copy. |
 | `takes_rollback_for_clock_step` | Shards of two saves became `latest`. | A final model's save time can exceed its marker's ctime. | A restored state file rules out a step of the clock. |
 | `pushes_rsync_in_progress` | Partial checkpoints became `latest`. | `rsync` sends the marker first, and its temporary files were ignored. | They delay the push. So does an absent file that a copied `.metadata` names. |

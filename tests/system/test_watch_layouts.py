@@ -215,3 +215,14 @@ def test_copy_whose_marker_precedes_a_framework_file_gives_status_5(training):
         training.write_files("checkpoint-1", {name: b"{}" if name.endswith(".json") else TORCH_BYTES})
     assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
     assert "touch trainer_state.json" in training.messages
+
+
+def test_first_scan_after_the_rewrite_of_a_job_file_gives_status_5(training):
+    training.write_files("current", {"ema.pt": TORCH_BYTES})
+    training.write_files("current", dict.fromkeys(DATA_FILE_NAMES, TORCH_BYTES))
+    training.write_files("current", {".metadata": b"0"})
+    time.sleep(2.1)  # An earlier rewrite counts as an addition.
+    training.write_files("current", {"ema.pt": SECOND_SAVE_BYTES})
+    assert training.watch_once(*DCP, expected_status=5) == []
+    run_shell(training, "touch current/.metadata")
+    assert training.watch_once(*DCP) == ["current"]

@@ -263,11 +263,13 @@ ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord&
     if (is_recent(commit_time, inspection.settle_time)) return {kSettling, "it has just changed"};
     return {kReady, finding.reason};
   }
+  const std::set<Path> job_files = list_job_files(inspection);  // The job may write them after each marker.
   const auto tensor_file =
       inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
         // A copy in progress creates its files in any order, and an overwrite finds them there.
         const bool may_be_copied = earlier == nullptr && metadata.birth_time >= inspection.commit_time;
-        return metadata.write_time > inspection.commit_time && has_tensor_extension(file) && !may_be_copied;
+        return metadata.write_time > inspection.commit_time && has_tensor_extension(file) && !may_be_copied &&
+               !job_files.contains(file);
       });
   if (finding.readiness == kUnfinished && tensor_file && !may_have_later_commit(inspection)) return finding;
   return {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
