@@ -13,6 +13,7 @@
 #include "pull/source/shard_indexer.h"
 #include "push/bases/gateway_bases.h"
 #include "push/relay/copy_rebuilder.h"
+#include "push/sink/backlog_limiter.h"
 #include "push/sink/chain_service.h"
 #include "push/sink/log_refresher.h"
 #include "push/sink/recovered_files.h"
@@ -50,13 +51,15 @@ class GatewayRole final : public TransferEndpoint {
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }
-  bool admit_fragment(NodeId, const PayloadDescriptor&, Range) override { return true; }
+  bool admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) override {
+    return backlog_limiter_.admit_fragment(descriptor.id);
+  }
   bool is_released(const TransferId& id) const override {
     return can_release_copies(catalog_, id) &&
            (publication_.may_release_pushes() || catalog_.find_status(id)->direction == Direction::kPull);
   }
   std::uint64_t get_credit_bytes(NodeId) const override {
-    return compute_gateway_credit(agent_.context.store);
+    return backlog_limiter_.is_rejecting_all_pushes() ? 0 : compute_gateway_credit(agent_.context.store);
   }
   void complete_status(NodeId peer, PeerStatus& status) const override;
   void complete_claim(const CustodyEntry& entry, NodeId recipient, Claim& claim) const override {
@@ -116,6 +119,7 @@ class GatewayRole final : public TransferEndpoint {
                        agent_.ledger,  agent_.receiver, decommissions_};
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
+  BacklogLimiter backlog_limiter_{agent_.context, agent_.ledger, publication_.get_publisher()};
   OutcomeReconciler reconciler_;
   LogRefresher log_refresher_{agent_.context,
                               agent_.peers,

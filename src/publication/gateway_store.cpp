@@ -81,6 +81,7 @@ class GatewayStore final : public CustodyStore {
   DiskIntegrity& get_integrity() override { return local_->get_integrity(); }
   SpillArea& get_spill_area() { return spill_; }
   const SpillArea& get_spill_area() const { return spill_; }
+  bool is_disk_shared() const { return is_disk_shared_; }
   void update_disk_sharing() { is_disk_shared_ = detect_shared_disk_(); }
 
  private:
@@ -122,6 +123,11 @@ std::unique_ptr<CustodyStore> open_gateway_store(std::unique_ptr<CustodyStore> l
 bool is_payload_spilled(const CustodyStore& store, const TransferId& id) {
   const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
   return gateway_store != nullptr && gateway_store->get_spill_area().has_payload(id);
+}
+
+bool is_disk_shared(const CustodyStore& store) {
+  const auto* gateway_store = dynamic_cast<const GatewayStore*>(&store);
+  return gateway_store != nullptr && gateway_store->is_disk_shared();
 }
 
 std::uint64_t compute_gateway_credit(const CustodyStore& store) {

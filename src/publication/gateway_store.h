@@ -20,7 +20,8 @@ std::unique_ptr<CustodyStore> open_gateway_store(
 // Call it once the object store is known to be the archive. gateway_store is from open_gateway_store().
 void restore_spilled_payloads(CustodyStore& gateway_store, const DiskIntegrity::ScrubObserver& observer);
 
-// False for any other kind of store.
+// Both are false for any other kind of store.
+bool is_disk_shared(const CustodyStore& store);
 bool is_payload_spilled(const CustodyStore& store, const TransferId& id);
 // The bytes that a sender may have under way. They are few while spilled fragments are being rejected.
 std::uint64_t compute_gateway_credit(const CustodyStore& store);

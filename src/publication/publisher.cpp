@@ -158,6 +158,11 @@ Obstacle Publisher::find_obstacle(const TransferId& id) const {
   return stream ? stream->find_obstacle(id) : Obstacle{};
 }
 
+std::optional<StreamHead> Publisher::find_stream_head(const TransferId& id) const {
+  const StreamPublisher* stream = find_stream(id);
+  return stream ? stream->find_head(id) : std::nullopt;
+}
+
 std::optional<MissingPush> Publisher::find_missing_push(const TransferId& id) const {
   const auto stream = context_->blocked_streams.find(id);
   if (stream == context_->blocked_streams.end()) return std::nullopt;

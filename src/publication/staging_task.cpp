@@ -45,6 +45,7 @@ StagingTask::StagingTask(PublisherContext& context, const StagingTarget& target,
                              : 0),
       is_resent_base_(is_supply_stream(manifest.stream) &&
                       manifest.stream.ends_with(format_hex(content_.sha256))),
+      predecessor_bytes_(target.predecessor_bytes),
       known_base_damage_(context.base_damage),
       rank_(compute_staging_rank(manifest,
                                  environment_.loop.get_time() +
@@ -183,11 +184,11 @@ SpaceReservation StagingTask::compute_space_reservation() const {
 }
 
 // A checkpoint needs space for its retained base too. A file that awaits its next contact does not keep a
-// complete one out of the store.
+// complete one out of the store, nor a file its predecessor.
 void StagingTask::reserve_space() {
   written_bytes_ = resumed_parts_.count_bytes();
   const SpaceReservation reservation = compute_space_reservation();
-  std::uint64_t reserved_bytes = 0;
+  std::uint64_t reserved_bytes = predecessor_bytes_;
   for (const auto& [name, other] : context_.space_reservations) {
     if (other.is_payload_complete || !reservation.is_payload_complete) reserved_bytes += other.size_bytes;
   }

@@ -18,8 +18,9 @@ using StagingSource = std::variant<TransferId, ForeignPayload, Path>;
 
 struct StagingTarget {
   std::string key;
-  std::string visible_prefix;  // That of format_object_key().
-  std::uint64_t sequence = 0;  // 0 if the file does not become visible.
+  std::string visible_prefix;           // That of format_object_key().
+  std::uint64_t sequence = 0;           // 0 if the file does not become visible.
+  std::uint64_t predecessor_bytes = 0;  // The space to leave to earlier files that have no reservation yet.
 };
 
 struct MissingBase {};
@@ -41,6 +42,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   // Suppresses the callback, and discards what is staged and not exposed.
   void cancel_task();
   std::uint64_t get_written_bytes() const { return written_bytes_; }
+  bool has_reserved_space() const { return phase_ != Phase::kBegin && !error_; }
 
  private:
   // kDiagnosis finds out whether a payload that does not decode is corrupt.
@@ -92,6 +94,7 @@ class StagingTask : public std::enable_shared_from_this<StagingTask> {
   const BaseStore bases_;
   const std::uint64_t retained_sequence_;  // 0 if the file is not to be retained as a base.
   const bool is_resent_base_;
+  const std::uint64_t predecessor_bytes_;
   std::map<Sha256Digest, std::pair<BaseDamage, MonotonicTime>>& known_base_damage_;
   const StagingRank rank_;
   const StagingSource source_;

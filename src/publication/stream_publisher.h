@@ -48,6 +48,7 @@ class StreamPublisher {
   void abandon_predecessors(const TransferId& id);
   void set_source(const TransferId& id, StagingSource source);
   Obstacle find_obstacle(const TransferId& id) const;
+  std::optional<StreamHead> find_head(const TransferId& id) const;
   std::optional<MissingPush> find_missing_push() const;
   const Manifest& get_manifest(const TransferId& id) const { return transfers_.at(id).manifest; }
   const std::optional<std::string>& get_staging_error(const TransferId& id) const {
@@ -88,6 +89,7 @@ class StreamPublisher {
   struct StagingLoad {
     std::size_t task_count = 0;
     std::uint64_t size_bytes = 0;
+    std::uint64_t unreserved_bytes = 0;  // The space that tasks have yet to reserve in the store.
     bool has_complete_file = false;
     bool is_matching_files = false;  // A push that is to be abandoned may turn out to be visible.
   };

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "config/removed_node.h"
+#include "core/rounding.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -24,6 +25,29 @@ Error append_remedy(const Error& error, bool is_inbox) {
 }
 
 }  // namespace
+
+std::uint64_t estimate_staging_bytes(const Content& content, bool can_link) {
+  if (content.can_be_base) return 2 * content.size_bytes;
+  return can_link && content.compression == Compression::kNone && !content.is_directory ? 0
+                                                                                        : content.size_bytes;
+}
+
+std::optional<StreamHead> StreamPublisher::find_head(const TransferId& id) const {
+  const StreamEntry* first = order_.find_first();
+  if (first == nullptr || transfers_.at(id).is_superseded || is_to_be_abandoned(first->id))
+    return std::nullopt;
+  const Transfer& head = transfers_.at(first->id);
+  if (!head.manifest.content) return std::nullopt;
+  const Content& content = *head.manifest.content;
+  const std::uint64_t written_bytes = context_.environment.store.get_durable_ranges(first->id).count_bytes() +
+                                      (head.task ? head.task->get_written_bytes() : 0);
+  return StreamHead{
+      first->id,
+      subtract_saturating(content.payload_bytes + estimate_staging_bytes(content, /*can_link=*/true),
+                          written_bytes),
+      !is_source_complete(head) || blocking_id_ == first->id ||
+          order_.find_obstacle(first->id).kind != ObstacleKind::kNone};
+}
 
 void StreamPublisher::notify_progress(const TransferId& id) {
   Transfer& transfer = transfers_.at(id);
@@ -78,13 +102,16 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
         format_decided_key(node_.name, manifest, sequence),
         context_.is_inbox ? "inbox"
                           : "objects/" + get_configured_name(context_.environment.cluster.get_node(node_.id)),
-        sequence};
+        sequence, load.unreserved_bytes};
     transfer.task = std::make_shared<StagingTask>(
         context_, target, manifest, transfer.source,
         std::bind_front(&StreamPublisher::handle_staging_result, this, manifest.id));
   }
   transfer.task->start_jobs();
   ++load.task_count;
+  // An inbox has reserved the space of its pulls.
+  if (!context_.is_inbox && !transfer.task->has_reserved_space())
+    load.unreserved_bytes += estimate_staging_bytes(*manifest.content, /*can_link=*/false);
   load.has_complete_file |= is_source_complete(transfer);
   load.size_bytes += manifest.content->size_bytes /
                      (manifest.content->compression == Compression::kBlocks ? kDecodedBytesDivisor : 1);

@@ -210,5 +210,22 @@ TEST(StagingSpaceTest, FileThatCannotFitIsNotDecoded) {
   EXPECT_TRUE(gateway->wait_for_outcome(transfer));
 }
 
+TEST(StagingSpaceTest, SuccessorLeavesTheSpaceThatItsPredecessorNeeds) {
+  SimulatedMachine machine;
+  const auto gateway = machine.start_process(kFirstGateway);
+  const TestTransfer first = make_encoded_transfer(1, encode_in_memory(Bytes(40 * kMebibyte, 1)));
+  const TestTransfer second = make_encoded_transfer(2, encode_in_memory(Bytes(20 * kMebibyte, 2)));
+  for (const TestTransfer* transfer : {&first, &second}) gateway->write_payload(*transfer);
+  machine.scheduler.run_for(1s);
+  const std::uint64_t used_bytes = machine.disk.get_used_bytes();
+  machine.disk.set_capacity(used_bytes + 30 * kMebibyte);
+  for (const TestTransfer* transfer : {&first, &second}) gateway->publisher->add_manifest(transfer->manifest);
+  machine.scheduler.run_for(30s);
+  machine.disk.set_capacity(used_bytes + 42 * kMebibyte);
+  EXPECT_TRUE(gateway->wait_for_outcome(first));
+  machine.disk.set_capacity(used_bytes + 62 * kMebibyte);
+  EXPECT_TRUE(gateway->wait_for_outcome(second));
+}
+
 }  // namespace
 }  // namespace obt

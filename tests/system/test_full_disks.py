@@ -223,13 +223,53 @@ def test_blocked_stream_does_not_fill_the_disk_of_a_gateway(mount_disk, fleet, t
     assert "disk_unwritable" not in fleet.list_problem_kinds()
 
 
-def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
-    mount_disk(tmp_path / "disk", 110)
-    shutil.move(fleet.store, tmp_path / "disk/archive")
+def mount_shared_disk(mount_disk, fleet, size_mebibytes):
+    """Moves the store and the data directory of archive-1 to one file system."""
+    mount_disk(fleet.directory / "disk", size_mebibytes)
+    shutil.move(fleet.store, fleet.directory / "disk/archive")
     text = fleet.cluster_file.read_text().replace('store = "archive"', 'store = "disk/archive"')
     fleet.cluster_file.write_text(text.replace("data/archive-1", "disk/archive-1"))
+
+
+def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
+    mount_shared_disk(mount_disk, fleet, 110)
     fleet.start_nodes(*fleet.nodes)
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
+
+
+def test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk(mount_disk, fleet, tmp_path):
+    mount_shared_disk(mount_disk, fleet, 250)
+    fleet.start_nodes("sat-01", "gs-01")
+    checkpoint = write_checkpoint(tmp_path, 1, weight_count=10_000_000)
+    for _ in range(20):
+        with checkpoint.open("r+b") as file:
+            file.seek(-20_000_000, os.SEEK_END)
+            file.write(os.urandom(20_000_000).translate(bytes(range(64)) * 4))
+        transfer = push_path(fleet, checkpoint)
+    wait_until(lambda: fleet.get_status(transfer, "gs-01").get("custody_bytes"))
+    fleet.start_nodes("archive-1")
+    wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
+
+    def prune_and_get_state():
+        fleet.run_command("archive-1", "prune", "--keep", 1)
+        return fleet.get_status(transfer).get("state")
+
+    wait_until(lambda: prune_and_get_state() == "visible", 120)
+
+
+def test_file_that_exceeds_a_shared_disk_blocks_only_its_stream(mount_disk, fleet, tmp_path):
+    mount_shared_disk(mount_disk, fleet, 100)
+    fleet.start_nodes(*fleet.nodes)
+    (tmp_path / "oversized").write_bytes(bytes(120 * MEBIBYTE))
+    oversized = push_path(fleet, tmp_path / "oversized", stream="blocked")
+    wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
+    for _ in range(4):
+        successor = push_path(fleet, write_random_file(tmp_path / "file", MEBIBYTE), stream="blocked")
+    wait_until(lambda: fleet.get_status(successor, "gs-01").get("custody_bytes"))
+    transfers = [push_path(fleet, write_random_file(tmp_path / "file", MEBIBYTE)) for _ in range(4)]
+    fleet.wait_for_file(transfers[-1])
+    fleet.run_command("archive-1", "abandon", oversized["id"])
+    fleet.wait_for_file(successor)
 
 
 def test_compressed_pull_waits_until_the_disk_holds_payload_and_file(mount_disk, fleet, tmp_path):

@@ -1,0 +1,39 @@
+// Keeps payloads from taking the space that their publication needs, if a gateway's data directory and its
+// store share a disk. The stations keep the ranges that it rejects.
+#pragma once
+
+#include "custody/ledger.h"
+#include "publication/publisher.h"
+
+namespace obt {
+
+class BacklogLimiter {
+ public:
+  BacklogLimiter(const NodeContext& context, Ledger& ledger, const Publisher& publisher);
+
+  // The first file of a stream is always admitted.
+  bool admit_fragment(const TransferId& id);
+  // Whether admit_fragment() would reject every range that is still missing.
+  bool is_rejecting_all_pushes() const;
+
+ private:
+  using StreamKey = std::pair<NodeId, std::string>;
+  struct StreamBacklog {
+    std::map<TransferId, std::uint64_t> staging_bytes;  // By pending push; 0 until it has data.
+    std::uint64_t total_staging_bytes = 0;
+    std::set<TransferId> incomplete_ids;
+  };
+
+  bool has_space(const TransferId& id) const;
+  void update_push(const CustodyEntry& entry);
+  void remove_push(const CustodyEntry& entry);
+
+  const NodeContext& context_;
+  Ledger& ledger_;
+  const Publisher& publisher_;
+  std::map<StreamKey, StreamBacklog> streams_;
+  std::uint64_t total_staging_bytes_ = 0;
+  mutable bool has_rejected_ = false;  // Since is_rejecting_all_pushes() last returned false.
+};
+
+}  // namespace obt
