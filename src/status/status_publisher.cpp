@@ -222,6 +222,17 @@ bool StatusPublisher::is_behind_blocked_transfer(const TransferStatus& status) c
   return oldest != blocked_transfers_.end() && oldest->first == stream && oldest->second < status.id;
 }
 
+bool StatusPublisher::confirm_blockage(const TransferStatus& status) {
+  const StreamKey stream(status.orbital_node, status.direction, status.stream);
+  while (is_behind_blocked_transfer(status)) {
+    const auto oldest = *blocked_transfers_.lower_bound({stream, {}});
+    const CustodyEntry* entry = ledger_.find_entry(oldest.second);
+    if (entry != nullptr) track_blockage(describe_entry(*entry));
+    if (blocked_transfers_.contains(oldest)) return true;
+  }
+  return false;
+}
+
 void StatusPublisher::publish_status(const TransferId& id) {
   stale_ids_.erase(id);
   background_ids_.erase(id);

@@ -28,6 +28,8 @@ class StatusPublisher {
   TransferStatus describe_entry(const CustodyEntry& entry) const;
   // Whether an earlier transfer of its stream has failed, or cannot be published for an unknown time.
   bool is_behind_blocked_transfer(const TransferStatus& status) const;
+  // The same, but it does not wait for the next update of a transfer that is no longer blocked.
+  bool confirm_blockage(const TransferStatus& status);
   // `status` has its final state. Sets the fields that follow from it.
   void publish_final_status(TransferStatus status, WallTime final_time);
   // Returns the id of the refusal. A push that repeats its stream's latest refusal only updates that one.

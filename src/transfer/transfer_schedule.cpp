@@ -142,7 +142,7 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
   if (!manifest.deadline || manifest.if_infeasible != InfeasiblePolicy::kRefuse) return std::nullopt;
   if (*manifest.deadline <= context_.get_wall_time())
     return fmt::format("the deadline {} has already passed", format_time(*manifest.deadline));
-  if (statuses_.is_behind_blocked_transfer(describe_manifest(manifest))) {
+  if (statuses_.confirm_blockage(describe_manifest(manifest))) {
     return fmt::format("a waiting or failed transfer blocks stream {}, so the deadline {} cannot be promised",
                        manifest.stream, format_time(*manifest.deadline));
   }

@@ -11,6 +11,7 @@ import pytest
 from archive_cluster import ArchiveCluster
 from command_support import get_token_header, list_transfers, open_connection, push_path, write_random_file
 from lab_support import wait_until
+from shard_support import put_shard
 from test_compression import write_checkpoint
 
 MEBIBYTE = 2**20
@@ -194,6 +195,31 @@ def test_deadline_behind_a_failed_push_is_refused(fleet, tmp_path):
     arguments = (write_random_file(tmp_path / "urgent"), "--deadline", "10min", "--if-infeasible", "refuse")
     assert push_path(fleet, *arguments, expected_status=3)["reason_code"] == "deadline_infeasible"
     assert push_path(fleet, *arguments, stream="other")["state"] != "refused"
+
+
+def test_deadline_of_a_pull_is_admitted_when_its_stream_is_unblocked(fleet):
+    fleet.start_nodes("sat-01", "archive-1")
+    put_shard(fleet, "present")
+    options = ("--deadline", "30min", "--if-infeasible", "refuse")
+    pairs = [
+        (
+            fleet.run_json("sat-01", "pull", "absent", "--stream", f"s{index}"),
+            fleet.run_json("sat-01", "pull", "present", "--stream", f"s{index}", *options),
+        )
+        for index in range(4)
+    ]
+    fleet.start_nodes("gs-01")
+
+    def get_settled_status(pull):
+        status = fleet.get_status(pull, "sat-01")
+        return status if status["state"] in ("failed", "refused") or status.get("size_bytes") else None
+
+    # A pull is rightly refused if its predecessor fails before its own reply arrives.
+    statuses = [wait_until(lambda pull=pull: get_settled_status(pull)) for pair in pairs for pull in pair]
+    put_shard(fleet, "absent")
+    for status in statuses:
+        if status["state"] != "refused":
+            fleet.wait_for_file(status)
 
 
 def test_gateway_waits_for_a_store_that_starts_later(minio, tmp_path):
