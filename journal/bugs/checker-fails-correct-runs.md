@@ -22,9 +22,11 @@ that stands for the hourly cleanup could also remove a leak without an excuse, o
 
 **Order of pulls.** 1063004367, `lost_pull_follows_returned_disk`. A lost disk's request goes before one that the node knows, which is wrong if an old
 disk has returned. The checker excused that, but not that the returned pull's successor, which must follow it, is then overtaken too.
+A reviewer (a model) found that no limit covers this, so it is [an open bug](pull-of-returned-disk-is-overtaken.md). The exemption now needs the later
+submission to precede the disk's return.
 
 **Returned bases.** 62142299, `restore_returns_collected_bases`. A restore that loses no record brings collected bases back, without a sign. The
-hourly listing removes them, so the restart now stands for it here too.
+hourly listing removes them, so the restart now stands for it here too, but only for the bases that the restore has returned.
 
 **Early end.** 1063000211, `abandonment_of_missing_file_reaches_node`. The run ended one second after a gateway had abandoned a missing file, before
 its node could know. The drain now continues until it does, and fails if that stalls.
@@ -38,3 +40,9 @@ allows one for each of the row's transfers that a node lists as abandoned.
 
 **Base of a replaced shard.** 1071010284, `lost_base_of_replaced_shard`. Faults destroyed the base in the store and in orbit (`destroyed_copies`). The checker
 looked that base up only among the shards' first versions, and so found neither fault.
+
+**Shard check.** `shard_replaced_after_retried_pull`. A pull is retried with its key, and its shard is replaced before the node's deferred check. The new version
+then arrives as a second transfer, as docs/commands.md says. The checker now permits one such file, with the new content, if the reply had `awaits_shard_check`.
+
+**Reused path.** `other_shard_version_at_same_path`. After a wipe, another version of a shard got the path of the first. The simulated user deleted it in the
+name of the first, and the checker found it missing. The first is now verified and dropped when the second appears.

@@ -195,7 +195,9 @@ class OrderChecker {
         return is_disk_loss(loss) && &loss < &rollback && rollback.snapshot_time <= loss.start &&
                loss.start <= run_.observation.transfers[later_index].reply_time;
       };
+      // A submission to the returned disk names the row as its predecessor.
       return is_disk_loss(rollback) && rollback.start <= file_time && contains_row(rollback.snapshot_time) &&
+             run_.scenario.transfers[later_index].time <= rollback.start &&
              run_.faults.find_fault(is_reverted_loss) != nullptr;
     });
   }

@@ -47,21 +47,22 @@ class ObjectAudit {
   }
 
   void add_superseded_bases(std::vector<LeakedObject>& leaks) const {
-    // A delayed gateway can write a base after its collection. A restore that loses no record returns it
-    // unnoticed.
-    const bool may_await_cleanup = faults_.find_fault([&](const ObservedFault& fault) {
-      if (fault.node == kObjectStore) return fault.type == FaultType::kDiskLoss && fault.damaged_logs.empty();
+    // A delayed gateway can write a base after its collection.
+    const bool has_delayed_gateway = faults_.find_fault([&](const ObservedFault& fault) {
       return (fault.type == FaultType::kPause || fault.type == FaultType::kStoreError) &&
-             context_.scenario.get_node(fault.node).role == Role::kArchive;
+             fault.node != kObjectStore && context_.scenario.get_node(fault.node).role == Role::kArchive;
     });
     for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital)) {
       const Path directory = root_ / "bases" / context_.cluster.get_node(node).name;
       for (const std::string& stream : list_names(store_disk_, directory)) {
         const std::vector<std::string> names = list_names(store_disk_, directory / stream);
-        if (names.size() > kMaximumBasesPerStream && !may_need_old_bases(node, stream))
-          leaks.push_back({fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
-                                       fmt::join(names, " ")),
-                           may_await_cleanup});
+        if (names.size() <= kMaximumBasesPerStream || may_need_old_bases(node, stream)) continue;
+        const std::size_t returned_count = std::ranges::count_if(names, [&](const std::string& name) {
+          return context_.returned_bases.contains(directory / stream / name);
+        });
+        leaks.push_back({fmt::format("{} still has the bases {{{:.14}}}", (directory / stream).string(),
+                                     fmt::join(names, " ")),
+                         has_delayed_gateway || names.size() - returned_count <= kMaximumBasesPerStream});
       }
     }
   }

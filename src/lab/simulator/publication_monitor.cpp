@@ -111,6 +111,13 @@ void PublicationMonitor::record_file(const SimulatedNode& node, const Path& root
   spdlog::info("visible {}", file->path);
   if (!is_push && file->stream == kRestoreStream && !context_.settings.restores.empty())
     return record_restored_file(*file);
+  // After a disk loss, another version of a shard can get this path. Only that one may then be deleted.
+  std::erase_if(present_files_, [&](const PresentFile& other) {
+    const ObservedFile& former_file = context_.observation.files[other.file_index];
+    if (former_file.path != file->path || former_file.sha256 == file->sha256) return false;
+    verify_file(other);
+    return true;
+  });
   // A publication that a power loss interrupted is repeated under the same path.
   if (!recorded_files_.emplace(file->path, file->sha256).second)
     return track_repeated_pull(*file, *present.disk);

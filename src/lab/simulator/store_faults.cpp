@@ -44,6 +44,20 @@ void describe_lost_records(const LogRecords& previous_records, const LogRecords&
   }
 }
 
+// The directories bases/NODE/STREAM/LABEL.
+std::set<Path> list_bases(SimulatedFileSystem& disk, const Path& root) {
+  constexpr int kBaseDepth = 3;
+  std::set<Path> directories{root / "bases"};
+  for (int depth = 0; depth < kBaseDepth; ++depth) {
+    for (const Path& parent : std::exchange(directories, {})) {
+      const auto status = disk.get_status(parent);
+      if (!status || !status->is_directory) continue;
+      for (const std::string& name : disk.list_directory(parent)) directories.insert(parent / name);
+    }
+  }
+  return directories;
+}
+
 }  // namespace
 
 StoreFaults::StoreFaults(SimulationContext& context, const SimulatedNodes& nodes, SimulatedFileSystem& disk,
@@ -100,9 +114,14 @@ void StoreFaults::restore_backup(const StoreFault& fault) {
   std::vector<Path> chunk_paths;  // A gateway keeps part of its custody in the store.
   disk_.visit_files(root_ / kSpillKey,
                     [&](const Path& path, const SparseBytes&) { chunk_paths.push_back(path); });
+  const std::set<Path> previous_bases = list_bases(disk_, root_);
   record_log_losses(FaultType::kDiskLoss, backup.time, [&] {
     record_file_losses(context_, nodes_, [&] { disk_.restore_snapshot(backup.snapshot, root_); });
   });
+  if (context_.observation.faults.back().damaged_logs.empty()) {
+    std::ranges::set_difference(list_bases(disk_, root_), previous_bases,
+                                std::inserter(context_.returned_bases, context_.returned_bases.end()));
+  }
   for (const Path& path : chunk_paths) {
     if (disk_.get_status(path)) continue;
     const NodeId gateway = context_.cluster.get_node(path.parent_path().filename().native()).id;
