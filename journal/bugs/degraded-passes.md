@@ -7,7 +7,7 @@ The tests are in `tests/system/test_degraded_passes.py`.
 
 | How it showed | Cause | Fix | Cost |
 |---|---|---|---|
-| A node whose clock was 30 s off wasted a short pass without an uplink. | It sent blind by its own clock. | It also uses the windows by the clock of the last two stations that it heard, [if they agree](station-clock-shifts-blind-pass.md). With one station it is open. Replacing its own would let one station's wrong clock waste passes. | It transmits in both windows. The offset is not stored, and `transmit = "planned"` ignores it. |
+| A node whose clock was 30 s off wasted a short pass without an uplink. | It sent blind by its own clock. | It also uses the windows by the clock of the last two stations that it heard, [if they agree](station-clock-shifts-blind-pass.md). With one station it is open. Replacing its own would let one station's wrong clock waste passes. | It transmits in both windows, and sends the shifted one's ranges again. The offset is not stored, and `transmit = "planned"` ignores it. |
 | A gateway with a slow disk kept its nodes while it spilled or held over 256 MiB. | The probe's commit waited for the store, and idle data counted as load. | The probe commits locally. Load is what was stored in about 30 s, is complete, or is being freed. | Under more load, a commit must still take 3 s. |
 
 ## Open: an uplink of 9.6 kbit/s with a deep buffer is planned at 20 Mbit/s

@@ -93,8 +93,8 @@ class LinkClient {
   virtual void handle_bundle_outcome(NodeId peer, std::uint64_t token, BundleOutcome outcome) = 0;  // Once.
   // May precede kUnknown: the peer has reported these ranges of the encoded bundle.
   virtual void handle_partial_delivery(NodeId peer, std::uint64_t token, const IntervalSet& ranges) = 0;
-  // Called just before kBlind becomes kOpen if the pass began late: the bundles of this blind period whose
-  // tokens are below end_token did not arrive.
+  // Called just before kBlind ends, if the pass began late or only the stations' clocks had the window: the
+  // bundles of this blind period whose tokens are below end_token count as not sent.
   virtual void handle_blind_loss(NodeId peer, std::uint64_t end_token) = 0;
   // Bundles arrive in any order and in any contact state. One that was sent blind can be a replay from
   // before this node's restart.

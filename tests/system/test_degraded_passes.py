@@ -88,18 +88,33 @@ def test_clock_offset_of_one_station_does_not_shift_a_blind_pass(tmp_path, blind
     assert sum(row["state"] == "visible" for row in rows) >= 5
 
 
-@pytest.mark.parametrize("offset_s", [0, expect_failure(15, "the first files go out in the shifted window")])
-def test_clock_offset_of_two_stations_does_not_shift_a_blind_pass(tmp_path, offset_s):
+def count_files_of_blind_passes(directory, skewed_nodes, offset_s, passes):
+    """Returns the number of files of 1 MB that become visible. Each pass has a capacity of 7.5 MB."""
+    # The end of a pass cuts a file, which blocks the rest of its stream until a contact with an uplink.
+    streams = [f"s{index}" if len(passes) > 1 else "a" for index in range(32)]
     records = [
         "node name=gs-2 role=station",
         format_pass(20, 30, 2, 2, station="gs-2"),
         format_pass(40, 50, 2, 2),
-        format_pass(100, 106, 0, 0),
-        *(format_push(row, 60, 1_000_000) for row in range(1, 17)),
-        *(f"event action=clock_skew time=0 node={node} clock_offset={offset_s}" for node in ("gs", "gs-2")),
+        *(format_pass(start, start + 6, 0, 0, station=station) for start, station in passes),
+        *(format_push(row, 66, 1_000_000, stream) for row, stream in enumerate(streams, 1)),
+        *(f"event action=clock_skew time=0 node={node} clock_offset={offset_s}" for node in skewed_nodes),
     ]
-    _, rows = simulate_history(tmp_path, records)
-    assert sum(row["state"] == "visible" for row in rows) >= 5
+    _, rows = simulate_history(directory, records)
+    return sum(row["state"] == "visible" for row in rows)
+
+
+@pytest.mark.parametrize("offset_s", [0, 3, -3, 15, -15])
+@pytest.mark.parametrize(
+    "passes", [[(100, "gs")], [(80, "gs"), (104, "gs")], [(94, "gs"), (100, "gs-2")]], ids=str
+)
+def test_clock_offset_of_two_stations_does_not_shift_a_blind_pass(tmp_path, passes, offset_s):
+    assert count_files_of_blind_passes(tmp_path, ["gs", "gs-2"], offset_s, passes) >= 5 * len(passes)
+
+
+@pytest.mark.parametrize("offset_s", [-15, expect_failure(15, "the first files go out by the wrong clock")])
+def test_clock_offset_of_the_satellite_does_not_shift_a_blind_pass(tmp_path, offset_s):
+    assert count_files_of_blind_passes(tmp_path, ["sat"], offset_s, [(100, "gs")]) >= 5
 
 
 @pytest.mark.parametrize("fault", [None, "store_outage", "full_disk"])

@@ -12,6 +12,7 @@ struct PlannedWindow {
   WallTime end;
   BitRate send_rate;  // Both rates are those of the row that is nearest to the time of the query.
   BitRate receive_rate;
+  bool is_shifted = false;  // By the offset of the stations' clocks.
 
   // 0 inside the window.
   Duration get_distance(WallTime time) const {

@@ -30,14 +30,16 @@ Duration estimate_blind_reception(const Beacon& beacon, WallTime wall_time) {
   return beacon.receiving_milliseconds * 1ms + std::max(2 * age, kMinimumBlindRoundTrip);
 }
 
-// A window counts if it is current at wall_time or at wall_time + clock_offset. Its times are this node's.
+// Uses the window at wall_time + clock_offset if no window with any peer is current at wall_time. Its times
+// are this node's.
 PathExpectation select_space_expectation(const PlannedWindows& windows, NodeId peer, WallTime wall_time,
                                          Duration clock_offset) {
   const PathExpectation own = build_space_expectation(windows, peer, wall_time);
-  if (clock_offset == 0s || !own.window || own.window->plans_transmission(wall_time)) return own;
+  if (clock_offset == 0s || !own.window || !windows.list_peers_near_window(wall_time, 0s).empty()) return own;
   PathExpectation shifted = build_space_expectation(windows, peer, wall_time + clock_offset);
   shifted.window->start -= clock_offset;
   shifted.window->end -= clock_offset;
+  shifted.window->is_shifted = true;
   return shifted.window->plans_transmission(wall_time) ? shifted : own;
 }
 
@@ -268,6 +270,9 @@ void PeerLink::open_contact(MonotonicTime now, Duration peer_receiving_duration)
 
 void PeerLink::close_contact(MonotonicTime now) {
   connection_->finish_bundles();
+  // The stations' clocks may be the wrong ones, so the next window starts with the same ranges.
+  if (status_.state == ContactState::kBlind && is_window_shifted_)
+    connection_->get_bundle_tracker().report_blind_loss(MonotonicTime::max());
   if (is_open()) {
     search_start_time_ = now;
     beacon_payload_.clear();
@@ -317,12 +322,13 @@ void PeerLink::update_contact_state(MonotonicTime now, const std::optional<Plann
     connection_->send_close_frame(now);
     close_contact(now);
   } else if (inbound_ ? now >= *status_.last_heard_time + kBlindReceptionTimeout
-                      : connection_ && !should_send_blind) {
+                      : connection_ && (!should_send_blind || window->is_shifted != is_window_shifted_)) {
     close_contact(now);
   }
   if (should_send_blind && !connection_ && create_outbound_session()) {
     create_connection();
     last_beacon_time_.reset();
+    is_window_shifted_ = window->is_shifted;
     set_state(ContactState::kBlind);
   }
 }

@@ -115,6 +115,7 @@ class PeerLink {
   std::optional<OutboundSession> outbound_;
   std::optional<InboundSession> inbound_;   // In kClosed, a blind session that is not known to be fresh.
   std::unique_ptr<Connection> connection_;  // Exists unless the state is kClosed and inbound_ is empty.
+  bool is_window_shifted_ = false;          // In kBlind: PlannedWindow::is_shifted of its window.
   SessionHistory history_;
   std::optional<SessionToken> heard_token_;
   MonotonicTime echo_required_until_ = MonotonicTime::min();
