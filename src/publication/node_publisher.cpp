@@ -379,7 +379,9 @@ void NodePublisher::handle_segment(const BatchSegment& segment) {
     reopened_epoch_ = std::max(reopened_epoch_, commit.reopened_epoch);
     apply_assignment(commit);
     if (commit.chain_update) apply_chain_update(*commit.chain_update);
-    has_chain_update |= commit.chain_update || commit.assignment;
+    // The reopening follows the restatements in the logs of former names, which the client must then index.
+    has_chain_update |=
+        commit.chain_update || commit.assignment || (commit.reopened_epoch > 0 && has_former_name());
     for (const Decision& decision : commit.decisions) apply_decision(decision);
     for (const TransferId& id : commit.lost_ids) {
       if (context_.pending_streams.contains(id)) context_.pending_streams.at(id)->handle_lost_object(id);

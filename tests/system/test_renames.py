@@ -304,6 +304,23 @@ def test_replacement_reuses_no_number_that_a_restore_has_lost(cluster, other_ids
 
 
 @on_directory_store
+def test_both_gateways_list_a_lost_file_of_a_former_name(cluster):
+    gateways = ("archive-1", "archive-2")
+    cluster.configure_nodes({"sat-01": 1, "archive-2": 22} | GROUND_IDS)
+    cluster.start_nodes(*cluster.nodes)
+    lost_push = publish_file_after_backup(cluster)
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1, "archive-2": 22})
+    remove_path(cluster.store)
+    cluster.run_tool("archive", "copy", cluster.store, "--from", cluster.directory / "backup")
+    for gateway in gateways:
+        remove_path(cluster.get_data_directory(gateway))
+    cluster.start_nodes(*cluster.nodes)
+    cluster.accept_rollback()
+    for gateway in gateways:
+        wait_until(lambda gateway=gateway: cluster.get_status(lost_push, gateway).get("state") == "failed")
+
+
+@on_directory_store
 @with_gateway_disks
 def test_file_that_a_restore_has_lost_keeps_its_former_name(cluster, is_gateway_wiped):
     lost_push = publish_file_after_backup(cluster)
