@@ -56,10 +56,13 @@ std::vector<ShardEntry> select_payloads(ObjectStore& store, std::vector<ShardEnt
   return shards;
 }
 
-ShardEntry get_named_shard(const ApiCall& call) {
+ShardEntry get_named_shard(const ApiCall& call, bool is_for_deletion = false) {
   const std::string object = get_required_parameter(call.query, "name");
   validate_object_name(object);
-  if (std::optional<ShardEntry> shard = find_shard_entry(get_store(call), object)) return *std::move(shard);
+  std::optional<ShardEntry> shard =
+      is_for_deletion ? find_entry_for_deletion(get_store(call), object, std::chrono::system_clock::now())
+                      : find_shard_entry(get_store(call), object);
+  if (shard) return *std::move(shard);
   throw Error(ErrorCode::kNotFound, "the archive has no shard '{}'", object);
 }
 
@@ -152,7 +155,7 @@ HttpResponse download_shard(const ApiCall& call) {
 }
 
 HttpResponse delete_shard(const ApiCall& call) {
-  const ShardEntry shard = get_named_shard(call);
+  const ShardEntry shard = get_named_shard(call, /*is_for_deletion=*/true);
   call.wait_until_caught_up();
   if (const auto pulls = list_unresolved_pulls(call.node.get_catalog()); pulls.contains(shard.object)) {
     throw Error(ErrorCode::kAlreadyExists, "pull {} has yet to read shard '{}': wait for it, or abandon it",

@@ -129,7 +129,12 @@ ExitStatus remove_shards(ClientSession& session, const std::vector<std::string>&
     if (name->empty() || name->ends_with('/'))
       throw UsageError(fmt::format(
           "selector '{0}' is a prefix; `obt prune {0} --keep 0` deletes the shards below it", selector));
-    names.insert(get_shard(session.client, *name)["object"].get<std::string>());
+    try {
+      get_shard(session.client, *name);  // One unknown name cancels the command.
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kIo) throw;  // A shard with a damaged record can still be deleted.
+    }
+    names.insert(*name);
   }
   Json shards = Json::array();
   for (const std::string& name : names)

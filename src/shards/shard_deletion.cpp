@@ -13,7 +13,10 @@ namespace {
 
 // The tombstone names the version, so it never hides a later put. Legacy entries have only their fields.
 void create_tombstone(ObjectStore& store, const ShardEntry& entry) {
-  if (entry.version.empty() && load_record<ShardEntry>(store, format_name_key(entry.object)) != entry) return;
+  const bool is_record_damaged = entry.content == Content();  // See find_entry_for_deletion().
+  if (entry.version.empty() && !is_record_damaged &&
+      load_record<ShardEntry>(store, format_name_key(entry.object)) != entry)
+    return;
   store.create_record(format_tombstone_key(entry), encode_record(entry));
 }
 

@@ -52,6 +52,23 @@ std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string
   return read_durable_states(store, {{name_hash, list_name_versions(store, name_hash)}}).at(name_hash).entry;
 }
 
+// The versions are listed before the read, so that the result is never that of a later put.
+std::optional<ShardEntry> find_entry_for_deletion(ObjectStore& store, const std::string& object,
+                                                  WallTime time) {
+  const std::string name_hash = compute_name_hash(object);
+  const NameVersions versions = list_name_versions(store, name_hash);
+  try {
+    return read_durable_states(store, {{name_hash, versions}}).at(name_hash).entry;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+  }
+  ShardEntry entry{.object = object, .put_time = time};
+  for (const auto& [version, records] : versions) {
+    if (records.has_put) entry.version = version;
+  }
+  return find_intent(store, name_hash, entry.version).value_or(entry);
+}
+
 bool has_shard_name(ObjectStore& store, const std::string& object) {
   try {
     return find_shard_entry(store, object).has_value();

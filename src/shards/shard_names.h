@@ -8,6 +8,9 @@
 namespace obt {
 
 std::optional<ShardEntry> find_shard_entry(ObjectStore& store, const std::string& object);
+// For a damaged record it returns the put's intent, or else an entry with `time` and without content.
+std::optional<ShardEntry> find_entry_for_deletion(ObjectStore& store, const std::string& object,
+                                                  WallTime time);
 bool has_shard_name(ObjectStore& store, const std::string& object);  // Also if its record is damaged.
 // Returns nullopt unless a current or replaced record of `object` contains the payload of `content`.
 std::optional<Bytes> find_inline_payload(ObjectStore& store, const std::string& object,

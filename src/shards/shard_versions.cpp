@@ -29,21 +29,37 @@ void add_version_record(std::map<std::string, NameVersions>& names, const std::s
   if (suffix == kTombstoneSuffix) names[name->digest][name->revision].has_tombstone = true;
 }
 
+// The key has only the hash of the name, so the error takes the name from the intent.
+std::optional<ShardEntry> load_put_record(ObjectStore& store, const std::string& name_hash,
+                                          const std::string& version) {
+  try {
+    return load_record<ShardEntry>(store, version.empty()
+                                              ? join_key(kShardNamesKey, name_hash)
+                                              : format_version_key(name_hash, version, kPutRecordSuffix));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kMalformedData) throw;
+    const std::optional<ShardEntry> intent = find_intent(store, name_hash, version);
+    throw Error(error.get_code(),
+                "{}: copy that record from a backup, put the shard again, or run `obt rm shards/{}`{}",
+                error.what(), intent ? intent->object : "NAME",
+                intent ? "" : ", where NAME has the SHA-256 " + name_hash);
+  }
+}
+
 // Returns nullopt if a record is absent, in which case the collector may have removed it since the listing.
 std::optional<NameState> read_listed_state(ObjectStore& store, const std::string& name_hash,
                                            const NameVersions& versions, std::string& absent_key) {
   for (const auto& [version, records] : versions | std::views::reverse) {
     if (records.has_tombstone) return NameState{version};
     if (!records.has_put) continue;
-    const std::string key = format_version_key(name_hash, version, kPutRecordSuffix);
-    std::optional<ShardEntry> entry = load_record<ShardEntry>(store, key);
+    std::optional<ShardEntry> entry = load_put_record(store, name_hash, version);
     if (!entry) {
-      absent_key = key;
+      absent_key = format_version_key(name_hash, version, kPutRecordSuffix);
       return std::nullopt;
     }
     if (!entry->object.empty()) return NameState{version, std::move(entry)};
   }
-  std::optional<ShardEntry> entry = load_record<ShardEntry>(store, join_key(kShardNamesKey, name_hash));
+  std::optional<ShardEntry> entry = load_put_record(store, name_hash, /*version=*/"");
   return entry ? std::optional(NameState{.entry = std::move(entry)}) : std::nullopt;
 }
 
@@ -109,6 +125,12 @@ std::map<std::string, NameVersions> list_all_names(ObjectStore& store) {
   std::map<std::string, NameVersions> names = list_all_versions(store);
   for (const std::string& name_hash : legacy_hashes) names.try_emplace(name_hash);
   return names;
+}
+
+std::optional<ShardEntry> find_intent(ObjectStore& store, const std::string& name_hash,
+                                      const std::string& version) {
+  if (version.empty()) return std::nullopt;
+  return load_intact_record<ShardEntry>(store, format_version_key(name_hash, version, kIntentRecordSuffix));
 }
 
 NameState read_name_state(ObjectStore& store, const std::string& name_hash, NameVersions versions) {

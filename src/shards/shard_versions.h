@@ -52,6 +52,9 @@ std::map<std::string, NameVersions> list_all_versions(ObjectStore& store);  // B
 // Also has each name with only a legacy record.
 std::map<std::string, NameVersions> list_all_names(ObjectStore& store);
 
+// Returns nullopt if the intent is absent or damaged, or `version` is empty.
+std::optional<ShardEntry> find_intent(ObjectStore& store, const std::string& name_hash,
+                                      const std::string& version);
 // `versions` is a listing of the name. Throws kMalformedData if the record that decides is damaged.
 NameState read_name_state(ObjectStore& store, const std::string& name_hash, NameVersions versions);
 // Also syncs the records that decide, in case their writers were interrupted.

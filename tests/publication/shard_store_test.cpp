@@ -4,6 +4,7 @@
 #include "manifest/hash_chain.h"
 #include "publication/backend_test.h"
 #include "shards/shard_collection.h"
+#include "shards/shard_deletion.h"
 #include "shards/shard_recompression.h"
 #include "shards/shard_versions.h"
 
@@ -127,6 +128,16 @@ TEST_P(ShardStoreTest, ListsTheShardsOfAGatewayThatWritesNoIndex) {
   index_shards(*store, "b");
   EXPECT_TRUE(archive->are_gateways_upgraded({"a", "b"}));
   EXPECT_THAT(list_shards(*store, "set/", {"a", "b"}), testing::SizeIs(1));
+}
+
+TEST_P(ShardStoreTest, DeletesAShardWhoseLegacyRecordIsDamaged) {
+  const auto archive = open_gateway("a");
+  const auto store = archive->get_object_store();
+  store->create_record(format_name_key("set/1"), as_bytes("damaged"));
+  EXPECT_THROW(list_shards(*store, ""), Error);
+  const ShardEntry entry = find_entry_for_deletion(*store, "set/1", WallTime()).value();
+  record_shard_deletion(*store, store->create_staging_name(), {{entry}, WallTime()});
+  EXPECT_THAT(list_shards(*store, ""), testing::IsEmpty());
 }
 
 TEST_P(ShardStoreTest, KeepsReplacedContentForPullsUnderWay) {

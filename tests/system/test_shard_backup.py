@@ -68,6 +68,24 @@ def test_damage_is_repaired_in_the_backup_and_never_copied_to_it(cluster, tmp_pa
 
 
 @on_directory_store
+@pytest.mark.parametrize("has_intent", [True, False])
+def test_rm_settles_a_damaged_name_record(cluster, tmp_path, has_intent):
+    backup = tmp_path / "backup"
+    expected_shards = put_both_sizes(cluster)
+    put_shard(cluster, "set/damaged")
+    copy_archive(cluster, backup)
+    for suffix in [".put"] if has_intent else [".put", ".intent"]:
+        flip_bit(*list_version_records(cluster.store, "set/damaged", suffix))
+    (error,) = copy_archive(cluster, backup, expected_status=1)["errors"]
+    assert f"`obt rm shards/{'set/damaged' if has_intent else 'NAME'}`" in error
+    cluster.run_command("archive-1", "rm", "shards/set/damaged")
+    assert read_shards(cluster) == expected_shards
+    copy_archive(cluster, backup)
+    restore_on_empty_gateway(cluster, backup)
+    assert read_shards(cluster) == expected_shards
+
+
+@on_directory_store
 def test_copy_from_an_older_archive_keeps_later_shards(cluster, tmp_path):
     weekly, nightly = tmp_path / "weekly", tmp_path / "nightly"
     put_shard(cluster, "replaced")
