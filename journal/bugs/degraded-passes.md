@@ -26,10 +26,14 @@ A slow start was built: an uplink may have four unreported packets, and more for
 
 A growth of 4 is a fix if that cost is accepted. It was not run on real processes.
 
+## Open: 500,000 pending transfers
+
+A whole schedule, a custodian's restart or a key rotation blocks the event loop, and a contact may close once. Virtual time does not show it, so
+`KeyRotationTest.KnownIssueOneCallbackSignsEveryPendingManifest` counts the signatures of each callback. No fix was tried. Signing in batches must also
+withhold each manifest until it has its new signature.
+
 ## Open, without tests
 
-- With 500,000 pending transfers, a whole schedule, a custodian's restart or a key rotation blocks the event loop, and a contact may close once. Virtual time
-  does not show it. No fix was tried. Signing in batches must also withhold each manifest until it has its new signature.
 - One run of the 40 GB gateway benchmark [timed out](../part-staging.md). It was not repeated: the machine had 57 GB of free disk.
 
 Two more entries are limits of estimates, not faults:
