@@ -17,5 +17,8 @@ ends later than that loses the file's commits; their payloads stay in the quaran
 
 **Open.** Compactions gave such a file up too. The `intake` tester, a model, showed that a running node then lost accepted pushes at its next restart
 (`compaction_discards_live_records`), so that part was undone. Compactions fail, and logs accumulate, until the node restarts. A fix needs the records in memory.
+One was built: the journal kept its entries in compressed blocks, compacted from those, and the scrubber started a compaction for a damaged file. Every record survived 16 combinations of
+fault and file. It was not kept: the copy of the pass history and of recent commits raised the heap's growth in `EmptyPassesKeepMemoryAndDisksFlatExceptForTheBoundedHistory`
+to 428 kB, and that test allows 256 KiB.
 
 **Tests.** `tests/store/unreadable_file_test.cpp`.

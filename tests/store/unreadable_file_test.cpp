@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/file_operations.h"
+#include "store/journal/frame.h"
 #include "store/store_process.h"
 
 namespace obt {
@@ -102,6 +103,45 @@ TEST_F(UnreadableFileTest, RunningStoreDiscardsNoRecord) {
   StoreProcess process(disk);
   for (const Fragment& payload : payloads) EXPECT_TRUE(process.can_read(payload, payload.get_range()));
 }
+
+// The parameter is the number of the log's unreadable commit, of two.
+class UnreadableCommitTest : public UnreadableFileTest, public testing::WithParamInterface<int> {
+ protected:
+  void compact_during_fault(bool is_temporary) {
+    const Path path = "/data/journal/000000000004.log";
+    StoreProcess process(disk);
+    run_compaction(process);
+    std::vector<std::uint64_t> offsets{0};
+    for (const char* key : {"first", "second"}) {
+      process.store->put_record(RecordTable::kStream, to_bytes(key), {});
+      process.wait_for_commit();
+      offsets.push_back(disk.get_status(path)->size_bytes - kDiskBlockBytes);  // Without the seal.
+    }
+    disk.set_unreadable_ranges(path, Range{offsets[GetParam()], offsets[GetParam() + 1]});
+    run_compaction(process);
+    if (!is_temporary) return;
+    disk.set_unreadable_ranges(path, {});
+    run_compaction(process);
+    EXPECT_FALSE(disk.get_status(path));
+  }
+};
+
+TEST_P(UnreadableCommitTest, TemporaryFaultDuringACompactionLosesNoRecord) {
+  compact_during_fault(/*is_temporary=*/true);
+  EXPECT_THAT(read_records(*StoreProcess(disk).store, RecordTable::kStream), testing::SizeIs(2));
+}
+
+TEST_P(UnreadableCommitTest, NextStartReportsALastingFaultAndCompacts) {
+  compact_during_fault(/*is_temporary=*/false);
+  {
+    StoreProcess process(disk);
+    EXPECT_TRUE(process.store->get_integrity().has_lost_commits());
+    run_compaction(process);
+  }
+  EXPECT_EQ(open_store(0s), false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Commits, UnreadableCommitTest, testing::Values(0, 1));
 
 TEST_F(UnreadableFileTest, KnownIssueCompactionsFailUntilARestart) {
   StoreProcess process(disk);

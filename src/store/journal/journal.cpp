@@ -59,6 +59,7 @@ JournalFiles::ReplaySummary Journal::recover_records(const EntryVisitor& visitor
   snapshot_number_ = listing.snapshot_number;
   snapshot_bytes_ = summary.live_bytes;
   sequence_ = summary.sequence;
+  has_uncompacted_loss_ = summary.has_lost_commits;
   // A compaction with the first commit keeps later starts from finding the same loss again.
   uncompacted_bytes_ =
       summary.has_lost_commits ? kMinimumCompactionBytes + snapshot_bytes_ : summary.obsolete_bytes;
@@ -200,12 +201,13 @@ void Journal::start_compaction() {
   compacting_bytes_ += std::exchange(uncompacted_bytes_, 0);
   frame_bytes_ = 0;
   const std::uint64_t number = next_position_.log_number;
+  // Only the commits that start-up has lost may be omitted, because this process acts on all others.
+  const auto required_sequence = has_uncompacted_loss_ ? std::nullopt : std::optional(sequence_);
   const auto live_bytes = std::make_shared<std::uint64_t>();
   loop_.submit_work(
       WorkLane::kArchive,
-      [this, number, live_bytes, reserve_bytes = compute_reserve_bytes()] {
-        // It never gives up an unreadable file, because this process still acts on that file's records.
-        *live_bytes = files_.compact_logs(number, reserve_);
+      [this, number, live_bytes, required_sequence, reserve_bytes = compute_reserve_bytes()] {
+        *live_bytes = files_.compact_logs(number, reserve_, required_sequence);
         reserve_.resize_file(reserve_bytes, /*margin_bytes=*/0);
       },
       [this, number, live_bytes](const std::optional<Error>& error) {
@@ -213,6 +215,7 @@ void Journal::start_compaction() {
         problems_.record_outcome("journal compaction", error);
         if (error) return;
         compacting_bytes_ = 0;
+        has_uncompacted_loss_ = false;
         snapshot_number_ = number;
         snapshot_bytes_ = *live_bytes;
         remove_obsolete_logs();

@@ -77,7 +77,8 @@ class Journal {
   std::uint64_t compacting_bytes_ = 0;  // The uncompacted_bytes_ of compactions that have not succeeded.
   std::uint64_t frame_bytes_ = 0;       // In the logs, since the last compaction started.
   bool is_compacting_ = false;
-  bool is_disk_full_ = false;  // For payloads, at the last commit.
+  bool has_uncompacted_loss_ = false;  // Start-up has found lost commits, and no compaction has succeeded.
+  bool is_disk_full_ = false;          // For payloads, at the last commit.
 };
 
 }  // namespace obt

@@ -164,12 +164,19 @@ void JournalFiles::replay_logs(const Listing& listing, const EntryVisitor& visit
   if (read_error) throw *std::move(read_error);
 }
 
-std::uint64_t JournalFiles::compact_logs(std::uint64_t number, DiskReserve& reserve) const {
+std::uint64_t JournalFiles::compact_logs(std::uint64_t number, DiskReserve& reserve,
+                                         std::optional<std::uint64_t> required_sequence) const {
   Listing listing = list_files();
   std::erase_if(listing.log_numbers, [&](std::uint64_t log_number) { return log_number >= number; });
   ReplaySummary summary;
   replace_snapshot(number, reserve, [&](const EntryVisitor& visitor) {
     summary = replay_records(listing, visitor);
+    if (required_sequence && (summary.has_lost_commits || summary.sequence < *required_sequence)) {
+      throw Error(ErrorCode::kIo,
+                  "commits in {} are unreadable or damaged; if that lasts, a restart quarantines the files "
+                  "and continues without those commits",
+                  directory_.string());
+    }
     if (summary.has_lost_commits) quarantine_files(listing);
     return summary.sequence;
   });

@@ -57,7 +57,10 @@ class JournalFiles {
   // Throws kMalformedData for a newer format version, and UnreadableFileError only before the first visit.
   ReplaySummary replay_records(const Listing& listing, const EntryVisitor& visitor) const;
   // Durably replaces the current snapshot by snapshot `number`. Returns its ReplaySummary::live_bytes.
-  std::uint64_t compact_logs(std::uint64_t number, DiskReserve& reserve) const;
+  // Throws kIo unless the files hold every commit up to required_sequence. With nullopt, it quarantines them
+  // if commits are lost, and continues.
+  std::uint64_t compact_logs(std::uint64_t number, DiskReserve& reserve,
+                             std::optional<std::uint64_t> required_sequence) const;
   // The same, with the entries that `source` passes to its argument. It returns their last commit's sequence.
   void replace_snapshot(std::uint64_t number, DiskReserve& reserve,
                         const std::function<std::uint64_t(const EntryVisitor&)>& source) const;
