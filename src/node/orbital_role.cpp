@@ -34,11 +34,11 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
     if (const CustodyEntry* entry = agent_.ledger.find_entry(status.id))
       status.abandoned_by = entry->manifest->abandoned_by;
   });
-  schedule_.find_obstacle = [this](Direction direction) {
-    const std::optional<Reason>& reason = chain_.get_wait_reason();
-    return direction == Direction::kPush && reason && has_unknown_duration(reason->code)
-               ? reason
-               : find_path_obstacle();
+  schedule_.find_obstacle = [this](const Manifest& manifest) {
+    if (manifest.direction != Direction::kPush) return find_path_obstacle();
+    std::optional<Reason> reason = chain_.get_wait_reason();
+    if (!reason || !has_unknown_duration(reason->code)) reason = chain_.find_blockage(manifest.stream);
+    return reason ? reason : find_path_obstacle();
   };
   agent_.context.link_obstacles.change_observers.add_observer([this] { statuses_.schedule_updates(); });
   chain_.wait_observers.add_observer([this] { statuses_.schedule_updates(agent_.context.self); });

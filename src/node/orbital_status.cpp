@@ -26,6 +26,8 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
         ReasonCode::kWaitingForBase,
         fmt::format("waiting for its base, sequence {}, which is being sent again", content->base->sequence)};
   }
+  const bool is_blocked =
+      entry.direction == Direction::kPush && chain_.find_blockage(status.stream, entry.id);
   const bool is_obstructed =
       (entry.direction == Direction::kPush || !agent_.ledger.has_whole_payload(entry)) &&
       find_path_obstacle();
@@ -37,10 +39,10 @@ void OrbitalRole::describe_transfer(const CustodyEntry& entry, TransferStatus& s
                        "waiting for capacity: the planned contacts cannot carry it before its deadline"};
     }
   }
-  if (agent_.peers.get_open_peers().empty()) {
+  if (agent_.peers.get_open_peers().empty() && !is_blocked) {
     // This node cannot know when a push that has left it becomes visible.
     if (status.reason.code == ReasonCode::kInGroundCustody) status.eta.reset();
-  } else if (is_obstructed) {
+  } else if (is_obstructed || is_blocked) {
     status.eta.reset();
     if (status.deadline) status.deadline_status = DeadlineStatus::kInfeasible;
   }
@@ -85,9 +87,11 @@ void OrbitalRole::describe_push(const CustodyEntry& entry, TransferStatus& statu
                                      "in custody on the ground; waiting for the archive's confirmation"});
     std::optional<Reason> obstacle = ground_obstacles_.get_archive_obstacle();
     if (push_wait_reasons_.contains(entry.id)) obstacle = push_wait_reasons_.get(entry.id);
-    if (const std::optional<Reason> reason = obstacle ? obstacle : chain_.get_wait_reason()) {
+    if (!obstacle) obstacle = chain_.get_wait_reason();
+    if (!obstacle) obstacle = chain_.find_blockage(status.stream, entry.id);
+    if (obstacle) {
       status.state = TransferState::kQueued;
-      status.reason = *reason;
+      status.reason = *obstacle;
     }
   }
 }

@@ -7,14 +7,24 @@
 
 namespace obt {
 
+struct StreamBlockage {
+  TransferId id;                 // The push has failed, or waits for a silent node.
+  bool lacks_manifests = false;  // It waits for the manifests of earlier pushes instead.
+
+  bool operator==(const StreamBlockage&) const = default;
+  OBT_FIELDS(id, lacks_manifests)
+};
+using StreamBlockages = std::map<std::string, StreamBlockage>;
+
 // From an orbital node to its gateway, throughout each contact.
 struct ChainReport {
   static constexpr MessageType kType = MessageType::kChainReport;
   Lineage lineage;
   ClosedChains closed_chains;
-  bool has_wait_reason = false;  // From a ChainNotice. The notice that withdraws it may be lost.
+  bool has_wait_reason = false;               // From a ChainNotice. The notice that withdraws it may be lost.
+  std::optional<std::uint64_t> blockage_tag;  // From the last ChainNotice, or 0. Release 0.3.0 has none.
 
-  OBT_FIELDS(lineage, closed_chains, has_wait_reason)
+  OBT_FIELDS(lineage, closed_chains, has_wait_reason, blockage_tag)
 };
 
 // The answer, if it tells the node anything.
@@ -22,8 +32,10 @@ struct ChainNotice {
   static constexpr MessageType kType = MessageType::kChainNotice;
   ChainSummary summary;
   std::optional<Reason> wait_reason;  // Set while the node's streams wait for silent ground nodes.
+  StreamBlockages blockages;
+  std::uint64_t blockage_tag = 0;  // A hash of `blockages`, or 0 if there are none.
 
-  OBT_FIELDS(summary, wait_reason)
+  OBT_FIELDS(summary, wait_reason, blockages, blockage_tag)
 };
 
 // From a gateway to another ground node. It asks for one page of an orbital node's manifests.

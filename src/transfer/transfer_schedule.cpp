@@ -146,7 +146,7 @@ std::optional<std::string> TransferSchedule::find_refusal_reason(const Manifest&
     return fmt::format("a waiting or failed transfer blocks stream {}, so the deadline {} cannot be promised",
                        manifest.stream, format_time(*manifest.deadline));
   }
-  if (const std::optional<Reason> obstacle = find_obstacle(manifest.direction))
+  if (const std::optional<Reason> obstacle = find_obstacle(manifest))
     return explain_blocked_deadline(manifest, *obstacle);
   const Booking booking =
       predict_booking(manifest.direction, {manifest.id, manifest.stream, payload_bytes, payload_bytes,

@@ -39,9 +39,8 @@ class TransferSchedule {
   ObserverList<const CustodyEntry&> rank_observers;
   ObserverList<> order_observers;  // Called after rank_observers, once for a series of changes.
   ObserverList<> withholding_observers;
-  // The role sets it. It returns a wait of unknown duration that every new transfer of a direction would
-  // have.
-  std::function<std::optional<Reason>(Direction)> find_obstacle;
+  // The role sets it. It returns a wait of unknown duration that the new transfer would have.
+  std::function<std::optional<Reason>(const Manifest&)> find_obstacle;
 
  private:
   struct Slot {

@@ -169,6 +169,56 @@ TEST_P(SimulatedDeadlineTest, BytesThatADrainingStationRejectsKeepNoAdmission) {
   }
 }
 
+TEST_P(SimulatedDeadlineTest, NoDeadlineIsAdmittedBehindAFailedPushOfALostDisk) {
+  add_pass(kStation, 1s, 60s);
+  add_transfer(Direction::kPush, "blocked", 10 * kBytesPerSecond, 0s);
+  add_transfer(Direction::kPush, "blocked", 1000, 15s, 25s, kRefuse);
+  add_transfer(Direction::kPush, "other", 1000, 15s, 25s, kRefuse);
+  add_transfer(Direction::kPush, "blocked", 1000, 16s, 50s);
+  add_transfer(Direction::kPush, "blocked", 1000, 35s, 45s, kRefuse);
+  scenario.events = {{4s, EventAction::kWipe, kSatellite, 1s}, {30s, EventAction::kAbandon, kArchive}};
+  checks[20s] = [this] {
+    const TransferStatus status = nodes->at(kSatellite)
+                                      .get_engine()
+                                      .get_catalog()
+                                      .list_statuses({.file_name = "row-4.bin"})
+                                      .statuses.at(0);
+    EXPECT_EQ(status.deadline_status, kInfeasible);
+    EXPECT_THAT(status.reason.text, HasSubstr("which this node has lost"));
+  };
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kRefused);
+  for (const std::size_t index : {2, 3, 4}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
+}
+
+// Rows 2 and 3 reach only gs-1, which loses its disk. Row 4 names row 3, which the operator abandons.
+TEST_P(SimulatedDeadlineTest, WaitForLostManifestsIsAProblemAndAdmitsNoDeadline) {
+  for (const Duration time : {0s, 6s, 6s, 11s}) add_transfer(Direction::kPush, "logs", 1000, time);
+  add_transfer(Direction::kPush, "logs", 1000, 35s, 45s, kRefuse);
+  add_pass(kStation, 1s, 9s);
+  add_pass(kOtherStation, 12s, 12300ms);
+  scenario.contacts.back().uplink = {};
+  add_pass(kOtherStation, 20s, 60s);
+  scenario.events = {{5s, EventAction::kPartition, kStation, 11s},
+                     {10s, EventAction::kWipe, kStation, 1s},
+                     {15s, EventAction::kWipe, kSatellite, 1s},
+                     {28s, EventAction::kAbandon, kArchive}};
+  scenario.events.back().transfer_index = 2;
+  simulation_case.stream_releases = {{kArchive, 45s, 3}};
+  std::vector<std::ptrdiff_t> problem_counts;
+  for (const Duration time : {40s, 50s}) {
+    checks[time] = [&] {
+      const NodeSnapshot snapshot = nodes->at(kArchive).get_engine().get_snapshot();
+      problem_counts.push_back(std::ranges::count(snapshot.nodes.front().problems, "stream_awaits_manifests",
+                                                  &ProblemGroup::kind));
+    };
+  }
+  const Report report = run_fleet();
+  EXPECT_THAT(problem_counts, testing::ElementsAre(1, 0));
+  EXPECT_EQ(report.rows[3].state, RowState::kVisible);
+  EXPECT_EQ(report.rows[4].state, RowState::kRefused);
+}
+
 TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {
   add_pass(kStation, 5s, 15s);
   add_pass(kOtherStation, 20s, 30s);

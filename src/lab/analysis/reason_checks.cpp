@@ -42,6 +42,7 @@ const std::map<std::string_view, ProblemRule> kProblemRules{
     {"store_empty", {.causes = {kStoreError}}},
     {"store_foreign", {}},
     {"store_unavailable", {.causes = {kStoreError, kDiskError, kPause}}},
+    {"stream_awaits_manifests", {.causes = {kDiskLoss}, .is_persistent = true}},
     {"streams_await_report", {.causes = {kDiskLoss, kRecordLoss}}},
     {"transfers_stranded", {}},
     {"transmitter_inhibited", {}},

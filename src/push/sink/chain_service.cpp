@@ -17,7 +17,8 @@ ChainService::ChainService(NodeContext& context, MessageRouter& router, Ledger& 
       statuses_(statuses),
       decommissions_(decommissions),
       survey_(survey),
-      publisher_(publication.get_publisher()) {
+      publisher_(publication.get_publisher()),
+      blockages_(context, ledger, statuses) {
   router_.add_handler<ChainReport>(std::bind_front(&ChainService::handle_report, this));
   survey.wait_observers.add_observer(std::bind_front(&ChainService::handle_wait_change, this));
   publication.chain_observers.add_observer([this](NodeId orbital_node) {
@@ -64,6 +65,7 @@ void ChainService::handle_report(const MessageOrigin& origin, const ChainReport&
   decommissions_.handle_node_heard(origin.node);
   NodeState& node = nodes_[origin.node];
   node.lineage = report.lineage;
+  node.blockage_tag = report.blockage_tag;
   publisher_.get_node(origin.node).set_disk_history(report.closed_chains, report.lineage);
   const bool is_new_boot = std::exchange(node.boot_id, origin.boot_id) != origin.boot_id;
   node.has_sent_wait_reason |=
@@ -82,9 +84,14 @@ void ChainService::send_notice(NodeId orbital_node) {
   const std::optional<ChainSummary> summary =
       publisher_.get_node(orbital_node).exchange_lineage(node.lineage);
   if (!summary) return;
-  const ChainNotice notice{*summary, survey_.find_wait_reason(orbital_node)};
+  ChainNotice notice{*summary, survey_.find_wait_reason(orbital_node)};
+  if (node.blockage_tag) notice.blockages = blockages_.list_blockages(orbital_node);
+  if (!notice.blockages.empty())
+    notice.blockage_tag =
+        std::hash<std::string_view>()(as_text(encode_tagged(ChainNotice{.blockages = notice.blockages})));
   const bool has_sent_wait_reason = std::exchange(node.has_sent_wait_reason, notice.wait_reason.has_value());
-  if (has_sent_wait_reason || notice.wait_reason || is_chain_closed(node.lineage.back().chain, *summary) ||
+  if (has_sent_wait_reason || notice.wait_reason || notice.blockage_tag != node.blockage_tag.value_or(0) ||
+      is_chain_closed(node.lineage.back().chain, *summary) ||
       apply_summary(node.lineage, *summary) != node.lineage)
     router_.send_message(orbital_node, notice);
 }

@@ -1,6 +1,7 @@
 // Answers the chain reports of orbital nodes, and explains why a chain is not open.
 #pragma once
 
+#include "push/sink/blockage_table.h"
 #include "push/sink/publication_driver.h"
 
 namespace obt {
@@ -22,6 +23,7 @@ class ChainService {
     BootId boot_id{};
     Lineage lineage;  // As last reported.
     bool has_sent_wait_reason = false;
+    std::optional<std::uint64_t> blockage_tag;  // As last reported.
     std::set<TransferId> waiting_ids;  // The first pushes of the streams that wait for a chain to open.
   };
 
@@ -35,6 +37,7 @@ class ChainService {
   DecommissionList& decommissions_;
   const GroundSurvey& survey_;
   Publisher& publisher_;
+  BlockageTable blockages_;
   std::map<NodeId, NodeState> nodes_;
 };
 

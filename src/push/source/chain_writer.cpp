@@ -1,6 +1,7 @@
 #include "push/source/chain_writer.h"
 
 #include "plan/pass.h"
+#include "status/status_text.h"
 #include "store/node_records.h"
 
 namespace obt {
@@ -85,6 +86,22 @@ void ChainWriter::record_publication(const Manifest& manifest) {
     store_tail(manifest.stream);
 }
 
+std::optional<Reason> ChainWriter::find_blockage(const std::string& stream,
+                                                 const std::optional<TransferId>& id) const {
+  const auto blockage = blockages_.find(stream);
+  if (blockage == blockages_.end() || (id && *id < blockage->second.id)) return std::nullopt;
+  if (blockage->second.lacks_manifests) {
+    return Reason{
+        ReasonCode::kWaitingForManifest,
+        fmt::format("waiting for the manifests of earlier pushes; see the status of {} on an archive node",
+                    to_string(blockage->second.id))};
+  }
+  if (ledger_.get_entries().contains(blockage->second.id)) return std::nullopt;  // It gets its own verdict.
+  Reason reason = explain_blocking(blockage->second.id);
+  reason.text += ", which this node has lost; see its status on an archive node";
+  return reason;
+}
+
 void ChainWriter::store_tail(const std::string& stream) {
   context_.store.put_record(RecordTable::kStream, encode_value(stream),
                             encode_stored_value(tails_.at(stream)));
@@ -113,7 +130,8 @@ void ChainWriter::send_report() {
   if (gateway == kNoNode) return;
   if (durability_ == Durability::kUnwritten) store_lineage();
   if (durability_ == Durability::kDurable)
-    router_.send_message(gateway, ChainReport{lineage_, record_.closed_chains, wait_reason_.has_value()});
+    router_.send_message(
+        gateway, ChainReport{lineage_, record_.closed_chains, wait_reason_.has_value(), blockage_tag_});
   report_timer_.arm_after(kReportInterval);
 }
 
@@ -136,8 +154,11 @@ std::set<ChainId> ChainWriter::list_visible_chains() const {
 
 void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& notice) {
   if (!context_.is_gateway(origin.node) || durability_ != Durability::kDurable) return;
-  if (std::exchange(wait_reason_, notice.wait_reason) != notice.wait_reason)
-    wait_observers.notify_observers();
+  const bool has_new_wait = wait_reason_ != notice.wait_reason || blockages_ != notice.blockages;
+  wait_reason_ = notice.wait_reason;
+  blockages_ = notice.blockages;
+  blockage_tag_ = notice.blockage_tag;
+  if (has_new_wait) wait_observers.notify_observers();
   lineage_ = apply_summary(lineage_, notice.summary);
   if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
   if (lineage_ == record_.lineage) return;

@@ -15,6 +15,10 @@ class ChainWriter {
   void assign_position(Manifest& manifest);
   void record_publication(const Manifest& manifest);
   const std::optional<Reason>& get_wait_reason() const { return wait_reason_; }  // As the gateway last said.
+  // Why a push of `stream` cannot become visible for an unknown time, because of pushes that this disk lacks.
+  // Without `id`, it is the stream's next push.
+  std::optional<Reason> find_blockage(const std::string& stream,
+                                      const std::optional<TransferId>& id = {}) const;
 
   ObserverList<> wait_observers;
 
@@ -59,6 +63,8 @@ class ChainWriter {
   std::map<NodeId, WallTime> gateway_times_;  // When each station last said that it reaches a gateway.
   std::unordered_map<std::string, StreamTail> tails_;
   std::optional<Reason> wait_reason_;
+  StreamBlockages blockages_;
+  std::uint64_t blockage_tag_ = 0;
   Timer report_timer_{context_.loop, [this] { send_report(); }};
   Timer pass_timer_{context_.loop, [this] { record_passes(); }};
 };

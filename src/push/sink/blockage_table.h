@@ -1,0 +1,27 @@
+// The pushes that block their streams for an unknown time. Their node may have lost them with its disk, and
+// then gets no verdict on them.
+#pragma once
+
+#include "push/messages.h"
+#include "status/status_publisher.h"
+
+namespace obt {
+
+class BlockageTable {
+ public:
+  BlockageTable(NodeContext& context, Ledger& ledger, StatusPublisher& statuses);
+
+  StreamBlockages list_blockages(NodeId orbital_node) const;  // The oldest of each stream.
+
+ private:
+  using StreamKey = std::pair<NodeId, std::string>;
+
+  void update_blockage(const TransferStatus& status);
+  void erase_blockage(const TransferId& id);
+
+  NodeContext& context_;
+  std::map<StreamKey, std::map<TransferId, bool>> blockages_;  // true: it waits for earlier manifests.
+  std::map<TransferId, StreamKey> stream_keys_;
+};
+
+}  // namespace obt
