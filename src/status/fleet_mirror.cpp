@@ -69,11 +69,20 @@ void FleetMirror::schedule_status(const TransferStatus& status) {
 
 void FleetMirror::send_status_lists(NodeId gateway, std::span<const TransferStatus> statuses) {
   StatusList list;
+  ManifestList requests;
+  const auto send_lists = [&] {
+    if (!requests.manifests.empty()) router_.send_message(gateway, std::exchange(requests, {}));
+    if (!list.statuses.empty()) router_.send_message(gateway, std::exchange(list, {}));
+  };
   for (const TransferStatus& status : statuses) {
     if (!is_logged(status)) list.statuses.push_back(status);
-    if (list.statuses.size() == kStatusesPerMessage) router_.send_message(gateway, std::exchange(list, {}));
+    // A mirrored status does not survive a restart, and the gateway's ground requests must follow this pull.
+    const CustodyEntry* entry = status.awaits_ticket ? ledger_.find_entry(status.id) : nullptr;
+    if (entry != nullptr && entry->manifest && !entry->is_closed())
+      requests.manifests.push_back(*entry->manifest);
+    if (list.statuses.size() == kStatusesPerMessage) send_lists();
   }
-  if (!list.statuses.empty()) router_.send_message(gateway, list);
+  send_lists();
 }
 
 void FleetMirror::record_backlog(NodeId gateway) {

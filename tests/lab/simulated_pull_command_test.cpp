@@ -60,6 +60,26 @@ TEST_P(SimulatedPullCommandTest, GroundRequestFollowsAListedPullWithoutATicket) 
   }
 }
 
+// The first pull arrives during a store outage. The ground nodes crash, and one gateway starts before the
+// others.
+TEST_P(SimulatedPullCommandTest, GroundRequestFollowsAPullThatItsGatewayListedBeforeARestart) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(15s, 1000);
+  add_pull(28s, 1000);
+  add_pass(kStation, 1s, 20s);
+  add_pass(kStation, 50s, 60s);
+  for (const NodeId gateway : {kArchive, kOtherArchive})
+    simulation_case.device_faults.push_back({DeviceFaultType::kStoreOutage, gateway, 5s, 17s});
+  for (const auto& [first, second] :
+       {std::pair(kArchive, kOtherArchive), std::pair(kOtherArchive, kArchive)}) {
+    scenario.transfers.back().ordered_by = first;
+    scenario.events = {{21s, kKill, first, 2s}, {21s, kKill, second, 20s}, {21s, kKill, kStation, 20s}};
+    const Report report = run_fleet();
+    EXPECT_THAT(report.rows[0].path, HasSubstr("/00000001/"));
+    EXPECT_THAT(report.rows[1].path, HasSubstr("/00000002/"));
+  }
+}
+
 TEST_P(SimulatedPullCommandTest, WaitingGroundRequestDelaysNoOtherStream) {
   add_history_wait();
   add_pull(23s, 1000);
