@@ -140,7 +140,7 @@ BundleAddress OutboundFlow::allocate_address() {
 std::optional<OutboundBundle> OutboundFlow::take_bundle() {
   if (document_) {
     EncodedBundle bundle = encode_document_bundle(allocate_address(), *std::exchange(document_, {}));
-    return OutboundBundle{std::move(bundle), last_token_};
+    return OutboundBundle{.bundle = std::move(bundle), .token = last_token_, .is_document = true};
   }
   if (processed_work_count_ && work_count_ - *processed_work_count_ >= kWorkWindow) return std::nullopt;
   if (const std::vector<Manifest> manifests = queue_.take_manifests(); !manifests.empty()) {
@@ -151,7 +151,7 @@ std::optional<OutboundBundle> OutboundFlow::take_bundle() {
       outstanding_manifests_[last_token_].push_back(manifest.id);
       sent_ids_.insert(manifest.id);
     }
-    return OutboundBundle{std::move(bundle), last_token_};
+    return OutboundBundle{.bundle = std::move(bundle), .token = last_token_, .is_document = true};
   }
   const std::optional<Fragment> fragment = queue_.take_fragment(credit_bytes_);
   if (fragment) credit_bytes_ -= fragment->data.size();

@@ -31,6 +31,7 @@ struct OutboundBundle {
   EncodedBundle bundle;
   std::uint64_t token = 0;                       // Increases with each bundle that is taken for one peer.
   std::optional<std::uint64_t> following_bytes;  // Of the backlog after it. Known shortly before its end.
+  bool is_document = false;                      // No later bundle overtakes it.
 };
 
 // Of one direction of a link.

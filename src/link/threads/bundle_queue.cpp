@@ -15,8 +15,12 @@ BundleQueue::BundleQueue(EventLoop& loop, std::function<void(SupplyLimit)> annou
       limit_timer_(loop, [this] { set_limit(taken_bytes_ + 1); }) {}
 
 void BundleQueue::add_bundle(QueuedBundle bundle) {
-  const auto position =
-      std::ranges::upper_bound(bundles_, bundle.urgency, std::greater(), &QueuedBundle::urgency);
+  auto position = std::ranges::upper_bound(bundles_, bundle.urgency, std::greater(), &QueuedBundle::urgency);
+  // An overtaken bundle waits until the urgent transfer ends, so documents inherit the new urgency.
+  if (bundle.urgency > std::exchange(last_urgency_, bundle.urgency)) {
+    const auto end = std::stable_partition(position, bundles_.end(), std::mem_fn(&QueuedBundle::is_document));
+    for (; position != end; ++position) position->urgency = bundle.urgency;
+  }
   bundles_.insert(position, std::move(bundle));
 }
 

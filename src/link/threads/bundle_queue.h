@@ -30,6 +30,7 @@ class BundleQueue {
 
   std::function<void(SupplyLimit)> announce_limit_;
   std::deque<QueuedBundle> bundles_;
+  int last_urgency_ = 0;  // Of the bundle that was added last.
   std::uint64_t taken_bytes_ = 0;
   std::uint64_t limit_bytes_ = 0;
   Timer limit_timer_;  // Armed while the bundle in progress alone outlasts the lead time.
