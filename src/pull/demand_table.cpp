@@ -45,11 +45,14 @@ void DemandTable::set_demand(NodeId peer, const Demand& demand) {
   for (std::size_t index = 0; index < demand.items.size(); ++index) {
     const DemandItem& item = demand.items[index];
     demands_[key].indices[item.id] = affected[item.id] = index;
-    // A signal can overtake an earlier demand.
-    if (const auto& time = orbital_signal_times_.get(item.id);
-        time && peer == demand.orbital_node && context_.get_time() - *time < kSignalPrecedenceTime)
-      demands_[key].demand.items[index].ranges -=
-          ledger_.find_entry(item.id)->get_progress(peer).claim.ranges;
+    // A signal can overtake an earlier demand. A claim that an earlier process stored has no time, so it
+    // counts from the first demand.
+    if (CustodyEntry* entry = peer == demand.orbital_node ? ledger_.find_entry(item.id) : nullptr) {
+      std::optional<MonotonicTime>& signal_time = orbital_signal_times_.edit(*entry);
+      if (!signal_time) signal_time = context_.get_time();
+      if (context_.get_time() - *signal_time < kSignalPrecedenceTime)
+        demands_[key].demand.items[index].ranges -= entry->get_progress(peer).claim.ranges;
+    }
     if (const auto known = previous.indices.find(item.id); known != previous.indices.end())
       has_new_ranks |= known->second != index || previous.demand.items[known->second].rank != item.rank;
   }
