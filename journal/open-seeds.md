@@ -1,8 +1,10 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** One traced kind is open. Seeds 66013721 and 66015380 are open too: [a push is `recovered` although its node has not lost it](bugs/push-of-current-disk-is-recovered.md).
-The machine had too little CPU time for a large sweep of the final code.
+**It has not been shown.** Every failure of the sweeps since fc468c4 is traced. Two kinds are open, each with a test that is expected to fail:
+
+- [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4.
+- [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -15,11 +17,29 @@ The machine had too little CPU time for a large sweep of the final code.
 | A development build | From 64,000,000 | 2,500 | 3 |
 | cbbd666 | From 65,000,000 | 1,000 | 0 |
 | cbbd666 with the remaining fixes below | From 66,000,000 | 17,700 | 2 |
+| fc468c4 | From 71,000,000 | 46,282 | 5 |
+| fc468c4 | From 1,071,000,000, with checkpoints | 12,561 | 3 |
+| f04e1d0 | From 72,000,000 and 1,072,000,000 | 28,000 | 1 |
+| f04e1d0 | `--faults` with restores and disk losses, from 73,000,000 | 1,500 | 2, both errors of the checker |
+| Near a1085f0 | The same, from 74,000,000, 1,073,000,000 and 1,075,000,000 | 5,700 | 0 |
+| a1085f0 | `--fault-pairs`, 4 seeds from 75,000,000 | 3,120 | 0 |
 
-The 47,000 runs after abb133d showed five new kinds of failure, of which at least one was a fault of the product. So expect about one failure in 8,000 fresh seeds, of a kind
+Nearly every failure since fc468c4 was of a new kind, and six of the eleven were faults of the product. So expect one failure in 10,000 to 30,000 fresh seeds, of a kind
 that is not listed here.
 
-## Causes, since abb133d
+## Causes, since fc468c4
+
+| Seed | First violation | Cause |
+|---|---|---|
+| 71019406 | A push is never confirmed | [A gateway without its store released the copies of a lost file](bugs/restart-without-store-releases-lost-file.md). |
+| 71014244 | The same | [An expired chain was adopted after its successor](bugs/expired-chain-is-adopted-after-its-successor.md). |
+| 1071010715 | An absent file is `visible` | [Its status was only in the database](bugs/lost-file-stays-visible-in-database.md). |
+| 71033628 | A pull stalls | [Its empty payload counted as complete](bugs/empty-pull-stalls-after-rollback.md). |
+| 1072014918 | A station resends acknowledged ranges | [It served an old demand after a restart](bugs/restarted-station-serves-old-demand.md). |
+| 71025662 | The store has no shard payload | [It was collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). |
+| 71012406, 1071003366, 1071010284, and two with `--faults` | A sequence gap, a lost base, a second publication, a vanished file | [Errors of the checker](bugs/checker-fails-correct-runs.md) |
+
+## Causes, from abb133d to fc468c4
 
 | First violation | Cause |
 |---|---|
