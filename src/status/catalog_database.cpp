@@ -37,7 +37,8 @@ CREATE INDEX by_idempotency_key ON transfers (idempotency_key) WHERE idempotency
 CREATE TABLE deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE positions (source TEXT PRIMARY KEY, position INTEGER) WITHOUT ROWID;
 )";
-// Catalogs of release 0.3.0 have the same version, but lack these tables.
+// Catalogs of release 0.3.0 have the same version, but lack these tables. The first change creates them,
+// because opening a catalog must not need disk space.
 constexpr const char* kRemovalsSchema =
     "CREATE TABLE IF NOT EXISTS removals (id BLOB PRIMARY KEY) WITHOUT ROWID;"
     "CREATE TABLE IF NOT EXISTS restated_deletions (id BLOB PRIMARY KEY) WITHOUT ROWID;";
@@ -118,9 +119,10 @@ class CatalogDatabase::Connection {
       throw Error(ErrorCode::kMalformedData, "catalog {} has format version {}; this program reads {}",
                   database.getFilename(), version, kSchemaVersion);
     }
-    database.exec(version == kSchemaVersion ? kRemovalsSchema
-                                            : fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT",
-                                                          kSchema, kRemovalsSchema, kSchemaVersion));
+    if (version == 0) {
+      database.exec(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT", kSchema, kRemovalsSchema,
+                                kSchemaVersion));
+    }
   }
 
   Rows select_rows(const std::string& sql, const auto&... values) {
@@ -210,6 +212,7 @@ class CatalogDatabase::Connection {
 
   void apply_change(const CatalogChange& change) {
     SQLite::Transaction transaction(database);
+    if (!has_added_tables()) database.exec(kRemovalsSchema);
     row_count_changes_.clear();
     last_cursor_ = select_integer("SELECT max(cursor) FROM transfers");
     for (const CatalogRow& row : change.rows) write_row(row);
@@ -231,9 +234,14 @@ class CatalogDatabase::Connection {
     transaction.commit();
   }
 
+  bool has_added_tables() {  // Those of kRemovalsSchema.
+    return select_integer("SELECT 1 FROM sqlite_master WHERE name = 'restated_deletions'") != 0;
+  }
+
   DeletionState select_deletion_state(const TransferId& id) {
     if (!has_deletion(id)) return DeletionState::kNone;
-    const bool is_restated = select_integer("SELECT 1 FROM restated_deletions WHERE id = ?", id) != 0;
+    const bool is_restated =
+        has_added_tables() && select_integer("SELECT 1 FROM restated_deletions WHERE id = ?", id) != 0;
     return is_restated ? DeletionState::kRestated : DeletionState::kFinal;
   }
 
@@ -425,11 +433,12 @@ DeletionState CatalogDatabase::read_deletion_state(const TransferId& id) {
 std::vector<TransferStatus> CatalogDatabase::list_restated_deletions(const TransferId& after_id,
                                                                      std::size_t limit) {
   return run_reader([&](Connection& connection) {
+    std::vector<TransferStatus> statuses;
+    if (!connection.has_added_tables()) return statuses;
     const auto rows = connection.select_statuses(
         "id IN (SELECT id FROM restated_deletions CROSS JOIN transfers USING (id) "
         "WHERE restated_deletions.id > ? ORDER BY restated_deletions.id LIMIT ?) ORDER BY id",
         after_id, limit);
-    std::vector<TransferStatus> statuses;
     while (rows->executeStep()) statuses.push_back(decode_row(*rows));
     return statuses;
   });
