@@ -71,9 +71,9 @@ std::function<void(const ByteSink&)> create_failed_push_reader(const ApiCall& ca
   };
 }
 
-CatalogQuery parse_file_query(const ApiCall& call) {
+CatalogQuery parse_file_query(const ApiCall& call, bool frees_space = false) {
   const Direction direction = get_inbound_direction(call.node.get_self());
-  call.wait_until_caught_up();
+  call.wait_until_caught_up(frees_space);
   CatalogQuery query = call.get_page_query();
   query.direction = direction;
   const FileState state = call.query.contains("state")
@@ -276,7 +276,7 @@ HttpResponse prune_files(const ApiCall& call) {
     rule.published_before = call.get_snapshot().time - parse_parameter(call.query, "older_than", parse_age);
   const bool is_dry_run = get_boolean_parameter(call.query, "dry_run");
   const std::uint64_t rebuild_count = call.node.get_catalog().get_rebuild_count();
-  const CatalogQuery query = parse_file_query(call);
+  const CatalogQuery query = parse_file_query(call, /*frees_space=*/!selects_vanished);
   // It must work on a full disk too, and an outdated catalog makes it keep more files, never fewer.
   refresh_catalog(call, query);
   const PublishedFiles published_files = call.get_published_files();

@@ -38,10 +38,10 @@ TransferStatus ApiCall::request_status(
   return std::get<TransferStatus>(std::move(reply));
 }
 
-void ApiCall::wait_until_caught_up() const {
+void ApiCall::wait_until_caught_up(bool ends_if_store_is_full) const {
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     const NodeSnapshot snapshot = get_snapshot();
-    if (!snapshot.is_catching_up) return;
+    if (!snapshot.is_catching_up || (ends_if_store_is_full && snapshot.is_store_full)) return;
     if (!snapshot.store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);
     if (elapsed >= kCatchUpTimeout) {
       throw Error(ErrorCode::kUnavailable, "node {} is still reading the archive's records",

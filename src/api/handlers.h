@@ -24,7 +24,9 @@ struct ApiCall {
   // Runs `operation` on the engine. Returns the status, or throws the error, that it calls back with.
   TransferStatus request_status(
       const std::function<void(Engine&, StatusCallback, ErrorCallback)>& operation) const;
-  void wait_until_caught_up() const;  // Throws kUnavailable after a timeout.
+  // Throws kUnavailable after a timeout. Catching up can need a write, so a request that frees space sets
+  // ends_if_store_is_full, and must then tolerate an incomplete catalog.
+  void wait_until_caught_up(bool ends_if_store_is_full = false) const;
   void check_gateway_releases()
       const;  // Throws if a running gateway would ignore the logs of commands and deletions.
   NodeNameLookup get_name_lookup() const;

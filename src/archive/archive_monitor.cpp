@@ -150,7 +150,9 @@ void ArchiveMonitor::handle_probe_timeout() {
 void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error) {
   if (!error || (error->get_code() == ErrorCode::kStorageExhausted && probe.epoch && !is_store_identified_))
     handle_probe_result(std::move(probe));
-  if (error) report_unavailability(error->what());
+  if (error)
+    report_unavailability(error->what(),
+                          error->get_code() == ErrorCode::kStorageExhausted && is_store_identified_);
 }
 
 void ArchiveMonitor::handle_probe_result(Probe probe) {
@@ -217,11 +219,11 @@ ArchiveObstacle ArchiveMonitor::explain_rollback(const Probe& probe) const {
 }
 
 // A rollback stays reported, because only a successful probe can show that it has ended.
-void ArchiveMonitor::report_unavailability(const std::string& cause) {
+void ArchiveMonitor::report_unavailability(const std::string& cause, bool is_store_full) {
   if (obstacle_ && obstacle_->kind.name == kStoreRolledBack.name) return;
   set_obstacle(
       {{kStoreUnavailable, fmt::format("store {} is unavailable: {}", context_.cluster.archive.store, cause),
-        "Check the store, and the gateway's network, credentials and clock."}});
+        "Check the store, and the gateway's network, credentials and clock.", is_store_full}});
 }
 
 void ArchiveMonitor::set_obstacle(std::optional<ArchiveObstacle> obstacle) {

@@ -14,6 +14,7 @@ struct ArchiveObstacle {
   ProblemKind kind;
   std::string message;
   std::string remedy;
+  bool is_store_full = false;  // The store is otherwise usable.
 };
 
 class ArchiveMonitor {
@@ -75,7 +76,7 @@ class ArchiveMonitor {
   void handle_probe_timeout();
   ArchiveObstacle explain_identity(const Probe& probe) const;
   ArchiveObstacle explain_rollback(const Probe& probe) const;
-  void report_unavailability(const std::string& cause);
+  void report_unavailability(const std::string& cause, bool is_store_full = false);
   void set_obstacle(std::optional<ArchiveObstacle> obstacle);
 
   NodeContext& context_;

@@ -8,6 +8,7 @@
 #include "core/deferred_error.h"
 #include "manifest/base_file.h"
 #include "publication/publication_log.h"
+#include "shards/shard_records.h"
 #include "status/status_text.h"
 
 namespace obt {
@@ -298,12 +299,15 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
 }
 
 void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction == Direction::kPush) apply_new_deletions();
   query.is_deleted = false;
   visit_contradicted_files(std::move(query), visitor);
 }
 
 void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
   if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
+  // Until a full store has the lost deletions of a new epoch, those of the catalog may be undone.
+  if (!try_write([this] { apply_new_deletions(); })) return;
   query.is_deleted = true;
   visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
     std::erase_if(files, [this](const TransferStatus& file) {
@@ -314,7 +318,6 @@ void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisit
 }
 
 void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {
-  if (query.direction == Direction::kPush) apply_new_deletions();
   query.limit = kMaximumBatchSize;
   for (bool has_more = true; has_more;) {
     CatalogPage page = read_next_page(catalog_, query);
@@ -335,7 +338,9 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
     // An outdated list keeps more files, never fewer.
     visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
+      std::set<std::string> keys;  // Until the recovery from a restore ends, two pushes can share a file.
       for (TransferStatus& file : files) {
+        if (!keys.insert(format_file_key(file)).second) continue;
         // The publishing node's clock may have been behind.
         const WallTime time = std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
         const bool is_old = !rule.published_before || time < rule.published_before;

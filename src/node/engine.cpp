@@ -197,6 +197,8 @@ class NodeEngine final : public Engine {
     const CustodyCounters& counters = agent_.context.counters;
     std::vector<NodeSummary> summaries = role_->list_summaries();
     summaries.front().problems = problems_.list_problems(kMaximumProblemExampleCount);
+    const ArchiveObstacle obstacle =
+        archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()) : ArchiveObstacle();
     return {.time = agent_.get_wall_time(),
             .plan = agent_.context.plan,
             .nodes = std::move(summaries),
@@ -216,8 +218,8 @@ class NodeEngine final : public Engine {
                          {"invalid_messages", counters.invalid_messages}},
             .is_catching_up =
                 role_->is_catching_up() || (archive_monitor_ && !archive_monitor_->is_store_identified()),
-            .store_error =
-                archive_monitor_ ? archive_monitor_->get_obstacle().value_or(ArchiveObstacle()).message : ""};
+            .store_error = obstacle.message,
+            .is_store_full = obstacle.is_store_full};
   }
 
  private:

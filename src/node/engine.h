@@ -53,6 +53,7 @@ struct NodeSnapshot {
   std::map<std::string, std::uint64_t> counters;  // Monotonic, by name, such as "repair_bytes".
   bool is_catching_up = false;  // The catalog may lack files that were published before this process started.
   std::string store_error;      // Why an archive node cannot use its store.
+  bool is_store_full = false;   // That is the only cause.
 };
 
 // Call it on the loop's thread only. Methods throw Error for invalid arguments or the wrong role. A

@@ -50,6 +50,21 @@ TEST_F(RestatementTest, FileOfALoggedPushDoesNotPassForALostOne) {
   EXPECT_EQ(list_missing_flags({lost}), std::vector{true});
 }
 
+TEST_F(RestatementTest, SharedFileCountsOnceForRetention) {
+  for (const TransferStatus& status : {lost, stored}) catalog.set_status(status);
+  process.scheduler.run_for(2s);
+  // The newer file makes both pushes part of the second batch.
+  TransferStatus newer = create_status(3, "step 3");
+  newer.sequence = 2;
+  store->create_record(format_file_key(newer), as_bytes("step 3"));
+  catalog.set_status(newer);
+  process.scheduler.run_for(2s);
+  std::size_t expired_count = 0;
+  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 2},
+                            [&](const auto& expired_files) { expired_count += expired_files.size(); });
+  EXPECT_EQ(expired_count, 0u);
+}
+
 TEST_F(RestatementTest, DigestDecidesBetweenTwoRestatedPushes) {
   EXPECT_EQ(list_missing_flags({lost, stored}), (std::vector{true, false}));
 }

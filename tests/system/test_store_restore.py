@@ -1,10 +1,13 @@
 """After a store has lost records, publication stops until an operator accepts the loss."""
 
+import threading
+
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
 from command_support import list_transfers
 from lab_support import wait_until
+from s3_support import FaultyProxy
 
 # ruff: noqa: F811
 
@@ -374,3 +377,62 @@ def test_orbital_node_learns_of_a_deletion_and_of_the_restore_that_undoes_it(clu
     restore_backup(cluster, "restarted")
     cluster.accept_rollback()
     wait_until(lambda: not cluster.get_status(deleted, "sat-01")["is_deleted"])
+
+
+def refuse_writes(cluster, proxy, is_full):
+    """Restarts the gateway behind `proxy`, which answers as a full store while is_full(request) is true."""
+    cluster.kill_nodes("archive-1")
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace(f':{cluster.minio.port}"', f':{proxy.server_port}"'))
+    proxy.intercept_request = lambda request, body: (
+        request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        if request.command == "PUT" and is_full(request)
+        else None
+    )
+    cluster.start_nodes("archive-1")
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_prune_frees_a_store_that_is_too_full_to_finish_a_batch(cluster, is_wiped):
+    for name in "abc":
+        cluster.publish_file(name)
+    first_file = cluster.store / "objects/sat-01/s/00000001/a"
+    is_filled = threading.Event()
+
+    def is_full(request):
+        if request.path.endswith(".commit"):
+            is_filled.set()
+        return is_filled.is_set() and first_file.exists()
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, is_full)
+        transfer = cluster.submit_file("d")
+        assert is_filled.wait(60)
+        (cluster.wipe_node if is_wiped else cluster.kill_nodes)("archive-1")
+        cluster.start_nodes("archive-1")
+        cluster.run_command("archive-1", "prune", "--vanished", expected_status=1)
+        wait_until(lambda: cluster.run_json("archive-1", "prune", "--keep", 1)["file_count"] == 2)
+        cluster.wait_for_file(transfer)
+        wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
+        assert cluster.list_files() == {3: "c", 4: "d"}
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
+    for name in "abc":
+        cluster.publish_file(name)
+    create_backup(cluster)
+    lose_deletion_record(cluster, cluster.publish_file("d"))
+    first_file = cluster.store / "objects/sat-01/s/00000001/a"
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(
+            cluster, proxy, lambda _: (cluster.store / "identity/epochs/1").exists() and first_file.exists()
+        )
+        wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
+        cluster.run_command("archive-1", "archive", "accept", expected_status=None)
+        wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+        cluster.run_command("archive-1", "prune", "--keep", 1)
+        cluster.publish_file("e")
+        wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
+        assert cluster.list_files() == {3: "c", 6: "e"}
