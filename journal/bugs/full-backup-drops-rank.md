@@ -11,7 +11,8 @@ Found by the `operator` tester (`full_backup_disk`) and, after a first fix, by t
 **Fix.** The copy no longer guesses. The destination records each stream's files when a copy has all of them. Those stay until all later ones are copied.
 On a full disk, any other deleted file of that stream goes, and so does each whose successors are copied.
 
-**Cost.** A disk with less than twice the retained files can stay full, and each copy then exits with 1. That is also the answer to the case of names with
+**Cost.** A disk that cannot hold its last complete copy plus the current files stays full, and each copy then exits with 1. The `operator` tester
+showed that this exceeds twice the retained files after the retention is lowered; nothing tells that case from a checkpoint of fewer files. That is also the answer to the case of names with
 hashes: making room would remove the backup's last checkpoint before the next is there. `test_full_backup_disk_drops_pruned_files` required such a removal, and was replaced.
 
 **Tests.** Those of `tests/system/test_backup_rules.py` that name a full backup disk.

@@ -396,6 +396,18 @@ def test_full_backup_disk_keeps_a_checkpoint_of_more_files_than_the_next(
         assert list_names(backup) == ["a", "b", "c"]
 
 
+def test_full_backup_disk_keeps_its_last_complete_copy_after_retention_is_lowered(
+    mount_disk, cluster, backup, tmp_path
+):
+    mount_disk(backup, 10)
+    for names, expected_status in [("abc", 0), ("d", 1)]:
+        for name in names:
+            push_path(cluster, write_random_file(tmp_path / name, 3 * 2**20), "--wait")
+        cluster.run_command("archive-1", "prune", "--keep", len(names))
+        copy_archive(cluster, backup, expected_status=expected_status)
+        assert list_names(backup) == ["a", "b", "c"]
+
+
 def test_full_backup_disk_keeps_the_only_model(mount_disk, cluster, backup, tmp_path):
     mount_disk(backup, 10)
     for expected_status in (0, 1):
