@@ -146,6 +146,7 @@ class GatewayRole final : public TransferEndpoint {
                                   agent_.peers,
                                   agent_.ledger,
                                   catalog_,
+                                  sources_,
                                   pulls_,
                                   payloads_,
                                   shards_.get_object_store(),

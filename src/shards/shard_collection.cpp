@@ -1,5 +1,6 @@
 #include "shards/shard_collection.h"
 
+#include "manifest/restore_path.h"
 #include "shards/legacy_shards.h"
 #include "shards/shard_versions.h"
 
@@ -68,6 +69,18 @@ void ShardCollection::run_pass(const ShardUsageReader& get_usage) {
   is_scan_outdated_ = !remove_finished_retirements(scan.entries);
 }
 
+// An entry may also have no content, or that of a restore, which can be encoded again.
+bool ShardCollection::is_old_content(const ShardEntry& entry) const {
+  return entry.put_time < retention_time_ && entry.content.sha256 != Sha256Digest() &&
+         !parse_restore_path(entry.object);
+}
+
+bool ShardCollection::has_retained_old_content() const {
+  return std::ranges::any_of(retirements_, [this](const auto& item) {
+    return std::ranges::any_of(item.second.entries, std::bind_front(&ShardCollection::is_old_content, this));
+  });
+}
+
 // A scan reads every name record, so it is repeated only if its result may differ.
 bool ShardCollection::is_scan_due(const ShardUsageReader& get_usage) const {
   if (is_scan_outdated_ || has_candidates()) return true;
@@ -83,7 +96,8 @@ bool ShardCollection::is_scan_due(const ShardUsageReader& get_usage) const {
 void ShardCollection::add_unresolved_contents(ShardUsage& usage) const {
   for (const auto& [name, retirement] : retirements_) {
     for (const ShardEntry& entry : retirement.entries) {
-      if (usage.unresolved_objects.contains(entry.object)) usage.add_content(entry.content);
+      if (usage.unresolved_objects.contains(entry.object) || is_old_content(entry))
+        usage.add_content(entry.content);
     }
   }
 }

@@ -18,6 +18,9 @@ class ShardCollection {
   // Deletes what was unused both in the previous pass and in this one. The interval between two passes lets
   // downloads of a replaced shard end.
   void run_pass(const ShardUsageReader& get_usage);
+  // Passes keep the replaced and deleted content that was put before `time`, unless it is nullopt.
+  void retain_content_before(std::optional<WallTime> time) { retention_time_ = time; }
+  bool has_retained_old_content() const;
 
   bool has_candidates() const { return !candidate_keys_.empty(); }
   bool has_retirements() const { return !retirements_.empty(); }
@@ -26,6 +29,7 @@ class ShardCollection {
 
  private:
   bool is_scan_due(const ShardUsageReader& get_usage) const;
+  bool is_old_content(const ShardEntry& entry) const;
   void add_unresolved_contents(ShardUsage& usage) const;
   bool remove_finished_retirements(const std::map<std::string, ShardEntry>& entries);
 
@@ -34,6 +38,7 @@ class ShardCollection {
   std::set<std::string> candidate_keys_;
   std::set<Sha256Digest> retained_digests_;
   std::set<std::string> base_objects_;
+  std::optional<WallTime> retention_time_;
   bool is_scan_outdated_ = false;
   ShardSweeper sweeper_{store_};
 };

@@ -80,20 +80,24 @@ TEST(HistoryTest, ReplacedShardIsKeptAfterTheLossOfATicket) {
   }
 }
 
-// Expected to fail: no ground node knows of the pull, or of the restore, until the shard has been collected.
-TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedDuringAnUnnoticedRestore) {
+// Expected to fail: archive-1 cannot tell this rollback from a restart, and no other ground node knows of
+// row 2. Row 1 makes it record that it has heard sat-1.
+TEST(OpenHistoryTest, KnownIssueReplacedShardIsCollectedAfterARollbackOfStoreAndGateway) {
   const std::optional<std::string> violation = find_first_violation(parse_history(R"(
-settings seed=1 duration=10 drain=600 must_drain=true
+settings seed=1 duration=50 drain=600 must_drain=true
 drain_passes first_pass_delay=60
 node name=sat-1 role=orbital
 node name=gs-1 role=station
 node name=archive-1 role=archive
 contact node=sat-1 station=gs-1 start=1 end=3 downlink_mbps=4 uplink_mbps=1 delay=0.03
-transfer row=1 time=0 node=sat-1 direction=pull stream=a size_bytes=600000
-event action=wipe time=5 node=gs-1 duration=1
-event action=wipe time=5 node=archive-1 duration=1
-store_fault type=restore time=5 snapshot_time=0.5 duration=2
-shard_put time=8 row=1 is_replacement=true
+contact node=sat-1 station=gs-1 start=41 end=43 downlink_mbps=4 uplink_mbps=1 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=pull stream=a size_bytes=1000
+transfer row=2 time=40 node=sat-1 direction=pull stream=a size_bytes=600000
+shard_put time=5 row=1 is_replacement=true
+event action=wipe time=45 node=gs-1 duration=1
+event action=rollback time=45 node=archive-1 duration=1 snapshot_time=40.5
+store_fault type=restore time=45 snapshot_time=40.5 duration=2
+shard_put time=48 row=2 is_replacement=true
 )"));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "the store has no shard payload");
 }

@@ -195,3 +195,25 @@ def test_put_of_a_data_set_repairs_a_lost_shard(cluster, tmp_path):
         assert "1 stored" in cluster.run_command("archive-1", "put", path.parent, "set", "--each").stdout
     assert "0 stored" in cluster.run_command("archive-1", "put", path.parent, "set", "--each").stdout
     assert read_shards(cluster) == {"set/a": path.read_bytes()}
+
+
+@pytest.mark.parametrize("is_decommissioned", [False, True])
+def test_new_disk_keeps_older_content_until_each_orbital_node_is_heard(cluster, is_decommissioned):
+    put_shard(cluster, "old")
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1")
+    for name in ("old", "new", "new"):
+        put_shard(cluster, name)
+    wait_until(lambda: "shard_collection_blocked" in cluster.list_problem_kinds())
+    cluster.kill_nodes("archive-1")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: len(list(cluster.store.glob("shards/retirements/*"))) == 1, timeout_s=120)
+    assert len(list_payloads(cluster.store)) == 3
+    wait_until(lambda: "sat-01 has had no contact" in cluster.run_command("archive-1", "status").stdout)
+    if is_decommissioned:
+        cluster.run_command("archive-1", "decommission", "sat-01")
+    else:
+        cluster.start_nodes("sat-01")
+    wait_for_collection(cluster)
+    assert len(list_payloads(cluster.store)) == 2
+    wait_until(lambda: "shard_collection_blocked" not in cluster.list_problem_kinds())

@@ -60,7 +60,7 @@ std::map<std::string, TransferId> list_unresolved_pulls(const Catalog& catalog) 
 }
 
 ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger,
-                               const Catalog& catalog, const PullSource& pulls,
+                               const Catalog& catalog, SourceTracker& sources, const PullSource& pulls,
                                const PayloadPlanner& payloads, ObjectStore& store,
                                std::function<bool()> is_catching_up, ReportGate find_report_wait)
     : context_(context),
@@ -72,6 +72,7 @@ ShardCollector::ShardCollector(NodeContext& context, const PeerTable& peers, con
       store_(store),
       is_catching_up_(std::move(is_catching_up)),
       find_report_wait_(std::move(find_report_wait)),
+      new_disk_(context, sources),
       collection_(store) {
   timer_.arm_after(kPassInterval);
 }
@@ -88,6 +89,10 @@ void ShardCollector::start_pass() {
     if (gateway != context_.self && !peers_.is_open(gateway)) silent_gateway = gateway;
   }
   const bool knows_all_pulls = silent_gateway == kNoNode && !awaits_reports();
+  const NodeId unheard_node = new_disk_.find_unheard_node();
+  collection_.retain_content_before(unheard_node == kNoNode ? std::nullopt
+                                                            : std::optional(new_disk_.get_creation_time()));
+  if (collection_.has_retirements()) new_disk_.store_changes();
   ShardUsageReader get_usage = [this] { return add_claimed_usage(store_, add_catalog_usage(catalog_, {})); };
   if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
   const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
@@ -101,7 +106,9 @@ void ShardCollector::start_pass() {
   context_.loop.submit_work(
       WorkLane::kRequest, run_pass,
       [=, this, start_time = context_.get_time()](const std::optional<Error>& error) {
-        update_problem(is_collector ? silent_gateway : kNoNode, error);
+        const bool awaits_orbital_node = silent_gateway == kNoNode && collection_.has_retained_old_content();
+        const NodeId silent_node = awaits_orbital_node ? unheard_node : silent_gateway;
+        update_problem(is_collector ? silent_node : kNoNode, error);
         timer_.arm_after(std::max(kPassInterval, kIdleTimeFactor * (context_.get_time() - start_time)));
       });
 }
@@ -112,20 +119,26 @@ bool ShardCollector::awaits_reports() const {
                              [this](NodeId node) { return find_report_wait_(node).has_value(); });
 }
 
-void ShardCollector::update_problem(NodeId silent_gateway, const std::optional<Error>& error) {
+void ShardCollector::update_problem(NodeId silent_node, const std::optional<Error>& error) {
   const bool may_have_work =
       collection_.has_retirements() || (error && error->get_code() == ErrorCode::kMalformedData);
-  if (!may_have_work || (!error && silent_gateway == kNoNode))
+  if (!may_have_work || (!error && silent_node == kNoNode))
     return context_.problems.clear_problem(kShardCollectionBlocked);
-  const std::string name = context_.get_name(silent_gateway);
+  const std::string name = context_.get_name(silent_node);
+  const bool is_orbital = context_.is_orbital(silent_node);
+  const char* cause = is_orbital
+                          ? " has had no contact since this node's disk was new, and may be pulling them"
+                          : " is silent, and may serve pulls of them";
   context_.problems.report_problem(
       kShardCollectionBlocked,
-      {.message = fmt::format("the space of deleted and replaced shards is not freed: {}",
-                              error ? error->what() : name + " is silent, and may serve pulls of them"),
+      {.node = is_orbital && !error ? silent_node : kNoNode,
+       .message = fmt::format("the space of deleted and replaced shards is not freed: {}",
+                              error ? error->what() : name + cause),
        .remedy = error
                      ? "Restore access to the store, or restore or delete the record that the message names."
-                     : fmt::format("Restore {0}, or run `obt decommission {0} --node {1}`.", name,
-                                   context_.get_name(context_.self))});
+                     : fmt::format("{2} {0}, or run `obt decommission {0} --node {1}`.", name,
+                                   context_.get_name(context_.self),
+                                   is_orbital ? "Wait for a contact of" : "Restore")});
 }
 
 ShardUsageReader ShardCollector::create_usage_reader() const {

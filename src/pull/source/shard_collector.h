@@ -3,6 +3,7 @@
 
 #include "custody/ledger.h"
 #include "messaging/peer_table.h"
+#include "pull/source/new_disk_record.h"
 #include "pull/source/payload_planner.h"
 #include "pull/source/pull_source.h"
 #include "shards/shard_collection.h"
@@ -19,8 +20,8 @@ class ShardCollector {
   using ReportGate = std::function<std::optional<Reason>(NodeId orbital_node)>;
 
   ShardCollector(NodeContext& context, const PeerTable& peers, const Ledger& ledger, const Catalog& catalog,
-                 const PullSource& pulls, const PayloadPlanner& payloads, ObjectStore& store,
-                 std::function<bool()> is_catching_up, ReportGate find_report_wait);
+                 SourceTracker& sources, const PullSource& pulls, const PayloadPlanner& payloads,
+                 ObjectStore& store, std::function<bool()> is_catching_up, ReportGate find_report_wait);
 
   // Any thread may call the result, which covers every pull that was looked up before that call.
   ShardUsageReader create_usage_reader() const;
@@ -28,7 +29,7 @@ class ShardCollector {
  private:
   void start_pass();
   bool awaits_reports() const;
-  void update_problem(NodeId silent_gateway, const std::optional<Error>& error);
+  void update_problem(NodeId silent_node, const std::optional<Error>& error);
   ShardUsage list_ledger_usage() const;
 
   NodeContext& context_;
@@ -40,6 +41,7 @@ class ShardCollector {
   ObjectStore& store_;
   const std::function<bool()> is_catching_up_;
   const ReportGate find_report_wait_;
+  NewDiskRecord new_disk_;
   // A worker thread owns the next two members during a pass.
   ShardCollection collection_;
   std::set<std::string> recovered_gateways_;  // The argument of the last recover_interrupted_work().
