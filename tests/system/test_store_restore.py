@@ -436,3 +436,16 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
         cluster.publish_file("e")
         wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
         assert cluster.list_files() == {3: "c", 6: "e"}
+
+
+@pytest.mark.parametrize("gateway", ["running", "restarted"])
+def test_restore_that_lacks_only_a_deletion_record_is_noticed(cluster, gateway):
+    transfer = cluster.publish_file("a")
+    cluster.kill_nodes("sat-01")
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    if gateway == "restarted":
+        cluster.kill_nodes("archive-1")
+    (cluster.store / "deletions").rename(cluster.directory / "lost-deletions")
+    if gateway == "restarted":
+        cluster.start_nodes("archive-1")
+    wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
