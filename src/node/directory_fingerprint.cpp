@@ -15,6 +15,15 @@ std::uint64_t read_directory_fingerprint(const Path& data_directory) {
   return (static_cast<std::uint64_t>(status.st_ctim.tv_sec) << 32) ^ status.st_ctim.tv_nsec;
 }
 
+std::uint64_t read_directory_identity(const Path& directory) {
+  struct statx status {};
+  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
+    throw_errno("statx", directory);
+  if ((status.stx_mask & STATX_BTIME) == 0) return status.stx_ino;
+  return (static_cast<std::uint64_t>(status.stx_btime.tv_sec) << 32) ^ status.stx_btime.tv_nsec ^
+         status.stx_ino;
+}
+
 bool is_copied_file(const Path& path) {
   constexpr unsigned kMask = STATX_MTIME | STATX_BTIME;
   struct statx status {};

@@ -120,8 +120,8 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
                                 JournalFiles(file_system_, self_.data_directory).get_reserve_path());
     DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
   }
-  const std::uint64_t directory_fingerprint = read_directory_fingerprint(self_.data_directory);
-  tokens_.bind_to_directory(directory_fingerprint, is_copied_file(tokens_.get_path()));
+  tokens_.bind_to_directory(read_directory_identity(self_.data_directory),
+                            is_copied_file(tokens_.get_path()));
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,
@@ -136,7 +136,7 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
        .catalog = {.database_path =
                        self_.role == Role::kStation ? Path() : self_.data_directory / "catalog.sqlite"},
        .plan_file_error = initial_plan.error,
-       .directory_fingerprint = directory_fingerprint,
+       .directory_fingerprint = read_directory_fingerprint(self_.data_directory),
        .handle_old_disk = [this](const BootId& boot_id) {
          tokens_.revoke_restored_tokens(format_hex(boot_id));
        }});

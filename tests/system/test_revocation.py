@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -316,4 +317,29 @@ def test_revoked_token_stays_invalid_on_a_copy_of_a_disk_that_met_only_a_station
     cluster.wipe_node("sat-01")
     (tmp_path / "backup").rename(cluster.get_data_directory("sat-01"))
     wait_for_witnesses(restart_with_log(cluster, "sat-01"), "gs-02", "archive-1")
+    assert not is_accepted(cluster, "sat-01", token)
+
+
+@pytest.mark.parametrize(
+    "restore_script",
+    [
+        "cp -a backup/. data/",
+        "tar -C backup -cf - . | tar -C data/ -xf -",
+        "cp -p backup/api_tokens data/ && chown -R $(id -u) data/",
+    ],
+)
+def test_restore_in_place_that_changes_node_id_revokes_tokens(cluster, tmp_path, restore_script):
+    cluster.kill_nodes("gs-01")
+    token = create_token(cluster, "sat-01", "job")
+    cluster.kill_nodes("sat-01")
+    (tmp_path / "restore").mkdir()
+    (tmp_path / "restore/data").symlink_to(cluster.get_data_directory("sat-01"))
+    backup_script = "cp -a data/. backup && chown -R $(id -u) data/"
+    subprocess.run(backup_script, shell=True, cwd=tmp_path / "restore", check=True)
+    restart_with_log(cluster, "sat-01")
+    assert is_accepted(cluster, "sat-01", token)
+    cluster.run_command("sat-01", "token", "revoke", "job")
+    cluster.kill_nodes("sat-01")
+    subprocess.run(restore_script, shell=True, cwd=tmp_path / "restore", check=True)
+    restart_with_log(cluster, "sat-01")
     assert not is_accepted(cluster, "sat-01", token)
