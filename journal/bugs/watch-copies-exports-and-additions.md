@@ -19,7 +19,7 @@ Found by the `clients` tester, a model. The fixes of watch-commit-regressions.md
 
 - A stale tensor file delays a push by up to 15 s. If it is rewritten later, the checkpoint crosses the link twice, and the first version, which `watch` names, is `latest` meanwhile.
 - `--once --framework` exits with 5 while the directory holds a base model or an export without a marker, unless its weights are links.
-- Outside DCP, an `rsync` that is interrupted and removes its temporary file still leaves a marker that declares the rest finished.
+- Outside DCP, [an interrupted `rsync`](watch-interrupted-rsync.md) is still pushed.
 
 ## Test
 

@@ -16,7 +16,7 @@ that the job rewrites during training.
 
 1. None is possible. `test_open_database_stops_no_push` requires a push in a history that differs only in the database's name, and in its writer being alive, which ends with the job.
    Treating databases as state was tried, and pushed nothing beside a metrics database (watch-active-sidecars.md). `watch` names the file.
-2. The time of the old content decides. A file that followed the previous marker within 30 s, and is nearer to it than to this save, is stale. A running watcher waits up to 15 s for its rewrite.
+2. The time of the old content decides. A file that followed the previous marker within 30 s, and is nearer to it than to this save, is stale. A running watcher waits up to 15 s for its rewrite, if the file was stale in the previous save too.
    If the stale content was pushed, a rewrite within 30 s causes a second push. A status file, or the first file of each save, is written shortly before the state files, and causes neither.
 
    One case remains: the file is written shortly before the state files, and again after the push. Its times equal those of an overwrite that began with that file and crashed, where a second push would make a mixture `latest`.
@@ -25,7 +25,7 @@ To avoid both, write the database after the weights, and every file of a save be
 
 ## Cost
 
-A push is up to 15 s later, and later checkpoints wait with it. A checkpoint crosses the link twice if its stale file is rewritten after the push: at a directory's first push, with `--once`, or after the timeout.
+A push is up to 15 s later, and later checkpoints wait with it. A checkpoint crosses the link twice if its stale file is rewritten after the push: the first time that it is stale, with `--once`, or after the timeout.
 
 ## Test
 

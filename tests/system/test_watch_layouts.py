@@ -15,6 +15,7 @@ from watch_support import SAFETENSORS_BYTES, TORCH_BYTES, create_torch_bytes, re
 DCP = ("--framework", "dcp")
 TRACKER = ("--marker", "../latest")
 DATA_FILE_NAMES = ["__0_0.distcp", "__1_0.distcp"]
+FILE_CLOCK_EPOCH_S = 6_437_664_000  # Of std::chrono::file_clock in libstdc++.
 
 
 def save_dcp(training, step, time_s):
@@ -63,7 +64,7 @@ def test_stale_tensor_file_does_not_commit_an_overwrite(training):
     assert training.watch_once(*DCP) == ["current"]
     write_ema_file(training, 2, start_time_s + 610)
     write_old_file(training, "current/__0_0.distcp", SECOND_SAVE_BYTES, start_time_s + 620)
-    assert training.watch_once(*DCP, expected_status=None) == []
+    assert training.watch_once(*DCP, expected_status=5) == []
 
 
 def test_tensor_file_that_begins_each_save_is_not_stale(training):
@@ -73,20 +74,92 @@ def test_tensor_file_that_begins_each_save_is_not_stale(training):
         save_dcp(training, step, start_time_s + 20 * step)
         assert training.watch_once(*DCP) == ["current"]
     write_ema_file(training, 3, start_time_s + 58)
-    assert training.watch_once(*DCP, expected_status=None) == []
+    assert training.watch_once(*DCP, expected_status=5) == []
+
+
+def test_tensor_file_that_begins_each_save_from_the_second_is_not_stale(training):
+    start_time_s = time.time() - 1000
+    save_dcp(training, 1, start_time_s + 20)
+    assert training.watch_once(*DCP) == ["current"]
+    write_ema_file(training, 2, start_time_s + 37)
+    training.watch_once(*DCP, expected_status=None)  # A new file looks like an addition to the first save.
+    for step in (2, 3):
+        save_dcp(training, step, start_time_s + 20 * step)
+        assert training.watch_once(*DCP) == ["current"]
+        write_ema_file(training, step + 1, start_time_s + 20 * step + 17)
+        assert training.watch_once(*DCP, expected_status=5) == []
+
+
+def test_identical_sidecar_does_not_hide_the_rewrite_of_a_stale_tensor_file(training):
+    start_time_s = time.time() - 1000
+    write_old_file(training, "current/config.json", b"{}", start_time_s + 1)
+    push_save_with_ema_file(training, start_time_s)
+    save_dcp(training, 2, start_time_s + 600)
+    assert training.watch_once(*DCP) == ["current"]
+    write_old_file(training, "current/config.json", b"{}", start_time_s + 617)
+    assert training.watch_once(*DCP) == []
+    write_ema_file(training, 2, start_time_s + 621)
+    assert training.watch_once(*DCP) == ["current"]
+    assert list_archived_steps(training)[-1] == (2, 2)
+
+
+def test_tensor_file_of_a_save_without_a_record_is_stale(training):
+    start_time_s = time.time() - 1000
+    push_save_with_ema_file(training, start_time_s)
+    write_ema_file(training, 2, start_time_s + 303)
+    save_dcp(training, 3, start_time_s + 600)
+    assert training.watch_once(*DCP) == ["current"]
+    write_ema_file(training, 3, start_time_s + 603)
+    assert training.watch_once(*DCP) == ["current"]
+    assert list_archived_steps(training)[-1] == (3, 3)
+
+
+def test_late_rewrite_of_a_stale_tensor_file_gives_status_5(training):
+    start_time_s = time.time() - 1000
+    push_save_with_ema_file(training, start_time_s)
+    save_dcp(training, 2, start_time_s + 100)
+    assert training.watch_once(*DCP) == ["current"]
+    write_ema_file(training, 2, start_time_s + 190)
+    assert training.watch_once(*DCP, expected_status=5) == []
+    assert "touch .metadata" in training.messages
+
+
+@pytest.mark.parametrize(
+    "is_converted_before_next_save",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="version 2 records no layout"))],
+)
+def test_tensor_file_follows_each_marker_after_an_upgrade(training, is_converted_before_next_save):
+    start_time_s = int(time.time()) - 1000
+    save_dcp(training, 1, start_time_s)
+    write_ema_file(training, 1, start_time_s + 3)
+    write_time_ns = (start_time_s + 3 - FILE_CLOCK_EPOCH_S) * 10**9
+    state_text = f"obt-watch-state 2\nwatch-0\nwritten {write_time_ns} current\n"
+    training.write_files("", {".obt-watch-s": state_text.encode()})
+    if is_converted_before_next_save:
+        assert training.watch_once(*DCP) == []
+    training.write_files("current", dict.fromkeys(DATA_FILE_NAMES, SECOND_SAVE_BYTES))
+    training.write_files("current", {".metadata": b"0"})
+    time.sleep(2.1)  # An earlier rewrite counts as an addition.
+    training.write_files("current", {"ema.pt": SECOND_SAVE_BYTES})
+    assert training.watch_once(*DCP, expected_status=None) == ["current"]
 
 
 def test_running_watcher_awaits_the_rewrite_of_a_stale_tensor_file(training):
-    push_save_with_ema_file(training, time.time() - 1000)
+    start_time_s = time.time() - 1000
+    push_save_with_ema_file(training, start_time_s)
+    save_dcp(training, 2, start_time_s + 500)
+    assert training.watch_once(*DCP) == ["current"]
+    write_ema_file(training, 2, start_time_s + 503)
+    assert training.watch_once(*DCP) == ["current"]
     with training.run_watcher(*DCP):
         start_time_s = time.time()
-        training.write_files("current", dict.fromkeys(DATA_FILE_NAMES, create_torch_bytes(step=2)))
+        training.write_files("current", dict.fromkeys(DATA_FILE_NAMES, create_torch_bytes(step=3)))
         training.write_files("current", {".metadata": b"0"})
         time.sleep(3)  # Longer than the settle time.
-        training.write_files("current", {"ema.pt": create_torch_bytes(step=2)})
+        training.write_files("current", {"ema.pt": create_torch_bytes(step=3)})
         is_timeout_expired = time.time() - start_time_s >= 15
-        wait_until(lambda: list_archived_steps(training)[-1] == (2, 2))
-    assert list_archived_steps(training) == [(1, 1), (2, 2)] or is_timeout_expired
+        wait_until(lambda: list_archived_steps(training)[-1] == (3, 3))
+    assert list_archived_steps(training)[2:] == [(2, 2), (3, 3)] or is_timeout_expired
 
 
 @pytest.mark.parametrize(
@@ -130,6 +203,24 @@ def test_temporary_file_of_rsync_delays_the_push_until_its_target_arrives(traini
     assert "the copy of model.pt has not ended" in training.messages
     write_old_file(training, "step-1/model.pt", TORCH_BYTES)
     assert training.watch_once(*MARKER) == ["step-1"]
+
+
+@pytest.mark.xfail(strict=True, reason="its files equal those of a whole copy of a smaller checkpoint")
+def test_interrupted_rsync_that_sent_the_marker_first_is_not_pushed(training):
+    for name in ("DONE", "ema.pt"):
+        write_old_file(training, f"step-1/{name}", TORCH_BYTES)
+    training.write_files("step-1", {".model.pt.Ab12Cd": TORCH_BYTES[:10]})
+    (training.path / "step-1/.model.pt.Ab12Cd").unlink()  # As rsync does on SIGINT.
+    assert training.watch_once(*MARKER, expected_status=None) == []
+
+
+@pytest.mark.parametrize("file_name", ["metadata", "_ROOT_METADATA"])
+def test_root_metadata_of_orbax_is_no_checkpoint(training, file_name):
+    marker = {"_CHECKPOINT_METADATA": b'{"commit_timestamp_nsecs": 5}'}
+    training.write_files("metadata", {file_name: b"{}", **marker})
+    training.write_files("1", {"metadata/metadata": b"{}", "state/array": b"0", **marker})
+    training.write_files("run/metadata", {"state/array": b"1", **marker})
+    assert training.watch_once("--framework", "orbax") == ["1", "run--metadata"]
 
 
 def test_hidden_checksum_and_status_files_delay_no_push(training):

@@ -209,8 +209,17 @@ def push_save_with_late_sidecar(training):
     assert training.watch_once(*MARKER) == ["current"]
 
 
-def test_running_watcher_awaits_the_rewrite_of_a_stale_sidecar(training):
+def push_two_saves_with_late_sidecar(training):
     push_save_with_late_sidecar(training)
+    save_time_s = time.time() - 500
+    save_at_time(training, "other", save_time_s)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, "progress.json", b"1", save_time_s + 3)
+    assert training.watch_once(*MARKER) == []
+
+
+def test_running_watcher_awaits_the_rewrite_of_a_stale_sidecar(training):
+    push_two_saves_with_late_sidecar(training)
     with training.run_watcher(*MARKER):
         start_time_s = time.time()
         save_marked(training, "current", "second")
@@ -218,14 +227,53 @@ def test_running_watcher_awaits_the_rewrite_of_a_stale_sidecar(training):
         replace_file(training.path / "current/progress.json", b"2")
         is_timeout_expired = time.time() - start_time_s >= 15
         wait_until(lambda: list_archived_texts(training)[-1] == "2")
-    assert list_archived_texts(training) == ["1", "2"] or is_timeout_expired
+    assert list_archived_texts(training) == ["1", "1", "2"] or is_timeout_expired
 
 
 def test_wait_for_a_stale_sidecar_has_a_timeout(training):
-    push_save_with_late_sidecar(training)
-    with training.run_watcher(*MARKER):
+    push_two_saves_with_late_sidecar(training)
+    with training.run_watcher(*MARKER) as read_output:
         save_marked(training, "current", "second")
-        wait_until(lambda: list_archived_texts(training) == ["1", "1"])
+        wait_until(lambda: "is pushed with progress.json" in read_output())
+    assert list_archived_texts(training) == ["1", "1", "1"]
+
+
+def test_sidecar_that_has_followed_only_one_save_is_not_awaited(training):
+    push_save_with_late_sidecar(training)
+    save_marked(training, "current", "second")
+    with training.run_watcher(*MARKER) as read_output:
+        wait_until(lambda: "is pushed with progress.json" in read_output())
+    assert "waits for a rewrite" not in read_output()
+
+
+@pytest.mark.parametrize("name", ["ema.pt", "rank1.pt"])
+def test_tensor_file_is_pushed_after_an_identical_rewrite_of_a_stale_sidecar(training, name):
+    start_time_s = time.time() - 1000
+    training.write_files("earlier", {"model.pt": TORCH_BYTES, "DONE": b""})
+    for path in (training.path / "earlier").iterdir():
+        os.utime(path, (start_time_s, start_time_s))
+    write_sidecar_at_time(training, "config.json", b"{}", start_time_s + 500)
+    write_sidecar_at_time(training, "rank0.pt", TORCH_BYTES, start_time_s + 600)
+    write_sidecar_at_time(training, "DONE", b"", start_time_s + 600)
+    assert training.watch_once(*MARKER) == ["earlier", "current"]
+    write_sidecar_at_time(training, "config.json", b"{}", start_time_s + 602)
+    assert training.watch_once(*MARKER) == []
+    write_sidecar_at_time(training, name, TORCH_BYTES, start_time_s + 606)
+    assert training.watch_once(*MARKER) == ["current"]
+    assert (training.list_archived_paths()[-1] / name).exists()
+
+
+def test_stale_sidecar_whose_replacement_precedes_a_log_is_recorded_once(training):
+    push_save_with_late_sidecar(training)
+    save_time_s = time.time() - 500
+    save_at_time(training, "second", save_time_s)
+    write_sidecar_at_time(training, "train.log", b"saved", save_time_s + 2)
+    assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, "progress.json", b"2", save_time_s + 1)
+    assert training.watch_once(*MARKER) == ["current"]
+    state_text = (training.path / ".obt-watch-s").read_text()
+    assert training.watch_once(*MARKER) == []
+    assert (training.path / ".obt-watch-s").read_text() == state_text
 
 
 @pytest.mark.xfail(strict=True, reason="its timestamps equal those of an overwrite that began with that file")

@@ -108,19 +108,9 @@ FileTime find_save_start_time(const Inspection& inspection, FileTime previous_ti
   return start_time;
 }
 
-// The state files that the job writes beside those of a known framework.
-std::set<Path> list_job_files(const Inspection& inspection) {
-  const CheckpointTree& tree = inspection.tree;
-  std::set<Path> files;
-  if (inspection.is_user_marker ||
-      !tree.find_state_file([](const Path& file, const FileMetadata&) { return is_framework_file(file); }))
-    return files;
-  for (const auto& [file, metadata] : tree.files) {
-    if (metadata.is_state && !is_framework_file(file) &&
-        !(tree.files.contains("training_args.bin") && is_trainer_file(file)))
-      files.insert(file);
-  }
-  return files;
+ReadinessReport describe_undecided_commit(const Inspection& inspection, const std::string& reason) {
+  return {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}", reason,
+                                  inspection.marker_name)};
 }
 
 }  // namespace
@@ -176,15 +166,20 @@ bool Assessor::is_archived_as(const Checkpoint& checkpoint, const SaveRecord& re
          });
 }
 
+std::vector<Path> Assessor::list_completed_sidecars(const Checkpoint& checkpoint,
+                                                    const SaveRecord& record) const {
+  std::vector<Path> files;
+  for (const auto& [file, metadata] : checkpoint.inspection.tree.files) {
+    const bool is_outdated =
+        (metadata.write_time > record.sidecar_time && state_.was_unfinished(record, file)) ||
+        (follows_save(metadata, record) && state_.was_stale(record, file));
+    if (is_outdated && !is_unfinished_sidecar(checkpoint.inspection, file)) files.push_back(file);
+  }
+  return files;
+}
+
 bool Assessor::has_completed_sidecar(const Checkpoint& checkpoint, const SaveRecord& record) const try {
-  return checkpoint.version == record.version &&
-         std::ranges::any_of(checkpoint.inspection.tree.files, [&](const auto& entry) {
-           const auto& [file, metadata] = entry;
-           const bool is_outdated =
-               (metadata.write_time > record.sidecar_time && state_.was_unfinished(record, file)) ||
-               (follows_save(metadata, record) && state_.was_stale(record, file));
-           return is_outdated && !is_unfinished_sidecar(checkpoint.inspection, file);
-         });
+  return checkpoint.version == record.version && !list_completed_sidecars(checkpoint, record).empty();
 } catch (const std::runtime_error&) {
   return true;  // check_completeness() reports the cause.
 }
@@ -203,19 +198,26 @@ std::vector<Path> Assessor::list_stale_files(const Checkpoint& checkpoint) const
   const std::set<Path> job_files = list_job_files(inspection);
   const FileTime start_time = find_save_start_time(
       inspection, previous == nullptr ? FileTime::min() : previous->write_time, job_files);
+  const bool did_job_files_follow_marker = previous != nullptr &&
+                                           previous->write_time > previous->save_time &&
+                                           previous->layout == compute_framework_layout(inspection);
+  const auto is_stale = [&](const Path& file, const FileMetadata& metadata) {
+    const FileTime time = metadata.write_time;
+    const Duration age = start_time - time;
+    const bool may_be_rewritten = job_files.contains(file) || may_be_rewritten_sidecar(file, metadata);
+    if (previous == nullptr) return may_be_rewritten && age > kSidecarWriteTime;
+    // It may have followed a save that has no record.
+    if (did_job_files_follow_marker && job_files.contains(file) && time > previous->write_time &&
+        age > kSidecarWriteTime)
+      return true;
+    const bool was_pushed_as_addition = metadata.is_state && !is_framework_file(file) &&
+                                        time > previous->save_time && time <= previous->write_time;
+    return age > time - previous->save_time &&
+           (was_pushed_as_addition || (may_be_rewritten && follows_save(metadata, *previous)));
+  };
   std::vector<Path> files;
   for (const auto& [file, metadata] : inspection.tree.files) {
-    if (file == inspection.marker_name) continue;
-    const FileTime time = metadata.write_time;
-    const bool was_pushed_as_addition = previous != nullptr && metadata.is_state &&
-                                        !is_framework_file(file) && time > previous->save_time &&
-                                        time <= previous->write_time;
-    const bool has_stale_time = previous == nullptr ? start_time - time > kSidecarWriteTime
-                                                    : follows_save(metadata, *previous) &&
-                                                          start_time - time > time - previous->save_time;
-    if (was_pushed_as_addition ||
-        (has_stale_time && (job_files.contains(file) || may_be_rewritten_sidecar(file, metadata))))
-      files.push_back(file);
+    if (file != inspection.marker_name && is_stale(file, metadata)) files.push_back(file);
   }
   return files;
 }
@@ -272,8 +274,7 @@ ReadinessReport Assessor::check_commit(const Checkpoint& checkpoint, SaveRecord&
                !job_files.contains(file);
       });
   if (finding.readiness == kUnfinished && tensor_file && !may_have_later_commit(inspection)) return finding;
-  return {kUndecided, fmt::format("{}, and may belong to another save; if it does not, touch {}",
-                                  finding.reason, inspection.marker_name)};
+  return describe_undecided_commit(inspection, finding.reason);
 }
 
 ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Assessment& assessment) const {
@@ -297,13 +298,21 @@ ReadinessReport Assessor::check_completeness(const Checkpoint& checkpoint, Asses
         inspection.save_time > earlier->save_time || is_marked_after_clock_step(inspection, *earlier) ||
         has_replaced_stale_files(checkpoint, earlier))
       continue;
-    const auto file = inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
+    const auto is_rewritten = [&](const Path& path, const FileMetadata& metadata) {
       return metadata.write_time > std::max(earlier->write_time, marker_time) &&
              (earlier->is_certainly_whole || !may_follow_marker(path));
-    });
-    if (file && !has_only_gained_files(checkpoint, *earlier))
-      return {kUnfinished,
-              fmt::format("{} was written again after {}", file->string(), inspection.marker_name)};
+    };
+    if (const auto file = inspection.tree.find_state_file(is_rewritten);
+        file && !has_only_gained_files(checkpoint, *earlier)) {
+      const std::string reason =
+          fmt::format("{} was written again after {}", file->string(), inspection.marker_name);
+      const std::set<Path> job_files = list_job_files(inspection);
+      if (inspection.tree.find_state_file([&](const Path& path, const FileMetadata& metadata) {
+            return is_rewritten(path, metadata) && !job_files.contains(path);
+          }))
+        return {kUnfinished, reason};
+      return describe_undecided_commit(inspection, reason);
+    }
     if (may_be_partly_restored(checkpoint, record, *earlier)) {
       return {
           kUndecided,

@@ -29,6 +29,8 @@ class Assessor {
   const SaveRecord* find_previous_save(const Checkpoint& checkpoint) const;  // To the same directory.
   // The files that seem to be from an earlier save, because the job rewrites them after each marker.
   std::vector<Path> list_stale_files(const Checkpoint& checkpoint) const;
+  // The files that were unfinished or stale at the push of `record`, and that the job has written since.
+  std::vector<Path> list_completed_sidecars(const Checkpoint& checkpoint, const SaveRecord& record) const;
 
  private:
   bool is_archived_as(const Checkpoint& checkpoint, const SaveRecord& record) const;

@@ -293,6 +293,10 @@ Inspection inspect_hugging_face_directory(const Path& path) {
 
 // The metadata file exists from the start of a save, and gains its commit time at the end.
 Inspection inspect_orbax_directory(const Path& path) {
+  // A CheckpointManager commits the run's metadata like a step.
+  if (path.filename() == "metadata" &&
+      (std::filesystem::is_regular_file(path / "metadata") || exists(path / "_ROOT_METADATA")))
+    return {};
   if (exists(path / "commit_success.txt")) return inspect_marked_directory("commit_success.txt", path);
   const Path marker = "_CHECKPOINT_METADATA";
   Inspection inspection = inspect_marked_directory(marker, path);

@@ -179,6 +179,26 @@ ReadinessReport check_file_contents(const Inspection& inspection) {
   return report;
 }
 
+std::set<Path> list_job_files(const Inspection& inspection) {
+  const CheckpointTree& tree = inspection.tree;
+  std::set<Path> files;
+  if (inspection.is_user_marker ||
+      !tree.find_state_file([](const Path& file, const FileMetadata&) { return is_framework_file(file); }))
+    return files;
+  for (const auto& [file, metadata] : tree.files) {
+    if (metadata.is_state && !is_framework_file(file) &&
+        !(tree.files.contains("training_args.bin") && is_trainer_file(file)))
+      files.insert(file);
+  }
+  return files;
+}
+
+std::string compute_framework_layout(const Inspection& inspection) {
+  const std::set<Path> job_files = list_job_files(inspection);
+  return inspection.tree.compute_layout(
+      [&](const Path& file, const FileMetadata&) { return !job_files.contains(file); });
+}
+
 bool is_committed_file(FileTime commit_time, const Path& file, const FileMetadata& metadata) {
   return metadata.write_time <= commit_time || may_follow_marker(file);
 }

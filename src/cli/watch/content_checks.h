@@ -1,6 +1,8 @@
 // What the files of one checkpoint say about its writers.
 #pragma once
 
+#include <set>
+
 #include "cli/watch/completion_rules.h"
 
 namespace obt {
@@ -40,5 +42,9 @@ ReadinessReport check_uncommitted_files(const Inspection& inspection, FileTime c
 ReadinessReport compare_with_tracked(const Inspection& inspection, bool is_rank_count_recorded);
 
 bool is_recent(FileTime time, Duration maximum_age);  // False for a time in the future.
+
+// The state files that the job writes beside those of a known framework.
+std::set<Path> list_job_files(const Inspection& inspection);
+std::string compute_framework_layout(const Inspection& inspection);  // Of the other state files.
 
 }  // namespace obt

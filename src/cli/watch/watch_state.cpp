@@ -66,6 +66,15 @@ std::string format_file_note(std::string_view kind, const SaveRecord& record, co
                      file.string());
 }
 
+// A file that is moved in can leave sidecar_time unchanged, so only `sidecars` identifies the push.
+std::string format_stale_note(const SaveRecord& record, const Path& file) {
+  return format_file_note("stale " + record.sidecars, record, file);
+}
+
+std::string format_stale_save_note(const SaveRecord& record, const Path& file) {
+  return fmt::format("stale-save {} {} {}", record.identity, get_count(record.save_time), file.string());
+}
+
 void set_content_digests(SaveRecord& record, const CheckpointTree& tree) try {
   record.sidecars = tree.compute_sidecar_digests(record.save_time);
   record.content = tree.compute_content_digest();
@@ -164,13 +173,29 @@ void WatchState::mark_unfinished(const SaveRecord& record, const Path& file) {
 }
 
 bool WatchState::was_stale(const SaveRecord& record, const Path& file) const {
-  return has_note(format_file_note("stale", record, file));
+  return has_note(format_stale_note(record, file));
+}
+
+bool WatchState::was_stale_in_save(const SaveRecord& record, const Path& file) const {
+  return has_note(format_stale_save_note(record, file));
 }
 
 void WatchState::mark_stale(const SaveRecord& record, const std::vector<Path>& files) {
   const std::size_t note_count = notes_.size();
-  for (const Path& file : files) notes_.insert(compute_digest(format_file_note("stale", record, file)));
+  for (const Path& file : files) {
+    notes_.insert(compute_digest(format_stale_note(record, file)));
+    notes_.insert(compute_digest(format_stale_save_note(record, file)));
+  }
   if (notes_.size() != note_count) save_file();
+}
+
+void WatchState::mark_unchanged(const SaveRecord& record, const std::vector<Path>& files) {
+  for (const Path& file : files) {
+    notes_.erase(compute_digest(format_file_note("unfinished", record, file)));
+    notes_.erase(compute_digest(format_stale_note(record, file)));
+  }
+  std::erase_if(unpushed_, [&](const SaveRecord& other) { return other.identity == record.identity; });
+  save_file();
 }
 
 bool WatchState::add_note(std::string_view text) {
@@ -222,7 +247,10 @@ void WatchState::convert_old_keys(const std::vector<Checkpoint>& checkpoints) {
     if (is_partly_pushed || inspection.save_time > end_time || inspection.tree.files.empty()) continue;
     SaveRecord& record = archived_.emplace_back(create_record(Kind::kPushed, checkpoint, end_time));
     record.is_certainly_whole = false;
-    record.layout = kUnknownDigest;
+    // The push may have been incomplete, so its layout is kept only to show that job files follow the marker.
+    if (record.version != checkpoint.version || list_job_files(inspection).empty() ||
+        record.layout != compute_framework_layout(inspection))
+      record.layout = kUnknownDigest;
     if (record.version == checkpoint.version) set_content_digests(record, inspection.tree);
   }
   if (archived_.size() != record_count) save_file();

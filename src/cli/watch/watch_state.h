@@ -64,7 +64,10 @@ class WatchState {
   void mark_unfinished(const SaveRecord& record, const Path& file);
   // `file` seemed to be from an earlier save when `record` was created.
   bool was_stale(const SaveRecord& record, const Path& file) const;
+  bool was_stale_in_save(const SaveRecord& record, const Path& file) const;  // In any record of its save.
   void mark_stale(const SaveRecord& record, const std::vector<Path>& files);
+  // `files` were unfinished or stale, but have kept their content, so the archived `record` is still current.
+  void mark_unchanged(const SaveRecord& record, const std::vector<Path>& files);
   bool add_note(std::string_view text);  // Returns false if it was added before.
   bool has_note(std::string_view text) const { return notes_.contains(compute_digest(text)); }
 

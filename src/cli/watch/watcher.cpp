@@ -253,7 +253,9 @@ std::optional<Path> Watcher::find_awaited_file(const Checkpoint& checkpoint) {
   if (!awaits_stale_files_ || previous == nullptr ||
       !is_recent(save_time, std::min<Duration>(kMaximumHoldTime, (save_time - previous->save_time) / 2)))
     return std::nullopt;
-  const std::vector<Path> files = get_assessor().list_stale_files(checkpoint);
+  std::vector<Path> files = get_assessor().list_stale_files(checkpoint);
+  // A file that has followed only one save may never be rewritten.
+  std::erase_if(files, [&](const Path& file) { return !state_.was_stale_in_save(*previous, file); });
   if (files.empty() ||
       delayed_save_times_.try_emplace(checkpoint.identity, save_time).first->second != save_time)
     return std::nullopt;
@@ -449,6 +451,13 @@ const SaveRecord* Watcher::find_original(const Checkpoint& checkpoint) {
 // A copy with a new name and new times is pushed, because the archive may have deleted the original.
 bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& original) {
   if (original.version != checkpoint.version && !original.has_location_of(checkpoint)) return false;
+  // Only sidecars were rewritten. The record of a copy would hide that of the checkpoint's own push.
+  if (const SaveRecord* own_record = get_assessor().find_last_record(checkpoint);
+      own_record != nullptr && own_record->identity == checkpoint.identity &&
+      own_record->version == checkpoint.version) {
+    state_.mark_unchanged(*own_record, get_assessor().list_completed_sidecars(checkpoint, *own_record));
+    return true;
+  }
   const std::string stream =
       original.kind == Kind::kLate ? format_late_stream(options_.stream) : options_.stream;
   const Json pushes =
