@@ -4,7 +4,6 @@ Testers, all models, saw these but could not repeat or trace them.
 
 | Tester | Lead |
 |---|---|
-| `core` | If 5% of packets are duplicated, and the copy skips the link's delay, the downlink carries 10 times the payload. |
 | `core`, `deadlines` | Two admitted transfers were late with stations of 4 MB, one of them wiped. So were 2 of 9,376 without a fault. |
 | `clients` | `watch` pushed Orbax's `metadata/` directory as a checkpoint, which was `latest` until the first step. |
 | `operator` | A restore that lacked only deletion records listed no `store_rolled_back` within 4 s, while two gateways' listings differed. |

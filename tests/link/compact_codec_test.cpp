@@ -44,7 +44,7 @@ TEST(ReceptionReportTest, DescribesEveryPacketInNearlyTheEntropy) {
     if (!random.draw_bool(0.05) && window.add_packet(number)) expected.add_range({number, number + 1});
   }
   ReceptionReporter reporter(window);
-  reporter.queue_new_packets({});
+  reporter.queue_new_packets({}, {});
   Bytes segment(1400);
   std::size_t size = 0;
   reporter.append_reports(segment, size);
@@ -63,7 +63,7 @@ TEST(ReceptionReportTest, SlowLinkRepeatsOnlyShortAnswersWithinARoundTrip) {
   for (std::uint64_t number = 0; number < 1000; number += 2) window.add_packet(number);
   ReceptionReporter reporter(window);
   PathEstimate path{.send_rate = BitRate::from_mbps(0.2), .round_trip_time = 600ms};
-  reporter.queue_new_packets(path);
+  reporter.queue_new_packets({}, path);
   const auto is_answered = [&](Duration time, Range packet_numbers) {
     reporter.queue_requested_packets(MonotonicTime(time), path, packet_numbers);
     Bytes segment(1400);

@@ -44,7 +44,7 @@ class CompactLayer final : public ConvergenceLayer {
     segment = segment.first(std::min(segment.size(), path_.preferred_segment_bytes));
     std::size_t size = 0;
     sender_.append_records(now, is_packet_shared, segment, size);
-    if (is_packet_shared) reporter_.queue_new_packets(path_);
+    if (is_packet_shared) reporter_.queue_new_packets(now, path_);
     reporter_.append_reports(segment, size);
     return size;
   }

@@ -15,7 +15,6 @@ constexpr std::size_t kRunsPerByte = 4;  // At most.
 constexpr Duration kLongAnswerDuration = 1ms;
 constexpr std::size_t kMaximumQueuedRanges = 256;
 constexpr std::size_t kMaximumRecoveredRanges = 256;
-constexpr int kReportsDelayedAfterReordering = 100;
 
 class BitWriter {
  public:
@@ -104,18 +103,10 @@ std::vector<Range> decode_reception_report(const ReceptionReport& report) {
   return runs;
 }
 
-void ReceptionReporter::queue_new_packets(const PathEstimate& path) {
-  if (std::exchange(observed_reordered_count_, packets_.get_reordered_count()) !=
-      packets_.get_reordered_count()) {
-    delayed_report_count_ = kReportsDelayedAfterReordering;
-  }
-  // On a path that reorders, a gap gets one report interval to fill before it is reported as loss.
-  const std::uint64_t previous_end = std::exchange(observed_end_, packets_.get_end());
+void ReceptionReporter::queue_new_packets(MonotonicTime now, const PathEstimate& path) {
+  const std::uint64_t loss_end = reordering_.update_loss_end(now, packets_, recent_ends_.back());
   const std::uint64_t deferred_begin = std::exchange(deferred_begin_, std::nullopt).value_or(UINT64_MAX);
-  const std::uint64_t end =
-      std::max(recent_ends_.back(),
-               std::min(deferred_begin, delayed_report_count_ > 0 ? previous_end : observed_end_));
-  delayed_report_count_ = std::max(0, delayed_report_count_ - 1);
+  const std::uint64_t end = std::max(recent_ends_.back(), std::min(deferred_begin, loss_end));
 
   // A repetition saves the round trip of a request whenever the first report is lost.
   const double saved_seconds = path.loss_fraction * to_seconds(path.round_trip_time);

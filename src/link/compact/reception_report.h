@@ -1,6 +1,7 @@
 // Which packets arrived, as Golomb-Rice coded lengths of alternating received and lost runs.
 #pragma once
 
+#include "link/compact/reordering_window.h"
 #include "link/compact/segment_format.h"
 #include "link/convergence_layer.h"
 #include "link/session/replay_window.h"
@@ -27,7 +28,7 @@ class ReceptionReporter {
  public:
   explicit ReceptionReporter(const ReplayWindow& packets) : packets_(packets) {}
 
-  void queue_new_packets(const PathEstimate& path);
+  void queue_new_packets(MonotonicTime now, const PathEstimate& path);
   void queue_requested_packets(MonotonicTime now, const PathEstimate& path,
                                const IntervalSet& packet_numbers);
   void defer_reports_from(std::uint64_t packet_number) {
@@ -46,9 +47,7 @@ class ReceptionReporter {
   std::optional<std::uint64_t> deferred_begin_;
   std::multimap<MonotonicTime, IntervalSet> long_answers_;  // By the time until which they are not repeated.
   std::array<std::uint64_t, 3> recent_ends_{};              // Of the last reports, oldest first.
-  std::uint64_t observed_end_ = 0;
-  std::uint64_t observed_reordered_count_ = 0;
-  int delayed_report_count_ = 0;
+  ReorderingWindow reordering_;
 };
 
 }  // namespace obt

@@ -16,7 +16,10 @@ bool ReplayWindow::add_packet(std::uint64_t packet_number) {
   if (word & bit) return false;
   word |= bit;
   ++received_count_;
-  if (packet_number < end_) ++reordered_count_;
+  if (packet_number < end_) {
+    ++reordered_count_;
+    last_reordered_number_ = packet_number;
+  }
   end_ = std::max(end_, packet_number + 1);
   return true;
 }

@@ -16,6 +16,7 @@ class ReplayWindow {
   std::uint64_t get_end() const { return end_; }  // The highest packet number plus 1.
   std::uint64_t get_received_count() const { return received_count_; }
   std::uint64_t get_reordered_count() const { return reordered_count_; }
+  std::uint64_t get_last_reordered_number() const { return last_reordered_number_; }
   // The first number in [begin, limit) whose state differs from is_received, or limit. A packet that is older
   // than the window counts as not received. Requires limit <= get_end().
   std::uint64_t find_run_end(std::uint64_t begin, std::uint64_t limit, bool is_received) const;
@@ -33,6 +34,7 @@ class ReplayWindow {
   std::uint64_t end_ = 0;
   std::uint64_t received_count_ = 0;
   std::uint64_t reordered_count_ = 0;
+  std::uint64_t last_reordered_number_ = 0;
 };
 
 }  // namespace obt
