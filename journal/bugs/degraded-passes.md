@@ -26,6 +26,9 @@ A slow start was built: an uplink may have four unreported packets, and more for
 
 A growth of 4 is a fix if that cost is accepted. It was not run on real processes.
 
+A second attempt allowed four packets, and two more for each 1,400 reported bytes. It ended the limit once one report covered 3,000 bytes. Every link test passed unchanged, but
+the contact stayed open in only 15 of 16 seeds. It was not kept, because it also delays the first pull of every contact by one round trip.
+
 ## Open: 500,000 pending transfers
 
 A whole schedule, a custodian's restart or a key rotation blocks the event loop, and a contact may close once. Virtual time does not show it, so
