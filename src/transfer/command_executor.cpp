@@ -109,7 +109,13 @@ void CommandExecutor::handle_logged_commands(const std::vector<TransferId>& ids)
     if (log_.find_command(id, kAbandonPredecessors) != nullptr) successor_ids_.insert(id);
     CustodyEntry* entry = ledger_.find_entry(id);
     if (entry == nullptr) continue;
-    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) confirm_priority(*entry);
+    if (entry->requested_priority && log_.find_command(id, kSetPriority) == nullptr) {
+      // A restored log may lack the command, which is then appended again.
+      const LoggedCommand* confirmation = log_.find_command(id, kConfirmPriority);
+      if (confirmation == nullptr || confirmation->confirmed_nonce != entry->priority_nonce)
+        applied_commands_.edit(*entry).nonces.erase(entry->priority_nonce);
+      confirm_priority(*entry);
+    }
     statuses_.schedule_update(id);
     update_entry(*entry);
   }
@@ -139,7 +145,8 @@ void CommandExecutor::update_entry(CustodyEntry& entry) {
     applied_commands_.edit(entry).set_last_priority({command->nonce, command->priority});
   }
   if (const LoggedCommand* command = take_new_command(kConfirmPriority);
-      command != nullptr && command->confirmed_revision > 0)
+      command != nullptr && log_.find_command(entry.id, kSetPriority) == nullptr &&
+      command->confirmed_revision > 0)
     applied_commands_.edit(entry).set_last_priority(
         {command->confirmed_nonce, command->priority, command->confirmed_revision});
   if (entry.manifest) repeat_lost_priority(entry);

@@ -139,11 +139,11 @@ void CommandLog::apply_command(const LoggedCommand& command) {
                            : find_command(command.id, command.type) != nullptr)
       return;
     transfer_commands_.erase({command.id, CommandType::kSetPriority});
-    transfer_commands_[{command.id, command.type}] = command;
+    // A restored log repeats earlier confirmations, and lacks the later ones.
+    LoggedCommand& newest = transfer_commands_[{command.id, command.type}];
+    if (command.confirmed_revision >= newest.confirmed_revision) newest = command;
     changed_ids_.push_back(command.id);
   } else if (command.type != CommandType::kUnknown) {
-    if (command.type == CommandType::kSetPriority)
-      transfer_commands_.erase({command.id, CommandType::kConfirmPriority});
     transfer_commands_[{command.id, command.type}] = command;
     changed_ids_.push_back(command.id);
   }

@@ -59,7 +59,7 @@ class CommandLog final : private LogClient<CommandRecord> {
   void schedule_read() { follower_.schedule_read(); }
   bool has_reached_end() const { return follower_.has_reached_end(); }
 
-  // Null unless it is pending. kConfirmPriority stays until the next kSetPriority.
+  // Null unless it is pending. The latest kConfirmPriority stays too.
   const LoggedCommand* find_command(const TransferId& id, CommandType type) const;
   void erase_commands(const TransferId& id);  // The transfer is final.
   // The state of the id, with the highest version of either the id or the name.

@@ -416,6 +416,37 @@ TEST_P(SimulatedPullCommandTest, GatewayWithAnOlderManifestListsAConfirmedPriori
   }
 }
 
+TEST_P(SimulatedPullCommandTest, RestoreDoesNotUndoAConfirmedPriority) {
+  add_pull(0s, 16'000'000);
+  add_pass(kStation, 1s, 90s);
+  simulation_case.priority_changes = {{kArchive, 5s, 0, -5}, {kArchive, 12s, 0, 9}};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 20s, 10s}};
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) scenario.events = {{19s, kKill, kArchive, 2s}};
+    std::vector<std::int32_t> priorities;
+    actions.clear();
+    for (const NodeId node : {kSatellite, kArchive})
+      actions.emplace_back(55s, node,
+                           [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+    run_fleet();
+    EXPECT_THAT(priorities, testing::ElementsAre(9, 9));
+  }
+}
+
+TEST_P(SimulatedPullCommandTest, RestoreDoesNotDropAPendingPriority) {
+  add_pull(0s, 8'000'000);
+  add_pass(kStation, 1s, 8s);
+  add_pass(kStation, 50s, 90s);
+  simulation_case.priority_changes = {{kArchive, 5s, 0, -5}, {kArchive, 12s, 0, 9}};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 20s, 10s}};
+  std::vector<std::int32_t> priorities;
+  for (const auto& [time, node] : {std::pair(45s, kArchive), std::pair(55s, kSatellite)})
+    actions.emplace_back(time, node,
+                         [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+  run_fleet();
+  EXPECT_THAT(priorities, testing::ElementsAre(9, 9));
+}
+
 // The owner has not read the second command when the node applies it, so it sends the first one again.
 TEST_P(SimulatedPullCommandTest, OwnerThatLagsBehindTheLogDoesNotUndoALaterPriority) {
   scenario.nodes.push_back({"archive-2", Role::kArchive});
