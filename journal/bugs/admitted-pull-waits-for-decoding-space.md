@@ -7,8 +7,9 @@ visible, and was late. Its reasons named the uplink.
 
 **Cause.** A pull that has begun keeps its decoding space, whatever its rank. Neither admission nor the status knew of that pause.
 
-**Fix.** Such a pull is `waiting_for_node_storage`, so it is `infeasible`, or refused if it asks for that. It keeps its reservation, and goes next.
+**Fix.** Such a pull is `waiting_for_node_storage`, so it is `infeasible`, or refused if it asks for that. It keeps its reservation, and goes next. The first fix also refused distant
+deadlines, as the `space` tester, a model, showed. A pull now stays admitted if the waits for both ETAs together end before its deadline.
 
-**Cost.** That holds even if its deadline would allow the wait. 0.3.0 began both pulls at once, and could fill the disk.
+**Cost.** That sum can refuse a deadline that would be met, most of all before a distant pass. 0.3.0 began both pulls at once, and could fill the disk.
 
 **Test.** `test_admission_counts_the_decoding_space_of_a_begun_pull`.

@@ -5,12 +5,13 @@ import os
 import select
 import shutil
 import subprocess
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archive_cluster import ArchiveCluster
 from command_support import get_token_header, list_transfers, open_connection, push_path, write_random_file
-from lab_support import OLD_OBT, start_obt, wait_until
+from lab_support import OLD_OBT, find_free_port, start_obt, wait_until
 from shard_support import put_shard
 from test_compression import write_checkpoint
 
@@ -346,19 +347,34 @@ def test_admitted_compressed_pulls_share_their_decoding_space(mount_disk, fleet)
         fleet.run_command("archive-1", "wait", pull["id"])
 
 
+def limit_space_link(fleet, rate_mbps):
+    """Routes the space link through `obt lab link`. The nodes must not have started."""
+    text = fleet.cluster_file.read_text()
+    addresses = {node["name"]: node["listen"] for node in tomllib.loads(text)["nodes"]}
+    options = []
+    for direction, source, target in (("downlink", "sat-01", "gs-01"), ("uplink", "gs-01", "sat-01")):
+        address = f"127.0.0.1:{find_free_port()}"
+        options += [f"--{direction}-listen", address, f"--{direction}-target", addresses[target]]
+        options += [f"--{direction}-mbps", rate_mbps]
+        text += f'[[links]]\nfrom = "{source}"\nto = "{target}"\naddress = "{address}"\n'
+    fleet.cluster_file.write_text(text)
+    plan = fleet.directory / "plan.csv"
+    plan.write_text(plan.read_text().replace(",400,100", f",{rate_mbps},{rate_mbps}"))
+    fleet.processes["link"] = start_obt("lab", "link", *options, stderr=subprocess.DEVNULL)
+
+
 @pytest.mark.parametrize(("disk_mebibytes", "has_space"), [(220, False), (400, True)])
 def test_admission_counts_the_decoding_space_of_a_begun_pull(mount_disk, fleet, disk_mebibytes, has_space):
     mount_disk(fleet.get_data_directory("sat-01"), disk_mebibytes)
-    plan = fleet.directory / "plan.csv"
-    plan.write_text(plan.read_text().replace(",400,100", ",400,2"))  # Each pull takes minutes.
+    limit_space_link(fleet, rate_mbps=2)  # Each pull takes minutes.
     fleet.start_nodes(*fleet.nodes)
     put_compressible_shard(fleet, "bulk", 70 * MEBIBYTE)
     put_compressible_shard(fleet, "urgent", 50 * MEBIBYTE)
     bulk = fleet.run_json("sat-01", "pull", "bulk", "--stream", "bulk")
     wait_until(lambda: fleet.get_status(bulk, "sat-01")["custody_bytes"])
 
-    def request_pull(policy):
-        options = ("--stream", "urgent", "--priority", 9, "--deadline", "30m")
+    def request_pull(policy, deadline="6m"):
+        options = ("--stream", "urgent", "--priority", 9, "--deadline", deadline)
         return fleet.run_json(
             "sat-01", "pull", "urgent", *options, "--if-infeasible", policy, expected_status=None
         )
@@ -371,6 +387,12 @@ def test_admission_counts_the_decoding_space_of_a_begun_pull(mount_disk, fleet, 
         wait_for_status(urgent, state="active", deadline_status="on_track")
         return
     wait_for_status(urgent, state="refused", reason_code="deadline_infeasible")
+    distant = request_pull("queue", "45m")  # It can wait for the whole bulk pull.
+    wait_until(lambda: fleet.get_status(distant, "sat-01")["sha256"])
+    custody_bytes = fleet.get_status(bulk, "sat-01")["custody_bytes"]
+    wait_until(lambda: fleet.get_status(bulk, "sat-01")["custody_bytes"] > custody_bytes + MEBIBYTE // 2)
+    wait_for_status(distant, state="queued", deadline_status="on_track")
+    fleet.run_command("sat-01", "abandon", distant["id"])
     queued = request_pull("queue")
     wait_for_status(queued, reason_code="waiting_for_node_storage", deadline_status="infeasible")
     fleet.run_command("sat-01", "abandon", bulk["id"])

@@ -147,6 +147,15 @@ bool PullReserver::will_free_decoding_space(const CustodyEntry& entry) const {
       });
 }
 
+// The sum of the two waits has a margin, because the ETA of `other` includes the bytes that outrank it.
+bool PullReserver::has_time_for_both(const CustodyEntry& entry, const CustodyEntry& other) const {
+  const std::optional<WallTime> eta = schedule_.get_booking(entry.id).eta;
+  const std::optional<WallTime> other_eta = schedule_.get_booking(other.id).eta;
+  return eta && other_eta && !is_blocked(other) && inbox_.get_queue().find_predecessor(other) == nullptr &&
+         !inbox_.find_failure(other) &&
+         *eta + (*other_eta - loop_.get_wall_time()) <= entry.manifest->deadline;
+}
+
 // The schedule does not know that a pull pauses until one that it outranks has been decoded.
 bool PullReserver::awaits_less_urgent_pull(const CustodyEntry& entry) const {
   const auto& decoding_reservations = space_.get_decoding_reservations();
@@ -163,7 +172,7 @@ bool PullReserver::awaits_less_urgent_pull(const CustodyEntry& entry) const {
     const CustodyEntry& other = *ledger_.find_entry(id);
     const SendRank other_rank = schedule_.get_rank(other);
     const bool is_about_to_end = ledger_.has_whole_payload(other) && !is_blocked(other);
-    if (!ledger_.get_held_ranges(other).empty() && !is_about_to_end &&
+    if (!ledger_.get_held_ranges(other).empty() && !is_about_to_end && !has_time_for_both(entry, other) &&
         other.manifest->stream != entry.manifest->stream &&
         std::pair(rank.level, rank.deadline) < std::pair(other_rank.level, other_rank.deadline)) {
       has_less_urgent_pull = true;

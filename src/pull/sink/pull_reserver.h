@@ -21,6 +21,7 @@ class PullReserver {
   bool needs_storage_now(const CustodyEntry* entry) const;
   bool is_blocked(const CustodyEntry& entry) const;
   bool will_free_decoding_space(const CustodyEntry& entry) const;
+  bool has_time_for_both(const CustodyEntry& entry, const CustodyEntry& other) const;
   bool awaits_less_urgent_pull(const CustodyEntry& entry) const;
   bool is_unreserved(const CustodyEntry& entry) const;
   bool reclaim_storage(const CustodyEntry& entry);
