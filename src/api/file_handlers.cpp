@@ -248,7 +248,8 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
   call.node.get_catalog().wait_until_durable();
   const bool has_reappeared =
       (file.is_deleted || file.is_missing) && file.direction == Direction::kPush &&
-      call.node.open_file_store()->find_absent_objects({format_file_key(file)}).empty();
+      call.node.open_file_store()->find_absent_objects({format_file_key(file)}).empty() &&
+      call.get_published_files().list_other_pushes_at_path(file).empty();
   // The deletion of a missing file removes no object, so that object would stay without being listed.
   if (has_reappeared && !file.is_deleted) {
     throw Error(ErrorCode::kAlreadyExists,

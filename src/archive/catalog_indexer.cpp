@@ -196,7 +196,8 @@ JobAttempt CatalogIndexer::prepare_file_check() {
   checked_missing_count_ = catalog_.get_missing_count();
   const auto files = std::make_shared<std::vector<TransferStatus>>();
   const auto query = std::make_shared<CatalogQuery>(missing_query_);
-  return {[this, files, query, now = loop_.get_time()] {
+  const auto displaced_ids = std::make_shared<std::set<TransferId>>();
+  return {[this, files, query, displaced_ids, now = loop_.get_time()] {
             check_restated_deletions(files_.apply_new_deletions().epoch, now);
             if (catalog_.get_missing_count() == 0) return query->before.reset();
             // A file that returns during index_log() is missing only in the database, and is amended again.
@@ -207,11 +208,14 @@ JobAttempt CatalogIndexer::prepare_file_check() {
             std::erase_if(*files,
                           [](const TransferStatus& file) { return file.is_deleted && !file.is_missing; });
             check_returned_files(*files, now);
+            for (const TransferStatus& file : *files) {
+              if (!files_.list_other_pushes_at_path(file).empty()) displaced_ids->insert(file.id);
+            }
           },
-          [this, files, query] {
+          [this, files, query, displaced_ids] {
             missing_query_ = *query;
             check_job_.schedule_attempt(query->before ? kTickInterval : kFileCheckInterval);
-            report_missing_files(*files, !query->before);
+            report_missing_files(*files, *displaced_ids, !query->before);
           }};
 }
 
@@ -252,8 +256,10 @@ void CatalogIndexer::check_returned_files(std::span<TransferStatus> files, Monot
   }
 }
 
-// is_deleted marks those of `files` that are still missing.
-void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page) {
+// is_deleted marks those of `files` that are still missing. Another push has the path of each of
+// displaced_ids.
+void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& files,
+                                          const std::set<TransferId>& displaced_ids, bool is_last_page) {
   for (const TransferStatus& file : files) {
     if (!file.is_deleted) {
       if (catalog_.find_status(file.id).value_or(file).path == file.path)
@@ -264,10 +270,14 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
     unchecked_paths_.erase(file.path);
     missing_paths_.insert(file.path);
     problems_.report_problem(
-        kFileMissing, {.subject = file.path,
-                       .message = fmt::format("{} was published, but the store has lost it", file.path),
-                       .remedy = fmt::format("Copy the file to that path, or run: obt abandon {} --node {}",
-                                             to_string(file.id), gateway_name_)});
+        kFileMissing,
+        {.subject = file.path,
+         .message = fmt::format("{} was published, but the store has lost it", file.path),
+         .remedy = fmt::format("{} run: obt abandon {} --node {}",
+                               displaced_ids.contains(file.id)
+                                   ? "Do not overwrite that path, which has the file of another push, but"
+                                   : "Copy the file to that path, or",
+                               to_string(file.id), gateway_name_)});
   }
   if (!is_last_page) return;
   for (const std::string& path : unchecked_paths_) {

@@ -34,7 +34,8 @@ class CatalogIndexer {
   void handle_tick();
   void check_returned_files(std::span<TransferStatus> files, MonotonicTime now);  // Blocks.
   void check_restated_deletions(std::uint64_t epoch, MonotonicTime now);          // Blocks.
-  void report_missing_files(const std::vector<TransferStatus>& files, bool is_last_page);
+  void report_missing_files(const std::vector<TransferStatus>& files,
+                            const std::set<TransferId>& displaced_ids, bool is_last_page);
 
   EventLoop& loop_;
   ProblemRegistry& problems_;

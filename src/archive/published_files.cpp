@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kMaximumBatchSize = 1000;
 constexpr std::size_t kMaximumPageSize = 16'384;
 constexpr std::size_t kMaximumSkippedFileCount = 32;  // It bounds the store requests of a metrics request.
+constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore can add one.
 // Positions in the catalog: the number of deletion records that are applied, and that are known to be
 // finished.
 constexpr const char* kAppliedSource = "applied_deletions";
@@ -78,6 +79,11 @@ bool is_sequence_shared(const Catalog& catalog, const TransferStatus& file) {
                                                   .stream = file.stream,
                                                   .sequence = file.sequence});
   return std::ranges::any_of(page.statuses, [&](const TransferStatus& other) { return other.id != file.id; });
+}
+
+// The publishing node's clock may have been behind.
+bool is_older_than(const TransferStatus& file, WallTime time) {
+  return std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id)) < time;
 }
 
 // An object whose removal is denied does not keep the others.
@@ -165,6 +171,18 @@ void PublishedFiles::mark_incomplete_files(std::span<TransferStatus> files) cons
     });
   }
   store_->run_jobs(jobs);
+}
+
+std::vector<TransferStatus> PublishedFiles::list_other_pushes_at_path(const TransferStatus& file) const {
+  if (file.direction != Direction::kPush || file.sequence == 0) return {};
+  std::vector<TransferStatus> pushes =
+      catalog_.list_files({file.node_name, Direction::kPush, file.stream}, file.sequence + 1,
+                          kMaximumPushesPerSequence, Catalog::Freshness::kAny);
+  std::erase_if(pushes, [&](const TransferStatus& push) {
+    return push.id == file.id || push.sequence != file.sequence || push.name != file.name ||
+           push.is_missing || push.is_deleted;
+  });
+  return pushes;
 }
 
 void PublishedFiles::mark_absent_files(std::span<TransferStatus> files) const {
@@ -311,7 +329,8 @@ void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisit
   query.is_deleted = true;
   visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
     std::erase_if(files, [this](const TransferStatus& file) {
-      return catalog_.read_deletion_state(file.id) != DeletionState::kFinal;
+      return catalog_.read_deletion_state(file.id) != DeletionState::kFinal ||
+             !list_other_pushes_at_path(file).empty();
     });
     if (!files.empty()) visitor(std::move(files));
   });
@@ -333,18 +352,22 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
 void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
                                          const BatchVisitor& visitor) const {
   const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
+  const auto is_old = [&](const TransferStatus& file) {
+    const auto has_expired = [&](const TransferStatus& push) {
+      return is_older_than(push, *rule.published_before);
+    };
+    return !rule.published_before ||
+           (has_expired(file) && std::ranges::all_of(list_other_pushes_at_path(file), has_expired));
+  };
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
     std::uint64_t newer_count = 0;
     // An outdated list keeps more files, never fewer.
     visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
-      std::set<std::string> keys;  // Until the recovery from a restore ends, two pushes can share a file.
+      std::set<std::string> keys;  // Two pushes at one path count as one file.
       for (TransferStatus& file : files) {
         if (!keys.insert(format_file_key(file)).second) continue;
-        // The publishing node's clock may have been behind.
-        const WallTime time = std::max(file.final_time.value_or(WallTime()), get_creation_time(file.id));
-        const bool is_old = !rule.published_before || time < rule.published_before;
-        if (newer_count++ >= rule.kept_count && is_old && !is_pulled(file, pulled_files))
+        if (newer_count++ >= rule.kept_count && is_old(file) && !is_pulled(file, pulled_files))
           expired_files.push_back(std::move(file));
       }
       if (!expired_files.empty()) visitor(std::move(expired_files));
@@ -391,13 +414,37 @@ void PublishedFiles::fence_deletions() const {
     is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
 }
 
-void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
-  OBT_CHECK(!files.empty());
+// Pushes with one path and content are one file, and are deleted together. A path that holds the file of
+// another push keeps it.
+DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files) const {
   DeletionRecord record;
+  std::set<TransferId> ids;
+  for (const TransferStatus& file : files) ids.insert(file.id);
   for (const TransferStatus& file : files) {
     record.ids.push_back(file.id);
-    if (!file.is_missing) record.keys.push_back(format_file_key(file));
+    if (file.is_missing) continue;
+    const std::vector<TransferStatus> pushes = list_other_pushes_at_path(file);
+    const auto has_same_content = [&](const TransferStatus& push) {
+      return push.content->sha256 == file.content->sha256;
+    };
+    if (std::ranges::any_of(pushes, [&](const TransferStatus& push) {
+          return !ids.contains(push.id) &&
+                 (file.is_deleted || (!has_same_content(push) && confirm_returned_file(*store_, push)));
+        }))
+      continue;
+    record.keys.push_back(format_file_key(file));
+    for (const TransferStatus& push : pushes) {
+      if (!has_same_content(push) || !ids.insert(push.id).second) continue;
+      record.ids.push_back(push.id);
+      record.keys.push_back(format_file_key(push));
+    }
   }
+  return record;
+}
+
+void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
+  OBT_CHECK(!files.empty());
+  DeletionRecord record = create_deletion_record(files);
   if (files.front().direction == Direction::kPull) {
     remove_objects(*store_, record.keys);
     try {
@@ -428,7 +475,8 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
   finish_deletion(*store_, deletions_->format_key(end.next_index), std::move(record));
   // A gateway that has restored a missing file meanwhile may have read the log before this record.
   for (const TransferStatus& file : files) {
-    if (file.is_missing && confirm_returned_file(*store_, file)) store_->remove_object(format_file_key(file));
+    if (file.is_missing && list_other_pushes_at_path(file).empty() && confirm_returned_file(*store_, file))
+      store_->remove_object(format_file_key(file));
   }
 }
 

@@ -1,6 +1,7 @@
 // The files that transfers have left in the archive or in an inbox: which still exist, and their deletion.
 #pragma once
 
+#include "archive/deletion_record.h"
 #include "manifest/restore_path.h"
 #include "object_store/record_log.h"
 #include "status/catalog.h"
@@ -31,6 +32,8 @@ class PublishedFiles {
   void mark_absent_files(std::span<TransferStatus> files) const;  // Sets is_deleted.
   // Also of those that are too short, or whose path has the file of another push.
   void mark_incomplete_files(std::span<TransferStatus> files) const;
+  // The visible, undeleted pushes that got the path of `file` too, as during an unnoticed restore.
+  std::vector<TransferStatus> list_other_pushes_at_path(const TransferStatus& file) const;
   // The matches that exist, or with query.is_deleted the others.
   FilePage list_files(CatalogQuery query) const;
   // One for each stream. Throws kNotFound if the newest push of a stream has vanished from the store.
@@ -66,6 +69,7 @@ class PublishedFiles {
 
  private:
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
+  DeletionRecord create_deletion_record(std::span<const TransferStatus> files) const;
   void restate_lost_deletions() const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.

@@ -69,5 +69,73 @@ TEST_F(RestatementTest, DigestDecidesBetweenTwoRestatedPushes) {
   EXPECT_EQ(list_missing_flags({lost, stored}), (std::vector{true, false}));
 }
 
+// `stored` has got the path of an earlier push during an unnoticed restore.
+struct SharedPathTest : RestatementTest {
+  void add_statuses(std::initializer_list<TransferStatus> statuses) {
+    for (const TransferStatus& status : statuses) catalog.set_status(status);
+    process.scheduler.run_for(2s);
+  }
+
+  TransferStatus create_file(std::uint64_t number, std::uint64_t sequence) const {
+    TransferStatus file = create_status(number, "later");
+    file.sequence = sequence;
+    store->create_record(format_file_key(file), as_bytes("later"));
+    return file;
+  }
+
+  void prune_files(const RetentionRule& rule) const {
+    files.visit_expired_files({.direction = Direction::kPush}, rule,
+                              [&](const auto& expired_files) { files.delete_files(expired_files); });
+  }
+
+  bool has_stored_file() const { return store->find_absent_objects({format_file_key(stored)}).empty(); }
+  bool is_deleted(const TransferStatus& file) const { return catalog.read_status(file.id)->is_deleted; }
+
+  const TransferStatus duplicate = create_status(1, "step 2");
+};
+
+TEST_F(SharedPathTest, EqualContentCountsAsOneFileAndIsDeletedTogether) {
+  add_statuses({duplicate, stored, create_file(3, 2)});
+  prune_files({.kept_count = 2});
+  EXPECT_TRUE(has_stored_file());
+  prune_files({.kept_count = 1});
+  EXPECT_FALSE(has_stored_file());
+  EXPECT_TRUE(is_deleted(duplicate));
+  EXPECT_TRUE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, FileIsAsOldAsItsLastPublication) {
+  TransferStatus recent = duplicate;
+  recent.final_time = get_creation_time(stored.id) + 2h;
+  add_statuses({recent, stored, create_file(3, 2)});
+  prune_files({.published_before = *recent.final_time - 1h});
+  EXPECT_TRUE(has_stored_file());
+}
+
+TEST_F(SharedPathTest, DeletionOfAPushWithOtherContentKeepsTheFile) {
+  add_statuses({lost, stored});
+  files.delete_files({&lost, 1});
+  EXPECT_TRUE(has_stored_file());
+  EXPECT_TRUE(is_deleted(lost));
+  EXPECT_FALSE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, AbandonmentOfAMissingPushKeepsTheFile) {
+  TransferStatus missing = duplicate;
+  missing.is_missing = true;
+  add_statuses({missing, stored});
+  files.delete_files({&missing, 1});
+  EXPECT_TRUE(has_stored_file());
+  EXPECT_FALSE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, DeletedPushDoesNotReappearWithTheFileOfAnother) {
+  add_statuses({lost});
+  files.delete_files({&lost, 1});
+  store->create_record(format_file_key(stored), as_bytes("step 2"));
+  add_statuses({stored});
+  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+}
+
 }  // namespace
 }  // namespace obt

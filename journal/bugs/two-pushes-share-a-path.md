@@ -1,0 +1,16 @@
+# Deleting one of two pushes with one path removed the other's file
+
+Found by the `record` tester, a model.
+
+**How it showed.** During an unnoticed restore, a push gets the sequence number and name of a lost one. With equal content both were `visible`, and
+`prune --keep 2` counted the path twice and removed it. With other content, `abandon` of the missing push failed for good, and advised removing the path,
+which had the only copy of the other.
+
+**Cause.** Retention and deletion assumed that a path belongs to one transfer.
+
+**Fix.** Pushes with one path count once for `prune`, with the age of the later one. With equal content they are deleted together. No deletion removes a
+path that holds the file of another visible push, and the remedy of `file_missing` does not advise overwriting it.
+
+**Cost.** One catalog query for each deleted file, and a second with `--older-than`.
+
+**Test.** `SharedPathTest` and `test_missing_file_whose_path_another_push_has_can_be_abandoned`.
