@@ -17,13 +17,18 @@ fragments of a later one:
 | Needs input: ranges, a predecessor, its base, or a new push after a failure | The rest of that file, and the staging of the later one |
 
 The second limit is lower because that input may have to pass a station that rejected ranges have filled. If every missing range would be rejected, the
-gateway grants no credit. Otherwise stations retry. Repeated rejections extend their pause, so that the retries leave time to other streams.
+gateway grants no credit. Otherwise stations retry.
 
-**Cost.** Only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and retries use the
-backhaul while another stream has data to come.
+The first version rejected without a time limit. The `space` tester, a model, showed that a blocked stream's backlog then filled a station, and that its
+retries starved the other streams. So a stream whose first file has not advanced for 10 s is no longer limited.
 
-**What remains.** The disk must hold the next file of every stream. While a stream's first file is at a silent station, its backlog leaves the space for two
-files only, which does not cover a store that has yet to grow by more.
+**Cost.** Only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and its retries can
+delay other streams until the first file is published, or has stalled for 10 s.
 
-**Test.** `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds` and
-`SendQueueTest`. `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` guards the other streams.
+**What remains.** The backlog of a stalled stream can still fill the disk. If the first file waits for a silent station, or the next `prune` frees less than
+that file needs, the remedies are a larger disk or abandoning pushes. Keeping that space for good would stop other streams instead, because a station cannot
+refuse one stream's data. With the time limit, a backlog under a continuous `prune --keep 1` still stalled in some runs on a loaded machine: in one of
+four with one stream, and in both with six streams on 320 MiB. That is not traced; without the limit those runs completed.
+
+**Test.** `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` and
+`StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds`. `test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file` is expected to fail.

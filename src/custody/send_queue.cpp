@@ -54,20 +54,13 @@ void SendQueue::forget_entry(const TransferId& id) { manifest_candidates_.erase(
 void SendQueue::defer_entry(const TransferId& id) {
   deferral_timer_.arm_after(kDeferralTime);
   if (!deferred_ids_.insert(id).second) return;
-  // Each retry occupies the link for a round trip. A gateway may reject many transfers for a long time, whose
-  // retries would then leave no time to those of lower rank.
-  if (context_.is_gateway(peer_) && resumed_ids_.contains(id)) {
-    deferral_timer_.cancel();
-    deferral_timer_.arm_after(kDeferralTime);
-  }
   for (auto chunk = chunks_.begin(); chunk != chunks_.end();) {
     chunk = chunk->first.id == id ? discard_chunk(chunk) : std::next(chunk);
   }
 }
 
 void SendQueue::resume_deferred_entries() {
-  resumed_ids_ = std::exchange(deferred_ids_, {});
-  for (const TransferId& id : resumed_ids_) {
+  for (const TransferId& id : std::exchange(deferred_ids_, {})) {
     if (const CustodyEntry* entry = ledger_.find_entry(id))
       ledger_.raise_event(*entry, EntryEvent::kSendAborted);
   }

@@ -73,7 +73,6 @@ class SendQueue {
   std::set<Candidate> fallback_candidates_;
   std::set<TransferId> manifest_candidates_;
   std::set<TransferId> deferred_ids_;
-  std::set<TransferId> resumed_ids_;  // By the last resume_deferred_entries().
   ChunkMap chunks_;
   PeakLatency read_latency_;
   std::optional<SendRank> last_taken_rank_;

@@ -102,6 +102,7 @@ struct StreamHead {
   TransferId id;
   std::uint64_t missing_bytes = 0;  // What its payload and its staging have yet to write on a shared disk.
   bool needs_input = false;         // It lacks ranges, a predecessor or its base, or has failed.
+  bool is_being_staged = false;     // From its whole payload, and with its space reserved.
 };
 
 // The space in the store that a push needs. can_link tells whether a plain file can be a link to its payload.

@@ -78,6 +78,7 @@ class StreamPublisher {
     std::optional<StagedObject> object;
     std::optional<std::string> staging_error;
     bool has_wasted_writes = false;  // An attempt has failed after writing parts.
+    bool was_staged = false;         // An attempt has ended with an object.
     RetryDelay retry_delay;
     std::optional<MonotonicTime> retry_time;
     std::optional<MonotonicTime> comparison_retry_time;

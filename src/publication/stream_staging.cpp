@@ -39,14 +39,15 @@ std::optional<StreamHead> StreamPublisher::find_head(const TransferId& id) const
   const Transfer& head = transfers_.at(first->id);
   if (!head.manifest.content) return std::nullopt;
   const Content& content = *head.manifest.content;
-  const std::uint64_t written_bytes = context_.environment.store.get_durable_ranges(first->id).count_bytes() +
-                                      (head.task ? head.task->get_written_bytes() : 0);
+  const std::uint64_t written_bytes = context_.environment.store.get_durable_ranges(first->id).count_bytes();
   return StreamHead{
       first->id,
       subtract_saturating(content.payload_bytes + estimate_staging_bytes(content, /*can_link=*/true),
                           written_bytes),
       !is_source_complete(head) || blocking_id_ == first->id ||
-          order_.find_obstacle(first->id).kind != ObstacleKind::kNone};
+          order_.find_obstacle(first->id).kind != ObstacleKind::kNone,
+      is_source_complete(head) && head.task && head.task->has_reserved_space() && !head.was_staged &&
+          !head.has_wasted_writes};
 }
 
 void StreamPublisher::notify_progress(const TransferId& id) {
@@ -177,6 +178,7 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   if (blocking_id_ == id) blocking_id_.reset();
   if (const auto* object = std::get_if<StagedObject>(&result)) {
     transfer.object = *object;
+    transfer.was_staged = true;
     set_staging_error(transfer, std::nullopt);
     return;
   }

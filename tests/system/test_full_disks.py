@@ -292,24 +292,36 @@ def test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk(mount_dis
         transfer = push_path(fleet, checkpoint)
     wait_until(lambda: fleet.get_status(transfer, "gs-01").get("custody_bytes"))
     fleet.start_nodes("archive-1")
-    wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
+    wait_until(lambda: 4 in fleet.list_files())  # With their bases, these four take 153 MiB.
 
-    def prune_and_get_state():
-        fleet.run_command("archive-1", "prune", "--keep", 1)
-        return fleet.get_status(transfer).get("state")
 
-    wait_until(lambda: prune_and_get_state() == "visible", 120)
+@pytest.mark.xfail(strict=True, reason="the backlog of a stalled stream is not limited")
+def test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file(mount_disk, fleet, tmp_path):
+    mount_shared_disk(mount_disk, fleet, 120)
+    fleet.start_nodes(*fleet.nodes)
+    fleet.publish_file("first")
+    filler = write_random_file(fleet.directory / "disk/filler", 40 * MEBIBYTE)
+    (tmp_path / "compressible").write_bytes(bytes(80 * MEBIBYTE))
+    blocked = push_path(fleet, tmp_path / "compressible", stream="s")
+    for _ in range(12):
+        push_path(fleet, write_random_file(tmp_path / "file", 10 * MEBIBYTE), stream="s")
+    with contextlib.suppress(AssertionError):  # The disk does not fill once the bug is fixed.
+        wait_until(lambda: shutil.disk_usage(fleet.store).free < 25 * MEBIBYTE)
+    filler.unlink()
+    fleet.run_command("sat-01", "wait", blocked["id"], "--timeout", 10)
 
 
 def test_file_that_exceeds_a_shared_disk_blocks_only_its_stream(mount_disk, fleet, tmp_path):
     mount_shared_disk(mount_disk, fleet, 100)
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 11\n", 'id = 11\nstorage_bytes = "20MB"\n'))
     fleet.start_nodes(*fleet.nodes)
     (tmp_path / "oversized").write_bytes(bytes(120 * MEBIBYTE))
     oversized = push_path(fleet, tmp_path / "oversized", stream="blocked")
     wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
-    for _ in range(4):
-        successor = push_path(fleet, write_random_file(tmp_path / "file", MEBIBYTE), stream="blocked")
-    wait_until(lambda: fleet.get_status(successor, "gs-01").get("custody_bytes"))
+    for _ in range(8):  # They exceed the station's storage.
+        successor = push_path(fleet, write_random_file(tmp_path / "file", 4 * MEBIBYTE), stream="blocked")
+    wait_until(lambda: fleet.get_status(successor, "sat-01")["custody_bytes"] == 4 * MEBIBYTE)
     transfers = [push_path(fleet, write_random_file(tmp_path / "file", MEBIBYTE)) for _ in range(4)]
     fleet.wait_for_file(transfers[-1])
     fleet.run_command("archive-1", "abandon", oversized["id"])

@@ -11,7 +11,7 @@ class BacklogLimiter {
  public:
   BacklogLimiter(const NodeContext& context, Ledger& ledger, const Publisher& publisher);
 
-  // The first file of a stream is always admitted.
+  // The first file of a stream is always admitted, and so is each file of a stalled stream.
   bool admit_fragment(const TransferId& id);
   // Whether admit_fragment() would reject every range that is still missing.
   bool is_rejecting_all_pushes() const;
@@ -22,9 +22,13 @@ class BacklogLimiter {
     std::map<TransferId, std::uint64_t> staging_bytes;  // By pending push; 0 until it has data.
     std::uint64_t total_staging_bytes = 0;
     std::set<TransferId> incomplete_ids;
+    // The head's id and missing_bytes when the stream last lacked space, and when they were first seen.
+    mutable std::pair<TransferId, std::uint64_t> progress;
+    mutable MonotonicTime progress_time;
   };
 
-  bool has_space(const TransferId& id) const;
+  bool can_admit(const TransferId& id) const;
+  bool has_space(const Content& content, const StreamHead& head, const StreamBacklog& stream) const;
   void update_push(const CustodyEntry& entry);
   void remove_push(const CustodyEntry& entry);
 
