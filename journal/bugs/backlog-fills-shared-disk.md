@@ -32,3 +32,5 @@ four with one stream, and in both with six streams on 320 MiB. That is not trace
 
 **Test.** `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` and
 `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds`. `test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file` is expected to fail.
+The first of these passed once without the fix too, so it only guards against a stall. Its earlier form, which pruned until all 20 checkpoints were visible,
+failed without the fix, but also in the untraced run above.
