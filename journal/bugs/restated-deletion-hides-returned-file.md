@@ -11,7 +11,15 @@ It stayed at its path, but had `is_deleted`, and was not listed, served or verif
 the paths of restated deletions. Once a file's SHA-256 matches, a record in the deletion log revokes the deletion on every gateway. It has no effect after
 a final deletion, so it cannot undo a concurrent `obt rm`.
 
+The `returns` tester, a model, found three faults in that fix:
+
+| How it showed | Fix |
+|---|---|
+| A repeated `obt rm` wrote no record, so the deletion could still be revoked. | It writes a final one. |
+| A backup keeps such a file, so a later restore brought it back. | `archive copy` omits the file of a restated deletion. A plain copy of that backup still revokes it. |
+| A second restore lost the revocation, and the lost file counted as deleted. | Gateways log a lost revocation again. |
+
 **Cost.** A new catalog table, and a new field in the deletion record. While restated deletions exist, each gateway checks 256 paths every 5 s, or 16 on S3.
 A gateway that reads a restated deletion while it runs 0.3.0 treats it as final.
 
-**Tests.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, `test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned`, and `RestatedDeletionTest`.
+**Tests.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, `test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned`, the three tests that follow it, and `RestatedDeletionTest`.

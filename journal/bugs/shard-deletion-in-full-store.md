@@ -12,7 +12,7 @@ writer record still exists. HTTP 507 and the quota errors of MinIO and Ceph mean
 If the store is still full, the gateway commits the deletion to its own journal before it replies, and repeats the write until it succeeds.
 
 **Cost.** Until then backups keep the shard, and a late repetition of its put could list it again. That lasts if the gateway loses its disk meanwhile,
-or crashes before its reply.
+or crashes before its reply. No fix was built for that: the store takes no write, and to refuse the deletion would keep it full.
 A base that a node claims during an unrecorded sweep may be deleted, which that node handles like any lost base.
 
 **Tests.** `test_deletion_frees_a_full_store` and `test_deletion_in_a_store_that_stays_full_is_listed` in `tests/system/test_shard_faults.py`; `tests/shards/shard_disk_test.cpp`.

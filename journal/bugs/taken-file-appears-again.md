@@ -24,7 +24,7 @@ The `clocks` tester, a model, found that a push with the inner directory's name 
 | The store is restored from a copy. | The copy read `objects/` before the rename, and `staging/` after it. |
 | S3 has completed the upload, and answers `NoSuchUpload`. | A lifecycle rule has aborted it, with the same answer. |
 
-So the file is published again there. The marker cannot show that a disk without a journal lost power while its machine kept running.
+So the file is published again there. Trusting the marker after a reboot on a journaling file system was not built: after a repair by `fsck` it would turn this repetition into a loss. The marker cannot show that a disk without a journal lost power while its machine kept running.
 
 **Cost.** One more directory, an empty file and two more directory syncs for each published file. A gateway that takes over a batch of the other release stages its files again.
 

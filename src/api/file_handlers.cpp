@@ -257,7 +257,8 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
                 "remove it from the store first",
                 file.path);
   }
-  if (!file.is_deleted || has_reappeared) {
+  if (!file.is_deleted || has_reappeared ||
+      call.node.get_catalog().read_deletion_state(file.id) == DeletionState::kRestated) {
     call.get_published_files().delete_files({&file, 1});
     record_inbox_deletions(call, {&file, 1});
   }

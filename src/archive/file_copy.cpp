@@ -39,6 +39,8 @@ const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
   std::erase_if(keys, [&](const std::string& key) { return logs.files.contains(key); });
   std::ranges::copy(std::views::keys(logs.files), std::back_inserter(keys));
   std::erase_if(keys, [&](const std::string& key) {
+    // A backup keeps the file of a restated deletion. In a restored store it would revoke that deletion.
+    if (logs.files.contains(key) && restated_ids_.contains(logs.files.at(key).id)) return true;
     return deletions_.contains(key) || intact_keys_.contains(key) || errors_.contains(key);
   });
   copy_files(keys, logs);
@@ -115,7 +117,11 @@ void ArchiveFileCopy::index_deletions(const LogContents& logs) {
   for (const auto& [index, record] : logs.deletions) {
     const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
     deleted_ids_.insert(ids.begin(), ids.end());
-    for (const TransferId& id : record.returned_ids) deleted_ids_.erase(id);
+    if (record.is_restated) restated_ids_.insert(ids.begin(), ids.end());
+    for (const TransferId& id : record.returned_ids) {
+      deleted_ids_.erase(id);
+      restated_ids_.erase(id);
+    }
     for (const std::string& key : record.keys) {
       const auto file = logs.files.find(key);
       const bool is_logged = file != logs.files.end();

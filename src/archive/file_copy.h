@@ -49,6 +49,7 @@ class ArchiveFileCopy {
   KeyList unlogged_keys_;
   std::map<std::string, Deletion> deletions_;  // By key.
   std::set<TransferId> deleted_ids_;
+  std::set<TransferId> restated_ids_;  // Their deletions are restated, and not revoked.
   std::set<std::string> intact_keys_;
   std::set<Sha256Digest> settled_contents_;
   CopyErrors errors_;

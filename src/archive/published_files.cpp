@@ -23,6 +23,36 @@ constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore 
 constexpr const char* kAppliedSource = "applied_deletions";
 constexpr const char* kFinishedSource = "finished_deletions";
 constexpr const char* kEpochSource = "deletion_epoch";
+// It is 1 once the log has revoked any deletion, and so is format_revocation_source() for that file.
+constexpr const char* kRevocationsSource = "revoked_deletions";
+
+std::string format_revocation_source(const TransferId& id) {
+  return fmt::format("{}/{}", kRevocationsSource, to_string(id));
+}
+
+// Logs the revocations that only the catalog has. Those files would otherwise count as deleted, even if the
+// store has lost them.
+void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions) {
+  if (catalog.read_position(kRevocationsSource) == 0) return;
+  std::set<TransferId> restated_ids;
+  std::set<TransferId> revoked_ids;
+  for (LogPosition position;;) {
+    const LogSegment<DeletionRecord> segment = deletions.read_records<DeletionRecord>(position);
+    position = segment.end;
+    for (const DeletionRecord& record : segment.records) {
+      if (record.is_restated) restated_ids.insert(record.ids.begin(), record.ids.end());
+      revoked_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
+    }
+    if (!segment.is_at_end) continue;
+    DeletionRecord record{.is_finished = true};
+    std::ranges::copy_if(restated_ids, std::back_inserter(record.returned_ids), [&](const TransferId& id) {
+      return !revoked_ids.contains(id) && catalog.read_position(format_revocation_source(id)) != 0 &&
+             catalog.read_deletion_state(id) == DeletionState::kNone;
+    });
+    if (record.returned_ids.empty()) return;
+    deletions.append_record(position, std::move(record));
+  }
+}
 
 bool is_pulled(const TransferStatus& file, const std::map<Sha256Digest, TransferId>& pulled_files) {
   return file.direction == Direction::kPush && !file.is_missing &&
@@ -534,8 +564,10 @@ LogPosition PublishedFiles::apply_new_deletions() const {
   LogPosition position{.next_index = catalog_.read_position(kAppliedSource),
                        .epoch = catalog_.read_position(kEpochSource)};
   if (const auto registry = store_->find_log_registry();
-      registry && position.epoch < registry->get_epoch()->number)
+      registry && position.epoch < registry->get_epoch()->number) {
+    restate_lost_revocations(catalog_, *deletions_);
     restate_lost_deletions();
+  }
   for (bool is_at_end = false; !is_at_end;) {
     const LogSegment<DeletionRecord> segment = deletions_->read_records<DeletionRecord>(position);
     is_at_end = segment.is_at_end;
@@ -555,6 +587,8 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         if (record.is_restated) change.restated_ids.insert(id);
       }
       change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
+      for (const TransferId& id : record.returned_ids)
+        change.positions[kRevocationsSource] = change.positions[format_revocation_source(id)] = 1;
     }
     catalog_.apply_change(change);
   }

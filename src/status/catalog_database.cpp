@@ -223,7 +223,9 @@ class CatalogDatabase::Connection {
     for (const TransferId& id : change.restated_ids)
       execute_statement("INSERT OR IGNORE INTO restated_deletions VALUES (?)", id);
     for (const TransferId& id : change.returned_ids) {
-      if (select_deletion_state(id) == DeletionState::kRestated) set_deleted(id, false);
+      if (select_deletion_state(id) != DeletionState::kRestated) continue;
+      set_deleted(id, false);
+      execute_statement("DELETE FROM removals WHERE id = ?", id);  // The store may lose the file again.
     }
     for (const TransferId& id : change.undeleted_ids) set_deleted(id, false);
     for (const auto& [category, difference] : row_count_changes_)

@@ -5,6 +5,7 @@ import threading
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
+from backup_support import copy_archive, list_names
 from command_support import list_transfers, push_path
 from lab_support import wait_until
 from s3_support import FaultyProxy
@@ -220,6 +221,43 @@ def test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned(cluster)
     assert (path / "a").exists() and 1 not in cluster.list_files()
     (path / "a").write_text("a")
     wait_until(lambda: cluster.list_files().get(1) == "a")
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_repeated_rm_makes_a_restated_deletion_final(cluster):
+    transfer, path, saved_path = restate_deletion(cluster)
+    cluster.run_command("archive-1", "rm", transfer["id"])
+    saved_path.rename(path)
+    cluster.run_command("archive-1", "prune", "--keep", 10)
+    assert not (path / "a").exists() and 1 not in cluster.list_files()
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
+    _, path, saved_path = restate_deletion(cluster)
+    [missing_file] = list_transfers(cluster, "archive-1", "--state", "failed")
+    cluster.run_command("archive-1", "abandon", missing_file["id"])
+    wait_for_state(cluster, missing_file, "abandoned")
+    backup = tmp_path / "later-backup"
+    copy_archive(cluster, backup)
+    saved_path.rename(backup / path.relative_to(cluster.store))  # As an earlier copy leaves it.
+    copy_archive(cluster, backup)
+    assert "a" in list_names(backup)
+    copy_archive(cluster, tmp_path / "restored", "--from", backup)
+    assert list_names(tmp_path / "restored") == ["after-restore"]
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_returned_file_that_a_second_restore_loses_is_missing(cluster):
+    transfer, path, saved_path = restate_deletion(cluster)
+    remove_path(cluster.directory / "lost-store")
+    remove_path(cluster.directory / "backup")
+    create_backup(cluster)
+    saved_path.rename(path)
+    wait_until(lambda: 1 in cluster.list_files())
+    restore_backup(cluster, "restarted")
+    cluster.accept_rollback()
+    wait_for_state(cluster, transfer, "failed")
 
 
 def test_second_restore_undoes_an_abandonment_in_orbit(cluster):
