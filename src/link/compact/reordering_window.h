@@ -23,6 +23,7 @@ class ReorderingWindow {
   std::uint64_t reordered_count_ = 0;
   int delayed_report_count_ = 0;
   Duration minimum_gap_age_{};
+  MonotonicTime gap_age_expiry_time_;
 };
 
 }  // namespace obt
