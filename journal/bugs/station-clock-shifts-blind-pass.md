@@ -15,4 +15,4 @@ while its own is current. Two such passes delivered 4 to 9 files of separate str
 If it has heard only one station since its start, it sends by its own clock alone.
 
 **Tests.** `test_clock_offset_of_one_station_does_not_shift_a_blind_pass` and `test_clock_offset_of_two_stations_does_not_shift_a_blind_pass`.
-`test_clock_offset_of_the_satellite_does_not_shift_a_blind_pass` and `test_pass_without_an_uplink_is_used_despite_a_clock_offset` expect the open failures.
+The two `test_satellite_whose_clock_is_*` tests and `test_pass_without_an_uplink_is_used_despite_a_clock_offset` expect the open failures.

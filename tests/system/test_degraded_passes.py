@@ -88,7 +88,7 @@ def test_clock_offset_of_one_station_does_not_shift_a_blind_pass(tmp_path, blind
     assert sum(row["state"] == "visible" for row in rows) >= 5
 
 
-def count_files_of_blind_passes(directory, skewed_nodes, offset_s, passes):
+def count_files_of_blind_passes(directory, skewed_nodes, offset_s, passes, push_time_s=60):
     """Returns the number of files of 1 MB that become visible. Each pass has a capacity of 7.5 MB."""
     # The end of a pass cuts a file, which blocks the rest of its stream until a contact with an uplink.
     streams = [f"s{index}" if len(passes) > 1 else "a" for index in range(32)]
@@ -97,7 +97,7 @@ def count_files_of_blind_passes(directory, skewed_nodes, offset_s, passes):
         format_pass(20, 30, 2, 2, station="gs-2"),
         format_pass(40, 50, 2, 2),
         *(format_pass(start, start + 6, 0, 0, station=station) for start, station in passes),
-        *(format_push(row, 66, 1_000_000, stream) for row, stream in enumerate(streams, 1)),
+        *(format_push(row, push_time_s, 1_000_000, stream) for row, stream in enumerate(streams, 1)),
         *(f"event action=clock_skew time=0 node={node} clock_offset={offset_s}" for node in skewed_nodes),
     ]
     _, rows = simulate_history(directory, records)
@@ -112,9 +112,14 @@ def test_clock_offset_of_two_stations_does_not_shift_a_blind_pass(tmp_path, pass
     assert count_files_of_blind_passes(tmp_path, ["gs", "gs-2"], offset_s, passes) >= 5 * len(passes)
 
 
-@pytest.mark.parametrize("offset_s", [-15, expect_failure(15, "the first files go out by the wrong clock")])
-def test_clock_offset_of_the_satellite_does_not_shift_a_blind_pass(tmp_path, offset_s):
-    assert count_files_of_blind_passes(tmp_path, ["sat"], offset_s, [(100, "gs")]) >= 5
+@pytest.mark.parametrize("push_time_s", [66, expect_failure(60, "by its clock, the previous pass continues")])
+def test_satellite_whose_clock_is_behind_uses_a_blind_pass(tmp_path, push_time_s):
+    assert count_files_of_blind_passes(tmp_path, ["sat"], -15, [(100, "gs")], push_time_s) >= 5
+
+
+@pytest.mark.xfail(strict=True, reason="the first files go out by the wrong clock")
+def test_satellite_whose_clock_is_ahead_uses_a_blind_pass(tmp_path):
+    assert count_files_of_blind_passes(tmp_path, ["sat"], 15, [(100, "gs")], push_time_s=66) >= 5
 
 
 @pytest.mark.parametrize("fault", [None, "store_outage", "full_disk"])
