@@ -120,8 +120,8 @@ NodeRuntime::NodeRuntime(ClusterConfig cluster, NodeId self, NodeOptions options
                                 JournalFiles(file_system_, self_.data_directory).get_reserve_path());
     DiskReserve(file_system_, self_.data_directory / "catalog.reserve").create_from_reserve(journal_reserve);
   }
-  tokens_.bind_to_directory(read_directory_identity(self_.data_directory),
-                            is_copied_file(tokens_.get_path()));
+  tokens_.bind_to_directory(read_directory_identity(self_.data_directory), is_copied_file(tokens_.get_path()),
+                            !is_copied_file(self_.data_directory / "node_id"));
   engine_ = create_engine(
       {.cluster = cluster_,
        .self = self,

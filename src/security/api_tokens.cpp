@@ -93,15 +93,17 @@ void TokenStore::revoke_restored_tokens(const std::string& restore_id) {
   if (std::exchange(restore_id_, restore_id) != restore_id) revoke_loaded_tokens("old_disk");
 }
 
-void TokenStore::bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied) {
+void TokenStore::bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied,
+                                   bool is_original_directory) {
   const std::scoped_lock lock(change_mutex_);
-  const bool is_same_directory =
-      std::exchange(directory_fingerprint_, directory_fingerprint) == directory_fingerprint;
+  const std::uint64_t recorded_fingerprint = std::exchange(directory_fingerprint_, directory_fingerprint);
   if (copy_tokens().empty()) return;
-  if (!is_same_directory) {
-    try_save_tokens();
-  } else if (is_file_copied) {
+  const bool is_same_directory =
+      recorded_fingerprint == 0 ? is_original_directory : recorded_fingerprint == directory_fingerprint;
+  if (is_same_directory && is_file_copied) {
     revoke_loaded_tokens("restored_file");
+  } else if (recorded_fingerprint != directory_fingerprint) {
+    try_save_tokens();
   }
 }
 

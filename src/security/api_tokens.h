@@ -41,8 +41,10 @@ class TokenStore {
   void revoke_restored_tokens(const std::string& restore_id);
   // Call it before the first change. The file records the fingerprint of the directory in which it was
   // written. A copy that has replaced it in that same directory is a backup, so all of its tokens are
-  // revoked.
-  void bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied);
+  // revoked. A file of 0.3.0 has no fingerprint, so `is_original_directory` decides: it is true only if the
+  // data directory is known not to be a copy.
+  void bind_to_directory(std::uint64_t directory_fingerprint, bool is_file_copied,
+                         bool is_original_directory);
   ApiToken revoke_token(const std::string& name);  // Throws kNotFound.
   std::vector<ApiToken> list_tokens() const;       // Sorted by name.
   std::optional<ApiToken> find_token(std::string_view secret) const;

@@ -37,7 +37,7 @@ TEST(TokenStoreTest, CopiedFileLosesItsTokensOnlyInTheDirectoryThatWroteIt) {
   SimulatedFileSystem disk;
   const auto list_names_after_start = [&](std::uint64_t directory_fingerprint, bool is_file_copied) {
     TokenStore store(disk, "/tokens");
-    store.bind_to_directory(directory_fingerprint, is_file_copied);
+    store.bind_to_directory(directory_fingerprint, is_file_copied, false);
     return list_names(store);
   };
   TokenStore(disk, "/tokens").create_token({"job"});
@@ -46,6 +46,19 @@ TEST(TokenStoreTest, CopiedFileLosesItsTokensOnlyInTheDirectoryThatWroteIt) {
   EXPECT_THAT(list_names_after_start(2, true), testing::ElementsAre("job"));
   EXPECT_THAT(list_names_after_start(2, true), testing::IsEmpty());
   EXPECT_THAT(list_names_after_start(2, false), testing::IsEmpty());
+}
+
+TEST(TokenStoreTest, FileWithoutFingerprintLosesItsTokensOnlyAsACopyInTheOriginalDirectory) {
+  const auto list_names_after_upgrade = [](bool is_file_copied, bool is_original_directory) {
+    SimulatedFileSystem disk;
+    TokenStore(disk, "/tokens").create_token({"job"});
+    TokenStore(disk, "/tokens").bind_to_directory(1, is_file_copied, is_original_directory);
+    TokenStore store(disk, "/tokens");
+    return list_names(store);
+  };
+  EXPECT_THAT(list_names_after_upgrade(false, true), testing::ElementsAre("job"));
+  EXPECT_THAT(list_names_after_upgrade(true, false), testing::ElementsAre("job"));
+  EXPECT_THAT(list_names_after_upgrade(true, true), testing::IsEmpty());
 }
 
 }  // namespace

@@ -4,12 +4,15 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from archive_cluster import archive_cluster  # noqa: F401
-from lab_support import run_obt, wait_until
+from lab_support import OLD_OBT, run_obt, wait_until
+from mixed_cluster import requires_old_release
 from test_chain_order import add_second_station
+from watch_support import TIMESTAMP_RESOLUTION_S
 
 pytestmark = pytest.mark.parametrize("archive_cluster", ["directory"], indirect=True)
 
@@ -343,3 +346,50 @@ def test_restore_in_place_that_changes_node_id_revokes_tokens(cluster, tmp_path,
     subprocess.run(restore_script, shell=True, cwd=tmp_path / "restore", check=True)
     restart_with_log(cluster, "sat-01")
     assert not is_accepted(cluster, "sat-01", token)
+
+
+def create_token_with_old_release(cluster):
+    """Gives sat-01 a new data directory of 0.3.0, and stops every node."""
+    cluster.kill_nodes(*cluster.processes)
+    shutil.rmtree(cluster.get_data_directory("sat-01"))
+    restart_with_log(cluster, "sat-01", binary=OLD_OBT)
+    token = create_token(cluster, "sat-01", "job")
+    cluster.kill_nodes("sat-01")
+    time.sleep(TIMESTAMP_RESOLUTION_S)  # A copy's birth time must exceed its mtime.
+    return token
+
+
+@requires_old_release
+@pytest.mark.parametrize(
+    "restore_script",
+    [
+        "cp -p backup/api_tokens data/",
+        "cp -a backup/. data/",
+        pytest.param(
+            "rm -r data/* && cp -a backup/. data/",
+            marks=pytest.mark.xfail(strict=True, reason="its files equal those of a move before the upgrade"),
+        ),
+    ],
+)
+def test_backup_of_release_0_3_0_restores_no_revoked_token(cluster, tmp_path, restore_script):
+    token = create_token_with_old_release(cluster)
+    (tmp_path / "restore").mkdir()
+    (tmp_path / "restore/data").symlink_to(cluster.get_data_directory("sat-01"))
+    subprocess.run("cp -a data/. backup", shell=True, cwd=tmp_path / "restore", check=True)
+    restart_with_log(cluster, "sat-01")
+    assert is_accepted(cluster, "sat-01", token)
+    cluster.run_command("sat-01", "token", "revoke", "job")
+    cluster.kill_nodes("sat-01")
+    subprocess.run(restore_script, shell=True, cwd=tmp_path / "restore", check=True)
+    restart_with_log(cluster, "sat-01")
+    assert not is_accepted(cluster, "sat-01", token)
+
+
+@requires_old_release
+def test_token_of_release_0_3_0_survives_a_move_before_the_upgrade(cluster, tmp_path):
+    token = create_token_with_old_release(cluster)
+    cluster.get_data_directory("sat-01").rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", cluster.get_data_directory("sat-01"))
+    for _ in range(2):
+        restart_with_log(cluster, "sat-01")
+        assert is_accepted(cluster, "sat-01", token)
