@@ -4,7 +4,7 @@ Found by the `saves` tester, a model. The fixes of watch-sidecar-of-another-save
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After an identical rewrite of a stale sidecar, a later tensor file was neither pushed nor named, or went to `STREAM.late`. | The record of a copy hid that of the checkpoint's own push, with its position and its stale files. | No record is added. The file only stops being stale. |
+| After an identical rewrite of a stale sidecar, a later tensor file was neither pushed nor named, or went to `STREAM.late`. | The record of a copy hid that of the checkpoint's own push, with its position and its stale files. | No record is added. A note records the identical rewrite. |
 | A whole save waited for a file that the job wrote only once, and an overwrite destroyed it. | One write after a marker counted as evidence of a rewrite after each. | `watch` waits only for a file that was stale in the previous save too. |
 | A job that began each save with `ema.pt`, from its second save on, had every save pushed as a mixture too. | A file that had been pushed as an addition was stale even if it was nearer to the next save. | The nearer save decides for these files too. |
 | Each scan added a record after a sidecar was moved in. | Two pushes of one save had the same key for their stale files. | The key includes the digests of the sidecars. |

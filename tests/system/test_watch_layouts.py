@@ -317,3 +317,53 @@ def test_first_scan_after_the_rewrite_of_a_job_file_gives_status_5(training):
     assert training.watch_once(*DCP, expected_status=5) == []
     run_shell(training, "touch current/.metadata")
     assert training.watch_once(*DCP) == ["current"]
+
+
+@pytest.mark.parametrize(
+    "save_offsets_s",
+    [
+        pytest.param((100, 200, 207), id="one early save"),
+        pytest.param(
+            (100, 107, 114),
+            id="two early saves",
+            marks=pytest.mark.xfail(strict=True, reason="its timestamps fit a job that begins with ema.pt"),
+        ),
+    ],
+)
+def test_tensor_file_stays_stale_in_an_early_save(training, save_offsets_s):
+    start_time_s = time.time() - 1000
+    push_save_with_ema_file(training, start_time_s)
+    for step, offset_s in enumerate(save_offsets_s, 2):
+        save_dcp(training, step, start_time_s + offset_s)
+        assert training.watch_once(*DCP) == ["current"]
+        write_ema_file(training, step, start_time_s + offset_s + 5)
+        assert training.watch_once(*DCP, expected_status=None) == ["current"]
+    assert list_archived_steps(training)[-1] == (4, 4)
+
+
+def test_tensor_file_that_begins_each_save_stops_being_stale_after_a_slow_save(training):
+    start_time_s = time.time() - 1000
+    for step, (ema_offset_s, save_offset_s) in enumerate([(0, 3), (14, 17), (28, 41), (52, 55), (66, 69)], 1):
+        write_ema_file(training, step, start_time_s + ema_offset_s)
+        training.watch_once(*DCP, expected_status=None)
+        save_dcp(training, step, start_time_s + save_offset_s)
+        assert training.watch_once(*DCP) == ["current"]
+    write_ema_file(training, 6, start_time_s + 80)
+    assert training.watch_once(*DCP, expected_status=5) == []
+
+
+def test_each_rewrite_in_an_older_archived_checkpoint_gives_status_5_once(training):
+    start_time_s = time.time() - 1000
+    for step in (1, 2):
+        for name in (*DATA_FILE_NAMES, "eval.pt", ".metadata"):
+            content = b"0" if name == ".metadata" else create_torch_bytes(step=step)
+            write_old_file(training, f"step-{step}/{name}", content, start_time_s + 100 * step)
+    assert training.watch_once(*DCP) == ["step-1", "step-2"]
+    for offset_s in (300, 400):
+        write_old_file(training, "step-1/eval.pt", SECOND_SAVE_BYTES, start_time_s + offset_s)
+        for status in (5, 0):
+            assert training.watch_once(*DCP, expected_status=status) == []
+            assert "eval.pt" in training.messages
+    write_old_file(training, "step-2/eval.pt", SECOND_SAVE_BYTES, start_time_s + 500)
+    for _ in range(2):
+        assert training.watch_once(*DCP, expected_status=5) == []

@@ -284,3 +284,30 @@ def test_sidecar_of_the_previous_save_is_replaced_once_it_is_rewritten(training)
     training.write_files("current", {"progress.json": b"2"})
     training.watch_once(*MARKER)
     assert (training.list_archived_paths()[-1] / "progress.json").read_text() == "2"
+
+
+@pytest.mark.parametrize(
+    "is_pushed_while_stale",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="its mtime follows the marker"))],
+)
+def test_identical_rewrite_of_a_stale_sidecar_does_not_hide_the_next_rewrite(training, is_pushed_while_stale):
+    push_save_with_late_sidecar(training)
+    save_time_s = time.time() - 500
+    save_at_time(training, "second", save_time_s)
+    if is_pushed_while_stale:
+        assert training.watch_once(*MARKER) == ["current"]
+    write_sidecar_at_time(training, "progress.json", b"1", save_time_s + 3)
+    assert training.watch_once(*MARKER) == ([] if is_pushed_while_stale else ["current"])
+    write_sidecar_at_time(training, "progress.json", b"2", save_time_s + 6)
+    assert training.watch_once(*MARKER) == ["current"]
+    assert list_archived_texts(training) == ["1", "1", "2"]
+
+
+def test_sidecar_stays_stale_in_an_early_save(training):
+    start_time_s = time.time() - 1000
+    for step, offset_s in enumerate((0, 100, 107), 1):
+        save_at_time(training, str(step), start_time_s + offset_s)
+        assert training.watch_once(*MARKER) == ["current"]
+        write_sidecar_at_time(training, "progress.json", str(step).encode(), start_time_s + offset_s + 5)
+        training.watch_once(*MARKER)
+    assert (training.list_archived_paths()[-1] / "progress.json").read_text() == "3"

@@ -27,6 +27,12 @@ const SaveRecord* find_last(const std::vector<SaveRecord>& records, const auto& 
   return record == records.rend() ? nullptr : &*record;
 }
 
+const SaveRecord* find_save_before(const WatchState& state, const Checkpoint& checkpoint, FileTime time) {
+  return find_last(state.get_archived(), [&](const SaveRecord& record) {
+    return record.identity == checkpoint.identity && record.save_time < time;
+  });
+}
+
 std::string compute_committed_layout(const Inspection& inspection) {
   return inspection.tree.compute_layout(std::bind_front(is_committed_file, inspection.commit_time));
 }
@@ -172,7 +178,8 @@ std::vector<Path> Assessor::list_completed_sidecars(const Checkpoint& checkpoint
   for (const auto& [file, metadata] : checkpoint.inspection.tree.files) {
     const bool is_outdated =
         (metadata.write_time > record.sidecar_time && state_.was_unfinished(record, file)) ||
-        (follows_save(metadata, record) && state_.was_stale(record, file));
+        (follows_save(metadata, record) && state_.was_stale(record, file) &&
+         !state_.is_unchanged(record, file, metadata.write_time));
     if (is_outdated && !is_unfinished_sidecar(checkpoint.inspection, file)) files.push_back(file);
   }
   return files;
@@ -185,9 +192,14 @@ bool Assessor::has_completed_sidecar(const Checkpoint& checkpoint, const SaveRec
 }
 
 const SaveRecord* Assessor::find_previous_save(const Checkpoint& checkpoint) const {
-  return find_last(state_.get_archived(), [&](const SaveRecord& record) {
-    return record.identity == checkpoint.identity && record.save_time < checkpoint.inspection.save_time;
-  });
+  return find_save_before(state_, checkpoint, checkpoint.inspection.save_time);
+}
+
+bool Assessor::is_save_archived(const Checkpoint& checkpoint) const {
+  const SaveRecord* record = find_last_record(checkpoint);
+  return record != nullptr && record->identity == checkpoint.identity &&
+         record->save_time == checkpoint.inspection.save_time &&
+         !has_gained_rank(checkpoint.inspection.tree, record->write_time);
 }
 
 // A file belongs to the save that is nearer in time. One that a job writes shortly before its other files is
@@ -201,6 +213,8 @@ std::vector<Path> Assessor::list_stale_files(const Checkpoint& checkpoint) const
   const bool did_job_files_follow_marker = previous != nullptr &&
                                            previous->write_time > previous->save_time &&
                                            previous->layout == compute_framework_layout(inspection);
+  const SaveRecord* second_previous =
+      previous == nullptr ? nullptr : find_save_before(state_, checkpoint, previous->save_time);
   const auto is_stale = [&](const Path& file, const FileMetadata& metadata) {
     const FileTime time = metadata.write_time;
     const Duration age = start_time - time;
@@ -212,7 +226,12 @@ std::vector<Path> Assessor::list_stale_files(const Checkpoint& checkpoint) const
       return true;
     const bool was_pushed_as_addition = metadata.is_state && !is_framework_file(file) &&
                                         time > previous->save_time && time <= previous->write_time;
-    return age > time - previous->save_time &&
+    const Duration delay = time - previous->save_time;
+    // This save may be early, so a file that was stale in `previous` is also judged by the preceding
+    // interval. Without that limit, one misclassified file would remain stale in every later save.
+    const bool is_usual_delay = second_previous != nullptr && state_.was_stale_in_save(*previous, file) &&
+                                age > 0s && delay < (previous->save_time - second_previous->save_time) / 2;
+    return (age > delay || is_usual_delay) &&
            (was_pushed_as_addition || (may_be_rewritten && follows_save(metadata, *previous)));
   };
   std::vector<Path> files;

@@ -27,6 +27,8 @@ class Assessor {
   std::optional<std::uint64_t> find_larger_expected_size(const Checkpoint& checkpoint) const;
   const SaveRecord* find_last_record(const Checkpoint& checkpoint) const;  // Of its inode, or else its name.
   const SaveRecord* find_previous_save(const Checkpoint& checkpoint) const;  // To the same directory.
+  // Whether this save is archived, and no file of the framework or of a rank was written since.
+  bool is_save_archived(const Checkpoint& checkpoint) const;
   // The files that seem to be from an earlier save, because the job rewrites them after each marker.
   std::vector<Path> list_stale_files(const Checkpoint& checkpoint) const;
   // The files that were unfinished or stale at the push of `record`, and that the job has written since.

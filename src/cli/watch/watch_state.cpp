@@ -71,6 +71,10 @@ std::string format_stale_note(const SaveRecord& record, const Path& file) {
   return format_file_note("stale " + record.sidecars, record, file);
 }
 
+std::string format_unchanged_note(const SaveRecord& record, const Path& file, FileTime write_time) {
+  return fmt::format("unchanged {} {}", get_count(write_time), format_stale_note(record, file));
+}
+
 std::string format_stale_save_note(const SaveRecord& record, const Path& file) {
   return fmt::format("stale-save {} {} {}", record.identity, get_count(record.save_time), file.string());
 }
@@ -189,10 +193,15 @@ void WatchState::mark_stale(const SaveRecord& record, const std::vector<Path>& f
   if (notes_.size() != note_count) save_file();
 }
 
-void WatchState::mark_unchanged(const SaveRecord& record, const std::vector<Path>& files) {
+bool WatchState::is_unchanged(const SaveRecord& record, const Path& file, FileTime write_time) const {
+  return has_note(format_unchanged_note(record, file, write_time));
+}
+
+void WatchState::mark_unchanged(const SaveRecord& record, const CheckpointTree& tree,
+                                const std::vector<Path>& files) {
   for (const Path& file : files) {
     notes_.erase(compute_digest(format_file_note("unfinished", record, file)));
-    notes_.erase(compute_digest(format_stale_note(record, file)));
+    notes_.insert(compute_digest(format_unchanged_note(record, file, tree.files.at(file).write_time)));
   }
   std::erase_if(unpushed_, [&](const SaveRecord& other) { return other.identity == record.identity; });
   save_file();

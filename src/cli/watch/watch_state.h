@@ -67,7 +67,9 @@ class WatchState {
   bool was_stale_in_save(const SaveRecord& record, const Path& file) const;  // In any record of its save.
   void mark_stale(const SaveRecord& record, const std::vector<Path>& files);
   // `files` were unfinished or stale, but have kept their content, so the archived `record` is still current.
-  void mark_unchanged(const SaveRecord& record, const std::vector<Path>& files);
+  // For a stale file, that holds only while it has its write time in `tree`.
+  void mark_unchanged(const SaveRecord& record, const CheckpointTree& tree, const std::vector<Path>& files);
+  bool is_unchanged(const SaveRecord& record, const Path& file, FileTime write_time) const;
   bool add_note(std::string_view text);  // Returns false if it was added before.
   bool has_note(std::string_view text) const { return notes_.contains(compute_digest(text)); }
 

@@ -283,7 +283,14 @@ void Watcher::report_waiting(const Checkpoint& checkpoint, const Assessment& ass
       (readiness == kUnfinished || readiness == kUndecided) && is_overtaken(checkpoint);
   const bool is_stopped = has_successor && !is_recent(checkpoint.get_write_time(), kFileSettleTime);
   outcome.is_settling = outcome.is_settling || readiness == kSettling || (has_successor && !is_stopped);
-  outcome.has_left_out = outcome.has_left_out || readiness == kUndecided;
+  if (readiness == kUndecided) {
+    // Each change to a save that is archived and has a successor affects the exit status only once.
+    if (!is_stopped || !get_assessor().is_save_archived(checkpoint)) {
+      outcome.has_left_out = true;
+    } else if (state_.add_note("changed " + checkpoint.identity + checkpoint.version)) {
+      has_skipped_ = true;
+    }
+  }
   if (assessment.is_partly_deleted) state_.add_note("deleted " + checkpoint.identity + checkpoint.version);
   if ((is_stopped || assessment.is_partly_deleted) && !state_.is_skipped(assessment.record)) {
     report_skip(assessment.record, reason);
@@ -455,7 +462,8 @@ bool Watcher::try_record_copy(const Checkpoint& checkpoint, const SaveRecord& or
   if (const SaveRecord* own_record = get_assessor().find_last_record(checkpoint);
       own_record != nullptr && own_record->identity == checkpoint.identity &&
       own_record->version == checkpoint.version) {
-    state_.mark_unchanged(*own_record, get_assessor().list_completed_sidecars(checkpoint, *own_record));
+    state_.mark_unchanged(*own_record, checkpoint.inspection.tree,
+                          get_assessor().list_completed_sidecars(checkpoint, *own_record));
     return true;
   }
   const std::string stream =
