@@ -13,3 +13,6 @@ deadlines, as the `space` tester, a model, showed. A pull now stays admitted if 
 **Cost.** That sum can refuse a deadline that would be met, most of all before a distant pass. 0.3.0 began both pulls at once, and could fill the disk.
 
 **Test.** `test_admission_counts_the_decoding_space_of_a_begun_pull`.
+
+**Open.** The `deletions` tester, a model, showed that an admitted pull also becomes `infeasible` once both ETAs lie in a later pass, although it ends in time.
+No fix was built: the schedule would have to know of the pause. One case of `test_pull_that_fits_the_next_pass_is_on_track` is expected to fail.
