@@ -37,7 +37,7 @@ OrbitalRole::OrbitalRole(const RoleServices& services)
   schedule_.find_obstacle = [this](const Manifest& manifest) {
     if (manifest.direction != Direction::kPush) return find_path_obstacle();
     std::optional<Reason> reason = chain_.get_wait_reason();
-    if (!reason || !has_unknown_duration(reason->code)) reason = chain_.find_blockage(manifest.stream);
+    if (!reason || !has_unknown_duration(reason->code)) reason = chain_.find_upload_blockage(manifest);
     return reason ? reason : find_path_obstacle();
   };
   agent_.context.link_obstacles.change_observers.add_observer([this] { statuses_.schedule_updates(); });

@@ -89,7 +89,7 @@ class OrbitalRole final : public TransferEndpoint {
                              agent_.claims,  statuses_,    schedule_};
   InboxSpace inbox_space_;
   Inbox inbox_;
-  ChainWriter chain_{agent_.context, agent_.peers, agent_.router, agent_.ledger};
+  ChainWriter chain_{agent_.context, agent_.peers, agent_.router, agent_.ledger, catalog_};
   BaseCache bases_;
   StalePushes stale_pushes_{agent_.ledger, std::bind_front(&OrbitalRole::supersede_push, this)};
   PushIntake intake_{agent_.context, agent_.peers, agent_.storage, chain_,       statuses_,

@@ -8,11 +8,12 @@
 namespace obt {
 
 struct StreamBlockage {
-  TransferId id;                 // The push has failed, or waits for a silent node.
-  bool lacks_manifests = false;  // It waits for the manifests of earlier pushes instead.
+  TransferId id;                       // The push has failed, or waits for a silent node.
+  bool lacks_manifests = false;        // It waits for the manifests of earlier pushes instead.
+  std::optional<Sha256Digest> sha256;  // Of a failed push, which a push of the same file repairs.
 
   bool operator==(const StreamBlockage&) const = default;
-  OBT_FIELDS(id, lacks_manifests)
+  OBT_FIELDS(id, lacks_manifests, sha256)
 };
 using StreamBlockages = std::map<std::string, StreamBlockage>;
 

@@ -1,4 +1,10 @@
 // A deadline is admitted only if nothing known prevents it, and an admitted deadline is met.
+#include <gtest/gtest-spi.h>
+
+#include <fstream>
+#include <random>
+
+#include "core/temporary_directory.h"
 #include "lab/simulated_fleet.h"
 
 namespace obt {
@@ -8,6 +14,14 @@ using testing::HasSubstr;
 using enum DeadlineStatus;
 
 constexpr InfeasiblePolicy kRefuse = InfeasiblePolicy::kRefuse;
+
+// Each byte is one of value_count random values.
+void write_random_file(const Path& path, std::uint64_t size_bytes, unsigned value_count) {
+  std::string content(size_bytes, 0);
+  std::mt19937 generator(size_bytes);
+  std::ranges::generate(content, [&] { return static_cast<char>(generator() % value_count); });
+  std::ofstream(path) << content;
+}
 
 struct SimulatedDeadlineTest : SimulatedFleet {
   SimulatedDeadlineTest() {
@@ -191,6 +205,57 @@ TEST_P(SimulatedDeadlineTest, NoDeadlineIsAdmittedBehindAFailedPushOfALostDisk) 
   for (const std::size_t index : {2, 3, 4}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
 }
 
+// Row 2 has the same size as the lost push, and row 3 the same content.
+TEST_P(SimulatedDeadlineTest, RepetitionOfALostPushIsAdmitted) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "checkpoint";
+  constexpr std::uint64_t kSizeBytes = 5 * kBytesPerSecond;
+  write_random_file(path, kSizeBytes, /*value_count=*/256);
+  add_pass(kStation, 1s, 60s);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes, 0s);
+  for (const Duration time : {14s, 15s})
+    add_transfer(Direction::kPush, "blocked", kSizeBytes, time, 55s, kRefuse);
+  add_transfer(Direction::kPush, "blocked", 1000, 16s, 55s, kRefuse);
+  scenario.transfers[0].file = scenario.transfers[2].file = path;
+  scenario.events = {{3s, EventAction::kWipe, kSatellite, 1s}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[1].state, RowState::kRefused);
+  for (const std::size_t index : {0, 2, 3}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
+}
+
+// Row 1 waits for gs-1 until 20 s. The contact ends as soon as the node lists it as visible.
+TEST_P(SimulatedDeadlineTest, VisiblePushBlocksNoDeadline) {
+  add_pass(kStation, 1s, 5s);
+  add_pass(kOtherStation, 10s, 30s);
+  add_pass(kOtherStation, 50s, 60s);
+  add_transfer(Direction::kPush, "logs", 2 * kBytesPerSecond, 0s);
+  add_transfer(Direction::kPush, "logs", 1000, 35s, 100s, kRefuse);
+  scenario.events = {{1500ms, EventAction::kPartition, kStation, 18500ms}};
+  simulation_case.packet_filter = [this](NodePair pair, Duration time, std::size_t) {
+    const bool is_dropped = pair == NodePair(kOtherStation, kSatellite) && 10s < time && time < 40s &&
+                            nodes->at(kSatellite).get_engine().get_catalog().get_last_serial() > 0;
+    return is_dropped ? std::nullopt : std::optional<Duration>(0s);
+  };
+  EXPECT_EQ(run_fleet().rows[1].state, RowState::kVisible);
+}
+
+// The stream has continued when gs-1 returns with a part of row 2.
+TEST_P(SimulatedDeadlineTest, SupersededPushBlocksNoDeadline) {
+  add_pass(kStation, 1s, 8s);
+  add_pass(kOtherStation, 12s, 70s);
+  add_transfer(Direction::kPush, "logs", 1000, 0s);
+  add_transfer(Direction::kPush, "logs", 10 * kBytesPerSecond, 6s);
+  add_transfer(Direction::kPush, "logs", 1000, 13s);
+  add_transfer(Direction::kPush, "logs", 1000, 55s, 65s, kRefuse);
+  scenario.events = {{5s, EventAction::kPartition, kStation, 30s}, {9s, EventAction::kWipe, kSatellite, 1s}};
+  simulation_case.decommissions = {{kArchive, 20s, kStation}};
+  checks[54s] = [this] {
+    const Catalog& catalog = nodes->at(kArchive).get_engine().get_catalog();
+    EXPECT_EQ(catalog.list_statuses({.file_name = "row-2.bin"}).statuses.at(0).state, TransferState::kFailed);
+  };
+  EXPECT_EQ(run_fleet().rows[3].state, RowState::kVisible);
+}
+
 // Rows 2 and 3 reach only gs-1, which loses its disk. Row 4 names row 3, which the operator abandons.
 TEST_P(SimulatedDeadlineTest, WaitForLostManifestsIsAProblemAndAdmitsNoDeadline) {
   for (const Duration time : {0s, 6s, 6s, 11s}) add_transfer(Direction::kPush, "logs", 1000, time);
@@ -217,6 +282,38 @@ TEST_P(SimulatedDeadlineTest, WaitForLostManifestsIsAProblemAndAdmitsNoDeadline)
   EXPECT_THAT(problem_counts, testing::ElementsAre(1, 0));
   EXPECT_EQ(report.rows[3].state, RowState::kVisible);
   EXPECT_EQ(report.rows[4].state, RowState::kRefused);
+}
+
+// For packet filters that select messages by the size of their datagrams.
+using CompactDeadlineTest = SimulatedDeadlineTest;
+INSTANTIATE_TEST_SUITE_P(, CompactDeadlineTest, testing::Values(LinkProtocol::kCompact),
+                         [](const auto& test_info) { return std::string(to_string(test_info.param)); });
+
+// Expected to fail. The disk holds both files, but only one compressed payload beside them.
+TEST_P(CompactDeadlineTest, KnownIssueFragmentsThatPrecedeTheReplyGetADistantDeadlineRefused) {
+  const TemporaryDirectory directory;
+  add_pass(kStation, 1s, 60s);
+  add_transfer(Direction::kPull, "bulk", 8'000'000, 1s);
+  add_transfer(Direction::kPull, "urgent", 6'000'000, 6s, 1000s, kRefuse);
+  for (ScenarioTransfer& transfer : scenario.transfers) {
+    transfer.file = directory.get_path() / transfer.stream;
+    write_random_file(transfer.file, transfer.size_bytes, /*value_count=*/64);
+  }
+  const auto get_urgent_state = [this] {
+    checks[500ms] = [this] {
+      SimulatedFileSystem& disk = nodes->at(kSatellite).get_disk();
+      disk.set_capacity(disk.get_used_bytes() + 40'000'000);
+    };
+    return std::string(to_string(run_fleet().rows[1].state));
+  };
+  EXPECT_EQ(get_urgent_state(), "visible");
+  simulation_case.packet_filter = [](NodePair pair, Duration time, std::size_t size_bytes) {
+    const bool is_dropped =
+        pair == NodePair(kStation, kSatellite) && 6s < time && time < 9s && size_bytes < 1000;
+    return is_dropped ? std::nullopt : std::optional<Duration>(0s);
+  };
+  const std::string state = get_urgent_state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "visible"), "refused");
 }
 
 TEST_P(SimulatedDeadlineTest, OneWayPassAdmitsNoDeadline) {

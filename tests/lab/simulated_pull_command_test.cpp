@@ -1,4 +1,6 @@
 // Ground requests and commands keep the order of a stream's pulls, and take effect once.
+#include <gtest/gtest-spi.h>
+
 #include "lab/simulated_fleet.h"
 #include "lab/simulator/history_minimizer.h"
 
@@ -445,6 +447,40 @@ TEST_P(SimulatedPullCommandTest, RestoreDoesNotDropAPendingPriority) {
                          [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
   run_fleet();
   EXPECT_THAT(priorities, testing::ElementsAre(9, 9));
+}
+
+// Expected to fail. The backup has the first command, but not its confirmation.
+TEST_P(SimulatedPullCommandTest, KnownIssueRestoreRepeatsAPriorityOverALaterOne) {
+  add_pull(0s, 16'000'000);
+  add_pass(kStation, 1s, 4s);
+  add_pass(kStation, 10s, 60s);
+  simulation_case.priority_changes = {{kArchive, 6s, 0, -5}, {kArchive, 14s, 0, 9}};
+  simulation_case.store_faults = {{StoreFaultType::kRestore, 20s, 8s}};
+  std::int32_t priority = 0;
+  actions.emplace_back(55s, kSatellite, [&](Engine& engine) { priority = get_status(engine, 0).priority; });
+  run_fleet();
+  EXPECT_EQ(priority, 9);
+  scenario.events = {{19s, kKill, kArchive, 2s}};
+  run_fleet();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(priority, 9), "Which is: -5");
+}
+
+// Expected to fail. The pull log and the command log lack a change that was made in orbit.
+TEST_P(SimulatedPullCommandTest, KnownIssueWipedGatewayListsAnOldPriorityUntilTheNextContact) {
+  scenario.nodes.push_back({"archive-2", Role::kArchive});
+  add_pull(0s, 16'000'000, kArchive);
+  add_pass(kStation, 1s, 20s);
+  add_pass(kStation, 40s, 50s);
+  simulation_case.priority_changes = {{kArchive, 5s, 0, 5}, {kSatellite, 12s, 0, 7}};
+  scenario.events = {{22s, kWipe, kArchive, 1s}};
+  std::vector<std::int32_t> priorities;
+  for (const auto& [time, node] :
+       {std::pair(35s, kOtherArchive), std::pair(38s, kArchive), std::pair(48s, kArchive)})
+    actions.emplace_back(time, node,
+                         [&](Engine& engine) { priorities.push_back(get_status(engine, 0).priority); });
+  run_fleet();
+  ASSERT_THAT(priorities, testing::ElementsAre(7, testing::_, 7));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(priorities[1], 7), "Which is: 5");
 }
 
 // The owner has not read the second command when the node applies it, so it sends the first one again.

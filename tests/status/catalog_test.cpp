@@ -1,6 +1,7 @@
 #include "status/catalog.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <future>
@@ -209,6 +210,19 @@ TEST_F(CatalogTest, StoredPublicationPrecedesAPendingStatus) {
   catalog->set_status(make_status(1, TransferState::kQueued));
   EXPECT_TRUE(catalog->list_statuses({.states = {TransferState::kQueued}}).statuses.empty());
   EXPECT_EQ(catalog->get_counts().by_state[TransferState::kQueued], 0);
+}
+
+// Expected to fail. The owner's mirrored status arrives after this gateway has indexed the publication.
+TEST_F(CatalogTest, KnownIssueLateMirroredStatusListsAVisiblePushAsPending) {
+  TransferStatus outcome = make_status(1, TransferState::kVisible);
+  outcome.path = "/new/objects/sat/a/00000001/file";
+  catalog->apply_change({.rows = {{outcome}}});
+  catalog->set_status(make_status(1, TransferState::kActive));
+  EXPECT_EQ(catalog->read_status({1, 0}).value().state, TransferState::kVisible);
+  EXPECT_EQ(catalog->list_statuses({}).statuses.at(0).state, TransferState::kVisible);
+  const std::size_t active_count =
+      catalog->list_statuses({.states = {TransferState::kActive}}).statuses.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(active_count, 0), "active_count");
 }
 
 TEST_F(CatalogTest, PagesListEveryMatchOnce) {

@@ -15,14 +15,18 @@ BlockageTable::BlockageTable(NodeContext& context, Ledger& ledger, StatusPublish
   ledger.release_observers.add_observer([this](const CustodyEntry& entry) { erase_blockage(entry.id); });
 }
 
-StreamBlockages BlockageTable::list_blockages(NodeId orbital_node) const {
+StreamBlockages BlockageTable::list_blockages(NodeId orbital_node, const Publisher& publisher) const {
   StreamBlockages result;
   for (auto stream = blockages_.lower_bound({orbital_node, ""});
        stream != blockages_.end() && stream->first.first == orbital_node &&
        result.size() < kMaximumListedStreams;
        ++stream) {
-    const auto& [id, lacks_manifests] = *stream->second.begin();
-    result[stream->first.second] = {id, lacks_manifests};
+    // A push that its stream has continued without has no stream head, and blocks nothing.
+    const auto oldest = std::ranges::find_if(stream->second, [&](const auto& item) {
+      return item.second.lacks_manifests || publisher.find_stream_head(item.first) ||
+             publisher.find_missing_push(item.first);
+    });
+    if (oldest != stream->second.end()) result[stream->first.second] = oldest->second;
   }
   return result;
 }
@@ -35,7 +39,9 @@ void BlockageTable::update_blockage(const TransferStatus& status) {
     return erase_blockage(status.id);
   const StreamKey& key =
       stream_keys_.try_emplace(status.id, status.orbital_node, status.stream).first->second;
-  if (std::exchange(blockages_[key][status.id], lacks_manifests) && !lacks_manifests)
+  StreamBlockage blockage{status.id, lacks_manifests};
+  if (status.content && status.state == TransferState::kFailed) blockage.sha256 = status.content->sha256;
+  if (std::exchange(blockages_[key][status.id], blockage).lacks_manifests && !lacks_manifests)
     context_.problems.clear_problem(kStreamAwaitsManifests, to_string(status.id));
   if (!lacks_manifests) return;
   context_.problems.report_problem(
@@ -51,7 +57,7 @@ void BlockageTable::erase_blockage(const TransferId& id) {
   const auto key = stream_keys_.extract(id);
   if (!key) return;
   const auto stream = blockages_.find(key.mapped());
-  if (stream->second.extract(id).mapped())
+  if (stream->second.extract(id).mapped().lacks_manifests)
     context_.problems.clear_problem(kStreamAwaitsManifests, to_string(id));
   if (stream->second.empty()) blockages_.erase(stream);
 }

@@ -11,7 +11,8 @@ class BlockageTable {
  public:
   BlockageTable(NodeContext& context, Ledger& ledger, StatusPublisher& statuses);
 
-  StreamBlockages list_blockages(NodeId orbital_node) const;  // The oldest of each stream.
+  // The oldest of each stream.
+  StreamBlockages list_blockages(NodeId orbital_node, const Publisher& publisher) const;
 
  private:
   using StreamKey = std::pair<NodeId, std::string>;
@@ -20,7 +21,7 @@ class BlockageTable {
   void erase_blockage(const TransferId& id);
 
   NodeContext& context_;
-  std::map<StreamKey, std::map<TransferId, bool>> blockages_;  // true: it waits for earlier manifests.
+  std::map<StreamKey, std::map<TransferId, StreamBlockage>> blockages_;
   std::map<TransferId, StreamKey> stream_keys_;
 };
 

@@ -85,7 +85,7 @@ void ChainService::send_notice(NodeId orbital_node) {
       publisher_.get_node(orbital_node).exchange_lineage(node.lineage);
   if (!summary) return;
   ChainNotice notice{*summary, survey_.find_wait_reason(orbital_node)};
-  if (node.blockage_tag) notice.blockages = blockages_.list_blockages(orbital_node);
+  if (node.blockage_tag) notice.blockages = blockages_.list_blockages(orbital_node, publisher_);
   if (!notice.blockages.empty())
     notice.blockage_tag =
         std::hash<std::string_view>()(as_text(encode_tagged(ChainNotice{.blockages = notice.blockages})));

@@ -17,11 +17,13 @@ constexpr std::size_t kCheckedPassCount = 16;
 
 }  // namespace
 
-ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger)
+ChainWriter::ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger,
+                         const Catalog& catalog)
     : context_(context),
       peers_(peers),
       router_(router),
       ledger_(ledger),
+      catalog_(catalog),
       record_(read_node_record<ChainRecord>(context.store, kChainRecord)),
       lineage_(record_.lineage) {
   if (record_.recorded_time == WallTime())
@@ -77,6 +79,9 @@ void ChainWriter::assign_position(Manifest& manifest) {
   manifest.base = tail.base;
   if (lineage_ != Lineage{{chain}}) manifest.lineage = lineage_;
   store_tail(manifest.stream);
+  const std::size_t blockage_count = blockages_.size();
+  erase_repaired_blockage(manifest);
+  if (blockages_.size() != blockage_count) wait_observers.notify_observers();
 }
 
 void ChainWriter::record_publication(const Manifest& manifest) {
@@ -90,6 +95,7 @@ std::optional<Reason> ChainWriter::find_blockage(const std::string& stream,
                                                  const std::optional<TransferId>& id) const {
   const auto blockage = blockages_.find(stream);
   if (blockage == blockages_.end() || (id && *id < blockage->second.id)) return std::nullopt;
+  if (catalog_.has_final_status(blockage->second.id)) return std::nullopt;
   if (blockage->second.lacks_manifests) {
     return Reason{
         ReasonCode::kWaitingForManifest,
@@ -100,6 +106,34 @@ std::optional<Reason> ChainWriter::find_blockage(const std::string& stream,
   Reason reason = explain_blocking(blockage->second.id);
   reason.text += ", which this node has lost; see its status on an archive node";
   return reason;
+}
+
+std::optional<Reason> ChainWriter::find_upload_blockage(const Manifest& manifest) const {
+  const auto blockage = blockages_.find(manifest.stream);
+  // The digest is zero until the upload's commit, which repeats the admission.
+  if (blockage != blockages_.end() && blockage->second.sha256 && manifest.content &&
+      (manifest.content->sha256 == Sha256Digest{} || manifest.content->sha256 == blockage->second.sha256))
+    return std::nullopt;
+  return find_blockage(manifest.stream);
+}
+
+void ChainWriter::erase_repaired_blockage(const Manifest& manifest) {
+  const auto blockage = blockages_.find(manifest.stream);
+  if (blockage != blockages_.end() && manifest.content && manifest.content->sha256 == blockage->second.sha256)
+    blockages_.erase(blockage);
+}
+
+void ChainWriter::set_blockages(NodeId gateway, const StreamBlockages& blockages, std::uint64_t tag) {
+  const StreamBlockages previous_blockages = std::exchange(blockages_, blockages);
+  blockage_tag_ = tag;
+  blockage_gateway_ = gateway;
+  if (std::ranges::any_of(blockages_, [](const auto& item) { return item.second.sha256.has_value(); })) {
+    for (const auto& [id, entry] : ledger_.get_entries()) {
+      if (entry.direction == Direction::kPush && entry.manifest && !entry.is_closed())
+        erase_repaired_blockage(*entry.manifest);
+    }
+  }
+  if (blockages_ != previous_blockages) wait_observers.notify_observers();
 }
 
 void ChainWriter::store_tail(const std::string& stream) {
@@ -128,6 +162,8 @@ void ChainWriter::record_passes() {
 void ChainWriter::send_report() {
   const NodeId gateway = peers_.select_gateway(context_.self);
   if (gateway == kNoNode) return;
+  // A gateway of release 0.3.0 would never withdraw them. A later release answers the report with its own.
+  if (gateway != blockage_gateway_) set_blockages(gateway, {}, /*tag=*/0);
   if (durability_ == Durability::kUnwritten) store_lineage();
   if (durability_ == Durability::kDurable)
     router_.send_message(
@@ -154,11 +190,9 @@ std::set<ChainId> ChainWriter::list_visible_chains() const {
 
 void ChainWriter::handle_notice(const MessageOrigin& origin, const ChainNotice& notice) {
   if (!context_.is_gateway(origin.node) || durability_ != Durability::kDurable) return;
-  const bool has_new_wait = wait_reason_ != notice.wait_reason || blockages_ != notice.blockages;
-  wait_reason_ = notice.wait_reason;
-  blockages_ = notice.blockages;
-  blockage_tag_ = notice.blockage_tag;
-  if (has_new_wait) wait_observers.notify_observers();
+  if (std::exchange(wait_reason_, notice.wait_reason) != notice.wait_reason)
+    wait_observers.notify_observers();
+  set_blockages(origin.node, notice.blockages, notice.blockage_tag);
   lineage_ = apply_summary(lineage_, notice.summary);
   if (is_chain_closed(lineage_.back().chain, notice.summary)) start_chain();
   if (lineage_ == record_.lineage) return;

@@ -4,12 +4,14 @@
 #include "custody/ledger.h"
 #include "messaging/message_router.h"
 #include "push/messages.h"
+#include "status/catalog.h"
 
 namespace obt {
 
 class ChainWriter {
  public:
-  ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger);
+  ChainWriter(NodeContext& context, PeerTable& peers, MessageRouter& router, const Ledger& ledger,
+              const Catalog& catalog);
 
   // Appends the push to its stream. The caller must store the manifest in the same loop callback.
   void assign_position(Manifest& manifest);
@@ -19,6 +21,8 @@ class ChainWriter {
   // Without `id`, it is the stream's next push.
   std::optional<Reason> find_blockage(const std::string& stream,
                                       const std::optional<TransferId>& id = {}) const;
+  // The same for a new push. One that may repair the blocking push is not blocked.
+  std::optional<Reason> find_upload_blockage(const Manifest& manifest) const;
 
   ObserverList<> wait_observers;
 
@@ -47,6 +51,8 @@ class ChainWriter {
   std::set<ChainId> list_pending_chains() const;  // Those with a push that is not released.
   std::set<ChainId> list_visible_chains() const;  // Those in which a restated cursor can end.
   void store_tail(const std::string& stream);
+  void erase_repaired_blockage(const Manifest& manifest);
+  void set_blockages(NodeId gateway, const StreamBlockages& blockages, std::uint64_t tag);
   void record_passes();
   void send_report();
   void handle_notice(const MessageOrigin& origin, const ChainNotice& notice);
@@ -55,6 +61,7 @@ class ChainWriter {
   PeerTable& peers_;
   MessageRouter& router_;
   const Ledger& ledger_;
+  const Catalog& catalog_;
   ChainRecord record_;  // Its lineage lacks this process until that has a push, a pass or a contact.
   Lineage lineage_;
   Durability durability_ = Durability::kUnwritten;
@@ -65,6 +72,7 @@ class ChainWriter {
   std::optional<Reason> wait_reason_;
   StreamBlockages blockages_;
   std::uint64_t blockage_tag_ = 0;
+  NodeId blockage_gateway_ = kNoNode;  // The sender of blockages_.
   Timer report_timer_{context_.loop, [this] { send_report(); }};
   Timer pass_timer_{context_.loop, [this] { record_passes(); }};
 };
