@@ -4,7 +4,13 @@ import datetime
 
 import pytest
 from lab_support import PLAN_HEADER, wait_until, write_table
-from test_full_disks import MEBIBYTE, fleet, limit_space_link, mount_disk, put_compressible_shard  # noqa: F401
+from test_full_disks import (  # noqa: F401
+    MEBIBYTE,
+    fleet,
+    limit_space_link,
+    mount_disk,
+    put_compressible_shard,
+)
 
 # ruff: noqa: F811
 
