@@ -217,3 +217,18 @@ def test_new_disk_keeps_older_content_until_each_orbital_node_is_heard(cluster, 
     wait_for_collection(cluster)
     assert len(list_payloads(cluster.store)) == 2
     wait_until(lambda: "shard_collection_blocked" not in cluster.list_problem_kinds())
+
+
+def test_new_disk_remembers_a_heard_orbital_node_across_a_restart(cluster):
+    put_shard(cluster, "old")
+    cluster.wipe_node("archive-1")
+    cluster.start_nodes("archive-1", "sat-01")
+    wait_until(lambda: all("version" in node for node in cluster.run_json("archive-1", "status")["nodes"]))
+    cluster.kill_nodes("sat-01", "gs-01", "archive-2")  # The last two would relay the summary of sat-01.
+    process = cluster.processes.pop("archive-1")
+    process.terminate()
+    assert process.wait() == 0
+    cluster.start_nodes("gs-01", "archive-1", "archive-2")
+    cluster.run_command("archive-1", "rm", "shards/old")
+    wait_for_collection(cluster)
+    assert not list_payloads(cluster.store)

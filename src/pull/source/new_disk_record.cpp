@@ -18,7 +18,8 @@ NewDiskRecord::NewDiskRecord(NodeContext& context, SourceTracker& sources)
     put_node_record(context_.store, kRecordName, state_);
   }
   sources.summary_observers.add_observer([this](const NodeSummary& summary) {
-    has_changes_ |= std::erase(state_.unheard_nodes, summary.node) > 0;
+    if (std::erase(state_.unheard_nodes, summary.node) > 0)
+      put_node_record(context_.store, kRecordName, state_);
   });
 }
 
@@ -27,10 +28,6 @@ NodeId NewDiskRecord::find_unheard_node() const {
     return context_.is_orbital(candidate) && !context_.policy->is_decommissioned(candidate);
   });
   return node == state_.unheard_nodes.end() ? kNoNode : *node;
-}
-
-void NewDiskRecord::store_changes() {
-  if (std::exchange(has_changes_, false)) put_node_record(context_.store, kRecordName, state_);
 }
 
 }  // namespace obt

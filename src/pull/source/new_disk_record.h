@@ -12,7 +12,6 @@ class NewDiskRecord {
 
   WallTime get_creation_time() const { return state_.creation_time; }
   NodeId find_unheard_node() const;  // kNoNode if each has been heard, removed or decommissioned.
-  void store_changes();              // Without it, a restart awaits the heard nodes again.
 
  private:
   struct State {
@@ -24,7 +23,6 @@ class NewDiskRecord {
 
   NodeContext& context_;
   State state_;
-  bool has_changes_ = false;
 };
 
 }  // namespace obt

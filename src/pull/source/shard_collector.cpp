@@ -92,7 +92,6 @@ void ShardCollector::start_pass() {
   const NodeId unheard_node = new_disk_.find_unheard_node();
   collection_.retain_content_before(unheard_node == kNoNode ? std::nullopt
                                                             : std::optional(new_disk_.get_creation_time()));
-  if (collection_.has_retirements()) new_disk_.store_changes();
   ShardUsageReader get_usage = [this] { return add_claimed_usage(store_, add_catalog_usage(catalog_, {})); };
   if (collection_.has_candidates()) get_usage = create_usage_reader();  // No other pass deletes.
   const auto run_pass = [=, this, positions = pulls_.get_log_positions()] {
