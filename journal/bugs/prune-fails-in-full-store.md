@@ -1,17 +1,21 @@
 # `prune` failed in a full store after a restart
 
-Found by the `operator` tester, a model.
+Found by the `operator` tester, a model. It is **open after `obt archive accept`**.
 
 **How it showed.** The store filled between a batch's intent and its commit, and the gateway restarted. Or it filled just after `obt archive accept`. `prune` then
 exited with 1, so the store stayed full.
 
 **Cause.** `prune` waited until the gateway had caught up, which needed a write: the commit, or the restatements.
 
-**Fix.** If lack of space is the store's only obstacle, `prune` uses the catalog as it is. An incomplete catalog only makes it keep more files. It removes no
-reappeared file before the lost deletions are restated, and counts a path once if two pushes still claim it. `prune --vanished`, `ls`, and the deletion of
-shards still refuse until then, because an incomplete catalog would make their results wrong.
+**Fix.** If lack of space is the store's only obstacle, and the store is in epoch 0, `prune` applies the deletion log and uses the catalog as it is. That catalog
+can only lack files, which makes `prune` keep more. The first fix covered every epoch, and [lost data](prune-keeps-truncated-file.md).
+
+**What remains.** In a later epoch, `prune` refuses until the gateway has caught up, so the operator must add space.
+`test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery` is expected to fail.
+
+In every epoch, `ls`, `get`, `rm PATH`, `prune --vanished` and the deletion of shards refuse until then, because an incomplete catalog would make their results
+wrong. `test_full_store_with_an_unfinished_batch_serves_ls_and_get` is expected to fail.
 
 **Cost.** None.
 
-**Tests.** `test_prune_frees_a_store_that_is_too_full_to_finish_a_batch`, `test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery`, and
-`RestatementTest.SharedFileCountsOnceForRetention`.
+**Tests.** `test_prune_frees_a_store_that_is_too_full_to_finish_a_batch` and `RestatementTest.SharedFileCountsOnceForRetention`.

@@ -19,6 +19,9 @@ The `returns` tester, a model, found three faults in that fix:
 | A backup keeps such a file, so a later restore brought it back. | `archive copy` omits the file of a restated deletion. A plain copy of that backup still revokes it. |
 | A second restore lost the revocation, and the lost file counted as deleted. | Gateways log a lost revocation again. |
 
+**What remains.** A backup can hold both a restated deletion and its file. After a restore with `rsync` or `cp`, the file is listed again: a gateway cannot tell it
+from one that the operator has copied back. No data is lost, and `obt rm` deletes it for good. `test_plain_copy_of_a_backup_keeps_a_restated_deletion` is expected to fail.
+
 **Cost.** A new catalog table, and a new field in the deletion record. While restated deletions exist, each gateway checks 256 paths every 5 s, or 16 on S3.
 A gateway that reads a restated deletion while it runs 0.3.0 treats it as final.
 

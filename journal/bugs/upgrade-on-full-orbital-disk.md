@@ -10,6 +10,7 @@ delivered its pending push.
 **Fix.** The first change to the catalog adds the tables. Readers treat them as empty until then.
 
 **What remains.** After a clean stop of 0.3.0, SQLite must create its shared-memory file, so neither release starts on a full disk. Free space before the upgrade.
+`test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release` is expected to fail.
 
 **Cost.** One more query in each change.
 

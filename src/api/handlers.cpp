@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "archive/archive_identity.h"
+
 namespace obt {
 namespace {
 
@@ -41,7 +43,11 @@ TransferStatus ApiCall::request_status(
 void ApiCall::wait_until_caught_up(bool ends_if_store_is_full) const {
   for (Duration elapsed = 0s;; elapsed += kCatchUpCheckInterval) {
     const NodeSnapshot snapshot = get_snapshot();
-    if (!snapshot.is_catching_up || (ends_if_store_is_full && snapshot.is_store_full)) return;
+    if (!snapshot.is_catching_up) return;
+    // In epoch 0, the catalog can only lack files. After `archive accept`, it can also list a file that is
+    // truncated, or that another push has replaced.
+    if (ends_if_store_is_full && snapshot.is_store_full && read_epoch_number(*node.open_file_store()) == 0)
+      return;
     if (!snapshot.store_error.empty()) throw Error(ErrorCode::kUnavailable, "{}", snapshot.store_error);
     if (elapsed >= kCatchUpTimeout) {
       throw Error(ErrorCode::kUnavailable, "node {} is still reading the archive's records",

@@ -347,15 +347,12 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
 }
 
 void PublishedFiles::visit_vanished_files(CatalogQuery query, const BatchVisitor& visitor) const {
-  if (query.direction == Direction::kPush) apply_new_deletions();
   query.is_deleted = false;
   visit_contradicted_files(std::move(query), visitor);
 }
 
 void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const {
   if (query.direction != Direction::kPush) return;  // A restored inbox uses its paths again.
-  // Until a full store has the lost deletions of a new epoch, those of the catalog may be undone.
-  if (!try_write([this] { apply_new_deletions(); })) return;
   query.is_deleted = true;
   visit_contradicted_files(std::move(query), [&](std::vector<TransferStatus> files) {
     std::erase_if(files, [this](const TransferStatus& file) {
@@ -367,6 +364,7 @@ void PublishedFiles::visit_reappeared_files(CatalogQuery query, const BatchVisit
 }
 
 void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const {
+  if (query.direction == Direction::kPush) apply_new_deletions();
   query.limit = kMaximumBatchSize;
   for (bool has_more = true; has_more;) {
     CatalogPage page = read_next_page(catalog_, query);

@@ -1,5 +1,7 @@
 """After a store has lost records, publication stops until an operator accepts the loss."""
 
+import contextlib
+import shutil
 import threading
 
 import pytest
@@ -232,19 +234,39 @@ def test_repeated_rm_makes_a_restated_deletion_final(cluster):
     assert not (path / "a").exists() and 1 not in cluster.list_files()
 
 
-@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
-def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
-    _, path, saved_path = restate_deletion(cluster)
+def back_up_restated_deletion(cluster, backup):
+    """Returns a transfer whose restated deletion and whose file are both in `backup`."""
+    transfer, path, saved_path = restate_deletion(cluster)
     [missing_file] = list_transfers(cluster, "archive-1", "--state", "failed")
     cluster.run_command("archive-1", "abandon", missing_file["id"])
     wait_for_state(cluster, missing_file, "abandoned")
-    backup = tmp_path / "later-backup"
     copy_archive(cluster, backup)
     saved_path.rename(backup / path.relative_to(cluster.store))  # As an earlier copy leaves it.
     copy_archive(cluster, backup)
     assert "a" in list_names(backup)
+    return transfer
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
+    backup = tmp_path / "later-backup"
+    back_up_restated_deletion(cluster, backup)
     copy_archive(cluster, tmp_path / "restored", "--from", backup)
     assert list_names(tmp_path / "restored") == ["after-restore"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain copy looks like a file copied back")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_plain_copy_of_a_backup_keeps_a_restated_deletion(cluster, tmp_path):
+    backup = tmp_path / "later-backup"
+    transfer = back_up_restated_deletion(cluster, backup)
+    cluster.kill_nodes("archive-1")
+    shutil.copytree(backup, cluster.store, dirs_exist_ok=True)  # As `rsync -a` does.
+    cluster.start_nodes("archive-1")
+    # A gateway checks the paths of restated deletions every 5 s.
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: 1 in cluster.list_files())
+    assert cluster.get_status(transfer)["is_deleted"]
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
@@ -487,6 +509,41 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_batch(cluster, is_wipe
         assert cluster.list_files() == {3: "c", 4: "d"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="catching up needs a write to the store")
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_full_store_with_an_unfinished_batch_serves_ls_and_get(cluster, tmp_path):
+    cluster.publish_file("a")
+    is_filled = threading.Event()
+
+    def is_full(request):
+        if request.path.endswith(".commit"):
+            is_filled.set()
+        return is_filled.is_set()
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        refuse_writes(cluster, proxy, is_full)
+        cluster.submit_file("b")
+        assert is_filled.wait(60)
+        cluster.kill_nodes("archive-1")
+        cluster.start_nodes("archive-1")
+        results = [
+            cluster.run_command("archive-1", *arguments, expected_status=None)
+            for arguments in (["ls"], ["get", "sat-01/s/1", tmp_path / "output"])
+        ]
+        assert [result.returncode for result in results] == [0, 0], [result.stderr for result in results]
+
+
+def accept_rollback_in_full_store(cluster, proxy, is_full):
+    """From the record of epoch 1 on, `proxy` refuses each write while is_full() is true."""
+    refuse_writes(cluster, proxy, lambda _: (cluster.store / "identity/epochs/1").exists() and is_full())
+    wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
+    cluster.run_command("archive-1", "archive", "accept", expected_status=None)
+    wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after `archive accept`, `prune` needs a current catalog"
+)
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
 def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
     for name in "abc":
@@ -495,16 +552,32 @@ def test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery(cluster):
     lose_deletion_record(cluster, cluster.publish_file("d"))
     first_file = cluster.store / "objects/sat-01/s/00000001/a"
     with FaultyProxy(cluster.minio.port, [None]) as proxy:
-        refuse_writes(
-            cluster, proxy, lambda _: (cluster.store / "identity/epochs/1").exists() and first_file.exists()
-        )
-        wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds())
-        cluster.run_command("archive-1", "archive", "accept", expected_status=None)
-        wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+        accept_rollback_in_full_store(cluster, proxy, first_file.exists)
         cluster.run_command("archive-1", "prune", "--keep", 1)
         cluster.publish_file("e")
         wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
         assert cluster.list_files() == {3: "c", 6: "e"}
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_prune_in_a_full_store_does_not_count_a_truncated_file_as_kept(cluster):
+    for name in "ab":
+        cluster.publish_file(name)
+    create_backup(cluster)
+    lost = cluster.publish_file("aaaa")
+    restore_backup(cluster, "restarted")
+    stream_directory = cluster.store / "objects/sat-01/s"
+    copy_path(stream_directory / "00000001/a", stream_directory / "00000003/aaaa")  # 1 of its 4 bytes.
+    has_space = threading.Event()
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        accept_rollback_in_full_store(cluster, proxy, lambda: not has_space.is_set())
+        cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=None)
+        assert (stream_directory / "00000002/b").exists()
+        has_space.set()
+        wait_for_state(cluster, lost, "failed")
+        wait_until(lambda: "store_unavailable" not in cluster.list_problem_kinds())
+        cluster.run_command("archive-1", "prune", "--keep", 1)
+        assert cluster.list_files() == {2: "b"}
 
 
 @pytest.mark.parametrize("gateway", ["running", "restarted"])

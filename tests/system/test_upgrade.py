@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 from command_support import list_transfers, push_path, read_tree
-from lab_support import run_obt, wait_until
+from lab_support import OLD_OBT, run_obt, start_obt, wait_until
 from release_fixture import ENDPOINTS, FixtureCluster, pull_shard
+from test_full_disks import fill_disk, fleet, mount_disk  # noqa: F401
 
 FINAL_STATES = ("visible", "refused", "abandoned")
 STORED_FIELDS = (
@@ -148,3 +149,19 @@ def test_pull_of_a_damaged_shard_resumes_after_a_put_with_another_encoding(relea
     cluster.run_command("archive-1", "put", source, "text-shard")
     wait_until(lambda: cluster.run_json("sat-01", "status", pull["id"])["state"] == "visible")
     check_stream(tmp_path / "data/sat-01/inbox/other", {1: "text-shard"}, source.parent)
+
+
+@pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite must create its shared-memory file")
+def test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release(mount_disk, fleet):  # noqa: F811
+    disk = fleet.get_data_directory("sat-01")
+    mount_disk(disk, 80)
+    arguments = ("serve", "--cluster", fleet.cluster_file, "--node", "sat-01")
+    process = fleet.processes["sat-01"] = start_obt(*arguments, binary=OLD_OBT, stdout=None)
+    wait_until(lambda: fleet.is_serving("sat-01"))
+    transfer = fleet.submit_file("a")
+    process.terminate()
+    process.wait()
+    fill_disk(disk)
+    fleet.start_nodes(*fleet.nodes)
+    wait_until(lambda: fleet.get_status(transfer).get("state") == "visible")
