@@ -17,3 +17,7 @@ files alone would have covered only the first case.
 **Cost.** In an archive that has ever had `obt archive accept`, `prune` cannot free a store that is too full for the gateway to catch up, as in 0.3.0.
 
 **Test.** `test_prune_in_a_full_store_does_not_count_a_truncated_file_as_kept`.
+
+**The same loss with a current catalog.** A model that fixed the above saw that `prune` also counted a truncated file whose commit record had survived, as after an
+interrupted `rsync` of a backup. It now reads the last byte of each file that it counts as kept, which costs one more request for each. Damage inside a file needs `obt verify`.
+The test is `test_prune_does_not_count_a_truncated_file_as_kept`.

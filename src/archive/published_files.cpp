@@ -393,7 +393,13 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
     visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
       std::vector<TransferStatus> expired_files;
       std::set<std::string> keys;  // Two pushes at one path count as one file.
-      for (TransferStatus& file : files) {
+      std::vector<TransferStatus> checked_files = files;
+      if (newer_count < rule.kept_count && stream.direction == Direction::kPush)
+        mark_incomplete_files(checked_files);
+      for (std::size_t index = 0; index < files.size(); ++index) {
+        TransferStatus& file = files[index];
+        // A truncated file must not displace an intact one.
+        if (newer_count < rule.kept_count && checked_files[index].is_deleted) continue;
         if (!keys.insert(format_file_key(file)).second) continue;
         if (newer_count++ >= rule.kept_count && is_old(file) && !is_pulled(file, pulled_files))
           expired_files.push_back(std::move(file));

@@ -390,3 +390,12 @@ def test_deleted_inbox_file_stays_deleted_after_a_catalog_rebuild(cluster, tmp_p
         path.unlink()
     cluster.start_nodes("sat-01")
     assert wait_until(list_deletion_flags) == [True]
+
+
+@on_directory_store
+def test_prune_does_not_count_a_truncated_file_as_kept(cluster):
+    paths = [Path(cluster.publish_file(name)["path"]) for name in ("first", "second", "third")]
+    paths[2].unlink()
+    paths[2].write_text("th")  # As an interrupted copy leaves it.
+    cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert [path.exists() for path in paths] == [False, True, True]
