@@ -11,7 +11,7 @@ retransmissions. No range with a custody signal was sent again.
 That ends 0.5 s after the last such interval. At first it took any four packets, and lasted while any reordering did. The `links` tester, a model, showed that one burst then
 nearly halved a downlink of 1,200 Mbit/s for the rest of the pass.
 
-**Cost.** On such a path, losses are repaired that much later. The wire format is unchanged, and only the receiver needs the fix. `ltp` is unchanged.
+**Cost.** On such a path, losses are repaired that much later. If fewer packets are late, they are sent again: with 10% late by 100 ms, one run sent 1.21 times the payload. The wire format is unchanged, and only the receiver needs the fix. `ltp` is unchanged.
 
 **Limit.** Copies that also bypass the link's rate limiter hide its queue from the rate controller. The node then sends 2 to 3 times the payload, instead of up to 30 times.
 

@@ -13,3 +13,6 @@ Found by the `urgency` tester, a model. All four are regressions of [an unreleas
 of the stream, and admits deadlines as 0.3.0 does. It also admits them if the repair is abandoned, until the next notice.
 
 **Tests.** `SimulatedDeadlineTest.RepetitionOfALostPushIsAdmitted`, `VisiblePushBlocksNoDeadline` and `SupersededPushBlocksNoDeadline`. The failover needs a gateway of 0.3.0, and was checked only with the tester's script.
+
+**Open.** A notice names only a stream's oldest lost push. The `repairs` tester, a model, showed that its repetition is admitted although a second lost push then blocks it,
+as in 0.3.0. No fix was tried. `KnownIssueRepetitionIsAdmittedBehindASecondLostPush` is expected to fail.

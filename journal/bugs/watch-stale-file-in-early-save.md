@@ -12,7 +12,8 @@ cause a mixture to be pushed after every later save.
 **Open.** If the previous save was early too, or the file was not stale in it, the nearer save still decides. The timestamps then fit a job that begins each save with that file, for which a second push would be a mixture.
 `watch` names the rewrite, and `--once` exits with 5 for a tensor file. `touch` the marker to push the checkpoint again.
 
-**Cost.** After a slow save, a job that begins each save with its own file can have one more mixture pushed, which its next save replaces.
+**Cost.** After a slow save, a job that begins each save with its own file can have one more mixture pushed, which its next save replaces. If the job crashes first, the mixture stays `latest`,
+as the `repairs` tester, a model, showed; 0.3.0 kept the whole save. The fix stays, because its bug took no crash. `test_crash_soon_after_a_slow_save_leaves_a_whole_checkpoint` is expected to fail.
 
 **Test.** `test_tensor_file_stays_stale_in_an_early_save`, whose second case is expected to fail, `test_sidecar_stays_stale_in_an_early_save` and
 `test_tensor_file_that_begins_each_save_stops_being_stale_after_a_slow_save`.

@@ -223,6 +223,21 @@ TEST_P(SimulatedDeadlineTest, RepetitionOfALostPushIsAdmitted) {
   for (const std::size_t index : {0, 2, 3}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
 }
 
+// Row 3 repairs row 1, and then waits for row 2 until its abandonment.
+TEST_P(SimulatedDeadlineTest, KnownIssueRepetitionIsAdmittedBehindASecondLostPush) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "checkpoint";
+  constexpr std::uint64_t kSizeBytes = 5 * kBytesPerSecond;
+  write_random_file(path, kSizeBytes, /*value_count=*/256);
+  add_pass(kStation, 1s, 60s);
+  for (const Duration time : {0ms, 500ms}) add_transfer(Direction::kPush, "blocked", kSizeBytes, time);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes, 15s, 55s, kRefuse);
+  scenario.transfers[0].file = scenario.transfers[2].file = path;
+  scenario.events = {{3s, EventAction::kWipe, kSatellite, 1s}, {40s, EventAction::kAbandon, kArchive}};
+  const bool is_refused = run_fleet().rows[2].state == RowState::kRefused;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 // Row 1 waits for gs-1 until 20 s. The contact ends as soon as the node lists it as visible.
 TEST_P(SimulatedDeadlineTest, VisiblePushBlocksNoDeadline) {
   add_pass(kStation, 1s, 5s);

@@ -352,6 +352,19 @@ def test_tensor_file_that_begins_each_save_stops_being_stale_after_a_slow_save(t
     assert training.watch_once(*DCP, expected_status=5) == []
 
 
+@pytest.mark.xfail(strict=True, reason="its timestamps fit a job that ends each save with ema.pt")
+def test_crash_soon_after_a_slow_save_leaves_a_whole_checkpoint(training):
+    start_time_s = time.time() - 1000
+    for step, (ema_offset_s, save_offset_s) in enumerate([(0, 1), (7, 21), (27, 28)], 1):
+        write_ema_file(training, step, start_time_s + ema_offset_s)
+        training.watch_once(*DCP, expected_status=None)
+        save_dcp(training, step, start_time_s + save_offset_s)
+        training.watch_once(*DCP, expected_status=None)
+    write_ema_file(training, 4, start_time_s + 34)
+    training.watch_once(*DCP, expected_status=None)
+    assert list_archived_steps(training)[-1] == (3, 3)
+
+
 def test_each_rewrite_in_an_older_archived_checkpoint_gives_status_5_once(training):
     start_time_s = time.time() - 1000
     for step in (1, 2):
