@@ -40,7 +40,10 @@ void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions
     const LogSegment<DeletionRecord> segment = deletions.read_records<DeletionRecord>(position);
     position = segment.end;
     for (const DeletionRecord& record : segment.records) {
-      if (record.is_restated) restated_ids.insert(record.ids.begin(), record.ids.end());
+      if (record.is_restated) {
+        restated_ids.insert(record.ids.begin(), record.ids.end());
+        for (const TransferId& id : record.ids) revoked_ids.erase(id);
+      }
       revoked_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
     }
     if (!segment.is_at_end) continue;

@@ -117,6 +117,16 @@ TEST_F(RestatedDeletionTest, LostDeletionOfAReturnedFileIsRestatedAgain) {
   expect_state(DeletionState::kRestated);
 }
 
+TEST_F(RestatedDeletionTest, LostSecondRevocationIsLoggedAgain) {
+  gateway.files.revoke_restated_deletions({file.id}, epoch);
+  gateway.files.delete_files({&file, 1});
+  accept_deletion_log(/*end_index=*/2);
+  gateway.files.revoke_restated_deletions({file.id}, epoch);
+  expect_state(DeletionState::kNone);
+  accept_deletion_log(/*end_index=*/3);
+  expect_state(DeletionState::kNone);
+}
+
 TEST_F(RestatedDeletionTest, RestatedDeletionsAreListedInPages) {
   gateway.files.delete_files({&other_file, 1});
   store->remove_record(log.format_key(1));
