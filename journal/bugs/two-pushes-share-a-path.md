@@ -11,6 +11,10 @@ which had the only copy of the other.
 **Fix.** Pushes with one path count once for `prune`, with the age of the later one. With equal content they are deleted together. No deletion removes a
 path that holds the file of another visible push, and the remedy of `file_missing` does not advise overwriting it.
 
+**What remains.** If the contents are equal, `obt rm ID` of one push deletes the other too. That includes an `rm` that is repeated after the restore, when only the later push should remain.
+The `deletions` tester suspected this, and `SharedPathTest.KnownIssueDeletionOfOneIdDeletesAnotherPushWithEqualContent` shows it. No fix was built: `prune` and `rm` of a path also
+name only one of the pushes, and must still remove the file, so a deletion would have to carry how its file was selected.
+
 **Cost.** One catalog query for each deleted file, and a second with `--older-than`.
 
 **Test.** `SharedPathTest` and `test_missing_file_whose_path_another_push_has_can_be_abandoned`.

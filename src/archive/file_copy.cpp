@@ -39,16 +39,17 @@ const CopyErrors& ArchiveFileCopy::copy_new_files(const LogContents& logs) {
   std::erase_if(keys, [&](const std::string& key) { return logs.files.contains(key); });
   std::ranges::copy(std::views::keys(logs.files), std::back_inserter(keys));
   std::erase_if(keys, [&](const std::string& key) {
-    // A backup keeps the file of a restated deletion. In a restored store it would revoke that deletion.
-    if (logs.files.contains(key) && restated_ids_.contains(logs.files.at(key).id)) return true;
     return deletions_.contains(key) || intact_keys_.contains(key) || errors_.contains(key);
   });
   copy_files(keys, logs);
   // The deletion of a missing file, by `obt abandon`, has no key.
   std::erase_if(errors_, [&](const auto& entry) {
-    const auto file = logs.files.find(entry.first);
-    return deletions_.contains(entry.first) ||
-           (file != logs.files.end() && deleted_ids_.contains(file->second.id));
+    const std::string& key = entry.first;
+    if (deletions_.contains(key)) return true;
+    if (!logs.files.contains(key) || !are_all_deleted(logs.files.at(key))) return false;
+    bool is_absent = false;
+    copier_.try_job([&] { is_absent = !copier_.get_source().find_absent_objects({key}).empty(); });
+    return is_absent;
   });
   return errors_;
 }
@@ -111,33 +112,43 @@ void ArchiveFileCopy::record_complete_streams(const LogContents& logs) const {
   });
 }
 
-// A restored store may have given a deleted file's key to another transfer.
+// A restored store may have given a deleted file's key to another transfer. So a record deletes a key only if
+// it names one of that key's pushes, and the others were deleted earlier.
 void ArchiveFileCopy::index_deletions(const LogContents& logs) {
+  deletion_indices_.clear();
+  for (const auto& [index, record] : logs.deletions) {
+    for (const TransferId& id : record.ids) deletion_indices_.try_emplace(id, index);
+    for (const TransferId& id : record.returned_ids) deletion_indices_.erase(id);
+  }
   deletions_.clear();
   for (const auto& [index, record] : logs.deletions) {
     const std::set<TransferId> ids(record.ids.begin(), record.ids.end());
-    deleted_ids_.insert(ids.begin(), ids.end());
-    if (record.is_restated) restated_ids_.insert(ids.begin(), ids.end());
-    for (const TransferId& id : record.returned_ids) {
-      deleted_ids_.erase(id);
-      restated_ids_.erase(id);
-    }
+    const auto is_named = [&](const LoggedFile& file) { return !file.is_committed || ids.contains(file.id); };
+    const auto is_retained = [&, record_index = index](const LoggedFile& file) {
+      return !is_named(file) && (!is_deleted(file) || deletion_indices_.at(file.id) > record_index);
+    };
     for (const std::string& key : record.keys) {
-      const auto file = logs.files.find(key);
-      const bool is_logged = file != logs.files.end();
-      if (is_logged && file->second.is_committed && !ids.contains(file->second.id)) continue;
-      deletions_.try_emplace(key,
-                             Deletion{index, is_logged ? file->second.descriptor.sha256 : Sha256Digest{}});
+      Deletion deletion{index};
+      if (const auto entry = logs.files.find(key); entry != logs.files.end()) {
+        const auto file = std::ranges::find_if(entry->second, is_named);
+        if (file == entry->second.end() || std::ranges::any_of(entry->second, is_retained)) continue;
+        deletion.sha256 = file->descriptor.sha256;
+      }
+      deletions_.try_emplace(key, deletion);
       intact_keys_.erase(key);
     }
   }
 }
 
+bool ArchiveFileCopy::are_all_deleted(const std::vector<LoggedFile>& files) const {
+  return std::ranges::all_of(files, [this](const LoggedFile& file) { return is_deleted(file); });
+}
+
 // Their commits have expired or are lost.
 void ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
   std::set<std::string> logged_directories;
-  for (const auto& [key, file] : logs.files) {
-    if (file.is_committed) logged_directories.insert(Path(key).parent_path());
+  for (const auto& [key, files] : logs.files) {
+    if (files.front().is_committed) logged_directories.insert(Path(key).parent_path());
   }
   KeyList keys{kObjectsKey, kRecoveredKey};
   for (int depth = 0; depth <= kDirectoryDepth; ++depth) {
@@ -157,11 +168,11 @@ void ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
 
 void ArchiveFileCopy::copy_file(const std::string& key, const LogContents& logs) {
   const auto entry = logs.files.find(key);
-  const LoggedFile* file = entry == logs.files.end() ? nullptr : &entry->second;
+  const bool is_logged = entry != logs.files.end();
   const std::optional<Error> error =
-      copier_.try_job([&] { file ? copier_.copy_object(file->descriptor) : copy_unlogged_file(key); });
+      copier_.try_job([&] { is_logged ? copy_logged_file(entry->second) : copy_unlogged_file(key); });
   // Users delete recovered files themselves.
-  const bool may_be_absent = is_recovered_key(key) || (file && !file->is_committed);
+  const bool may_be_absent = is_recovered_key(key) || (is_logged && !entry->second.front().is_committed);
   if (error && may_be_absent && !copier_.get_source().find_absent_objects({key}).empty()) return;
   const std::scoped_lock lock(mutex_);
   if (error) {
@@ -169,7 +180,33 @@ void ArchiveFileCopy::copy_file(const std::string& key, const LogContents& logs)
     return;
   }
   intact_keys_.insert(key);
-  if (file) settled_contents_.insert(file->descriptor.sha256);
+}
+
+// `files` have one key. Throws unless the destination gets the content of each that is not deleted.
+void ArchiveFileCopy::copy_logged_file(const std::vector<LoggedFile>& files) {
+  const auto copy_content = [this](const LoggedFile& file) {
+    return copier_.try_job([&] {
+      copier_.copy_object(file.descriptor);
+      const std::scoped_lock lock(mutex_);
+      settled_contents_.insert(file.descriptor.sha256);
+    });
+  };
+  std::optional<Error> error;
+  if (are_all_deleted(files)) {
+    // The source may lack the revocation of that deletion, or the commit of another push with this key.
+    error = copy_content(files.back());
+    if (error && error->get_code() == ErrorCode::kMalformedData)
+      return copy_unlogged_file(files.back().descriptor.key);
+  }
+  for (const LoggedFile& file : files) {
+    if (is_deleted(file)) continue;
+    const std::optional<Error> file_error = copy_content(file);
+    if (!file_error) continue;
+    error = files.size() == 1 ? *file_error
+                              : Error(file_error->get_code(), "push {}, whose path another push shares: {}",
+                                      to_string(file.id), file_error->what());
+  }
+  if (error) throw Error(*error);
 }
 
 void ArchiveFileCopy::copy_unlogged_file(const std::string& key) {

@@ -36,9 +36,12 @@ class ArchiveFileCopy {
   };
 
   void index_deletions(const LogContents& logs);
+  bool is_deleted(const LoggedFile& file) const { return deletion_indices_.contains(file.id); }
+  bool are_all_deleted(const std::vector<LoggedFile>& files) const;
   void copy_files(const KeyList& keys, const LogContents& logs);
   bool remove_expendable_files(const LogContents& logs);
   void copy_file(const std::string& key, const LogContents& logs);
+  void copy_logged_file(const std::vector<LoggedFile>& files);
   void copy_unlogged_file(const std::string& key);
   std::set<std::string> list_removable_keys() const;
   std::set<std::string> list_unsafe_keys(const LogContents& logs) const;
@@ -48,8 +51,8 @@ class ArchiveFileCopy {
   std::mutex mutex_;
   KeyList unlogged_keys_;
   std::map<std::string, Deletion> deletions_;  // By key.
-  std::set<TransferId> deleted_ids_;
-  std::set<TransferId> restated_ids_;  // Their deletions are restated, and not revoked.
+  std::map<TransferId, std::uint64_t>
+      deletion_indices_;  // Of each push's first deletion that is not revoked.
   std::set<std::string> intact_keys_;
   std::set<Sha256Digest> settled_contents_;
   CopyErrors errors_;

@@ -38,9 +38,11 @@ void add_decision(LogContents& contents, const std::string& log_key, const Decis
     contents.decided_ids.insert(manifest.id);
   if (!has_file || !manifest.content || is_supply_stream(manifest.stream)) return;
   const std::string key = format_decided_key(Path(log_key).filename(), manifest, decision.sequence);
-  LoggedFile& file = contents.files[key];
-  if (is_committed || !file.is_committed)
-    file = {{key, manifest.content->sha256, manifest.content->is_directory}, manifest.id, is_committed};
+  std::vector<LoggedFile>& files = contents.files[key];
+  if (!is_committed && std::ranges::any_of(files, &LoggedFile::is_committed)) return;
+  std::erase_if(files, [&](const LoggedFile& file) { return !file.is_committed || file.id == manifest.id; });
+  files.push_back(
+      {{key, manifest.content->sha256, manifest.content->is_directory}, manifest.id, is_committed});
 }
 
 }  // namespace

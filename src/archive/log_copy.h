@@ -14,7 +14,8 @@ struct LoggedFile {
 };
 
 struct LogContents {
-  std::map<std::string, LoggedFile> files;            // By key.
+  // By key. An unnoticed restore can give several committed pushes one key. An uncommitted one is alone.
+  std::map<std::string, std::vector<LoggedFile>> files;
   std::map<std::uint64_t, DeletionRecord> deletions;  // The source's intact records, by index.
   std::set<TransferId> decided_ids;
   CopyErrors

@@ -1,5 +1,6 @@
 #include "archive/log_recovery.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "object_store/directory/directory_store.h"
@@ -118,6 +119,13 @@ TEST_F(SharedPathTest, DeletionOfAPushWithOtherContentKeepsTheFile) {
   EXPECT_TRUE(has_stored_file());
   EXPECT_TRUE(is_deleted(lost));
   EXPECT_FALSE(is_deleted(stored));
+}
+
+TEST_F(SharedPathTest, KnownIssueDeletionOfOneIdDeletesAnotherPushWithEqualContent) {
+  add_statuses({duplicate, stored});
+  files.delete_files({&duplicate, 1});
+  EXPECT_TRUE(is_deleted(duplicate));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored_file()), "has_stored_file");
 }
 
 TEST_F(SharedPathTest, AbandonmentOfAMissingPushKeepsTheFile) {

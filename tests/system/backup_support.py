@@ -2,7 +2,9 @@
 
 import json
 
-from archive_cluster import remove_path
+from archive_cluster import copy_path, remove_path
+from command_support import push_path
+from lab_support import wait_until
 from s3_support import BUCKET
 
 
@@ -36,3 +38,32 @@ def restore_on_empty_gateway(cluster, backup, *arguments):
     remove_path(cluster.store)
     copy_archive(cluster, get_store_argument(cluster), "--from", backup, *arguments)
     cluster.start_nodes("archive-1")
+
+
+def publish_files_at_one_path(cluster):
+    """Returns a push that archive-2 reports as missing, and the visible push that has got its path."""
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    site = ("sat-01", "gs-01", "archive-1")
+    paths = [cluster.store, *map(cluster.get_data_directory, site)]
+    cluster.start_nodes(*cluster.nodes)
+    cluster.publish_file("a")
+    cluster.kill_nodes(*cluster.nodes)
+    for path in paths:
+        copy_path(path, cluster.directory / "backup" / path.name)
+    cluster.start_nodes(*cluster.nodes)
+    lost = cluster.publish_file("b")
+    wait_until(lambda: 2 in cluster.list_files(node="archive-2"))
+    cluster.run_command("archive-2", "events")  # Waits until the outcome is durable.
+    cluster.kill_nodes(*cluster.nodes)
+    for path in paths:
+        remove_path(path)
+        copy_path(cluster.directory / "backup" / path.name, path)
+    cluster.start_nodes(*site)
+    (cluster.directory / "b").write_text("other content")
+    current = cluster.wait_for_file(push_path(cluster, cluster.directory / "b", stream="s"))
+    assert current["path"] == lost["path"]
+    cluster.start_nodes("archive-2")
+    wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds("archive-2"))
+    cluster.run_command("archive-2", "archive", "accept")
+    wait_until(lambda: "Do not overwrite" in str(cluster.run_json("archive-2", "status")["problems"]))
+    return lost, current

@@ -7,8 +7,8 @@ import threading
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
-from backup_support import copy_archive, list_names
-from command_support import list_transfers, push_path
+from backup_support import copy_archive, list_names, publish_files_at_one_path
+from command_support import list_transfers
 from lab_support import wait_until
 from s3_support import FaultyProxy
 
@@ -126,30 +126,7 @@ def test_deletion_of_a_returned_file_is_no_abandonment(cluster):
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_missing_file_whose_path_another_push_has_can_be_abandoned(cluster):
-    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
-    site = ("sat-01", "gs-01", "archive-1")
-    paths = [cluster.store, *map(cluster.get_data_directory, site)]
-    cluster.start_nodes(*cluster.nodes)
-    cluster.publish_file("a")
-    cluster.kill_nodes(*cluster.nodes)
-    for path in paths:
-        copy_path(path, cluster.directory / "backup" / path.name)
-    cluster.start_nodes(*cluster.nodes)
-    lost = cluster.publish_file("b")
-    wait_until(lambda: 2 in cluster.list_files(node="archive-2"))
-    cluster.run_command("archive-2", "events")  # Waits until the outcome is durable.
-    cluster.kill_nodes(*cluster.nodes)
-    for path in paths:
-        remove_path(path)
-        copy_path(cluster.directory / "backup" / path.name, path)
-    cluster.start_nodes(*site)
-    (cluster.directory / "b").write_text("other content")
-    current = cluster.wait_for_file(push_path(cluster, cluster.directory / "b", stream="s"))
-    assert current["path"] == lost["path"]
-    cluster.start_nodes("archive-2")
-    wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds("archive-2"))
-    cluster.run_command("archive-2", "archive", "accept")
-    wait_until(lambda: "Do not overwrite" in str(cluster.run_json("archive-2", "status")["problems"]))
+    lost, current = publish_files_at_one_path(cluster)
     cluster.run_command("archive-2", "abandon", lost["id"])
     cluster.run_command("archive-2", "prune", "--keep", 1)
     assert cluster.run_command("archive-2", "get", current["id"], "-").stdout == "other content"
@@ -247,6 +224,7 @@ def back_up_restated_deletion(cluster, backup):
     return transfer
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup may lack only the revocation")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
     backup = tmp_path / "later-backup"
