@@ -11,26 +11,45 @@ predecessor, and kept it.
 **Fix.** A staging task leaves the space of its stream's earlier tasks. On a shared disk, `BacklogLimiter` always admits the first file of a stream. It rejects
 fragments of a later one:
 
-| The first file | Unless the free space covers |
+| The first file | Its stream needs |
 |---|---|
-| Is complete | The staging of every push that has data; or that of this stream, within an equal share |
+| Is complete | The staging of each of its pushes that has data |
 | Needs input: ranges, a predecessor, its base, or a new push after a failure | The rest of that file, and the staging of the later one |
 
-The second limit is lower because that input may have to pass a station that rejected ranges have filled. If every missing range would be rejected, the
-gateway grants no credit. Otherwise stations retry.
+The free space must cover that need and the staging of the other streams, or the need must be within an equal share. The second need is lower because that
+input may have to pass a station that rejected ranges have filled. If every missing range would be rejected, the gateway grants no credit. Otherwise stations retry.
 
 The first version rejected without a time limit. The `space` tester, a model, showed that a blocked stream's backlog then filled a station, and that its
 retries starved the other streams. So a stream whose first file has not advanced for 10 s is no longer limited.
 
+Traces of the remaining stalls showed four more causes:
+
+| Cause | Fix |
+|---|---|
+| Waiting for `prune` counted as a stall. After 10 s the backlog took the space that `prune` freed, before the next staging attempt. | The limit stays while a complete first file lacks space and the backlog exceeds the free space. Enough freed space restarts the timeout. |
+| A gateway with a full disk stopped removing obsolete bases, which would have freed it. | It removes them from a full shared disk, unless its store has an obstacle or its catalog is behind. |
+| The disk filled before the first file's payload was complete. No staging failed, so the gateway listed only `disk_unwritable`. This failed the first test below now and then. | It lists `publication_blocked`, and names the transfer. |
+| The second need ignored the other streams, so six streams admitted payloads into the same free space. | It includes their staging. |
+
+Six streams of 20 MB checkpoints on 400 MiB completed in 20 of 20 runs, and in 12 of 16 without the last of these fixes.
+
+A full gateway does not drop the ranges of later files instead: other nodes may already have evicted theirs because of its claim.
+
 **Cost.** Only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and its retries can
-delay other streams until the first file is published, or has stalled for 10 s.
+delay other streams until the first file is published, or has stalled for 10 s. If that file lacks space and the backlog exceeds the free space, this lasts
+until space is freed, and the backlog can fill a station. Without the limit it would fill the gateway's disk first.
 
-**What remains.** The backlog of a stalled stream can still fill the disk. If the first file waits for a silent station, or the next `prune` frees less than
-that file needs, the remedies are a larger disk or abandoning pushes. Keeping that space for good would stop other streams instead, because a station cannot
-refuse one stream's data. With the time limit, a backlog under a continuous `prune --keep 1` still stalled in some runs on a loaded machine: in one of
-four with one stream, and in both with six streams on 320 MiB. That is not traced; without the limit those runs completed.
+**What remains.** The disk must hold the kept files, their bases, the next payload of every stream and one staging: the six streams above stall on 320 MiB.
+If the first file waits for a silent station for 10 s, the backlog can still fill the disk, because a station cannot refuse one stream's data. So can a backlog
+that fitted after 10 s. If `prune` then frees less than the first file needs, the remedies are a larger disk or abandoning pushes.
 
-**Test.** `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` and
-`StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds`. `test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file` is expected to fail.
-The first of these passed once without the fix too, so it only guards against a stall. Its earlier form, which pruned until all 20 checkpoints were visible,
-failed without the fix, but also in the untraced run above.
+With all of these fixes, the first test below still stalled under `prune` in 1 of 11 runs on a loaded machine, and its workload in 1 of 60 more. In that one,
+file 11 could not be staged, while its successors 12 and 13 had been: their objects and bases held 77 MiB, and 17 MiB were free. File 11 had written its base,
+so its first attempt presumably failed afterwards for lack of space. A successor keeps its staged object when its predecessor fails. Discarding those objects
+in `StreamPublisher::handle_staging_result()` would have freed enough, but is not tried. The test is marked as expected to fail, but not strictly.
+
+**Test.** In `test_full_disks.py`: `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `test_backlog_leaves_the_space_that_a_late_prune_frees`,
+`test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file`, `test_gateway_removes_an_obsolete_base_from_a_full_shared_disk` and
+`test_gateway_reports_a_shared_disk_that_is_too_full_for_a_payload`. Also `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds`.
+`test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` guards the other streams. No test forces the order of events that the six streams need.
+`test_backlog_that_fits_leaves_the_space_for_its_first_file` is expected to fail.

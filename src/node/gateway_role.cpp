@@ -29,7 +29,8 @@ GatewayRole::GatewayRole(const RoleServices& services, Archive& archive)
       recovered_files_(agent_.context, archive.get_object_store()),
       bases_(agent_, catalog_, archive.get_object_store(), encoder_, statuses_, failures_, decommissions_,
              std::bind_front(&ChainService::is_history_known, &chains_),
-             std::bind_front(&GatewayRole::is_catalog_current, this)),
+             std::bind_front(&GatewayRole::is_catalog_current, this),
+             std::bind_front(&GatewayRole::may_collect_bases, this)),
       spill_cleaner_(agent_.context, agent_.peers, catalog_, *archive.get_object_store(),
                      std::bind_front(&GatewayRole::is_catalog_current, this)),
       pulls_(agent_.context, agent_.peers, agent_.router, agent_.ledger, agent_.auditor, statuses_, catalog_,
@@ -192,6 +193,15 @@ std::vector<NodeSummary> GatewayRole::list_summaries() const {
   std::vector<NodeSummary> summaries = sources_.list_summaries();
   summaries.insert(summaries.begin(), storage_monitor_.summarize_node());
   return summaries;
+}
+
+// A full disk ends can_publish(). If the store shares that disk, removing obsolete bases frees it.
+bool GatewayRole::may_collect_bases() const {
+  if (is_catalog_current()) return true;
+  const CustodyStore& store = agent_.context.store;
+  return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes &&
+         !archive_monitor_.get_obstacle() && !agent_.peers.has_failed_disk(agent_.context.self) &&
+         !is_catching_up();
 }
 
 // A gateway that is not the owner forwards, like any custodian.

@@ -78,6 +78,7 @@ class GatewayRole final : public TransferEndpoint {
   bool is_catalog_current() const {
     return agent_.peers.can_publish(agent_.context.self) && !is_catching_up();
   }
+  bool may_collect_bases() const;
   bool may_serve_pull(const CustodyEntry& entry) const {
     return pulls_.may_serve_pulls(entry.orbital_node) && !shards_.is_provisional(entry.id);
   }

@@ -6,14 +6,15 @@ GatewayBases::GatewayBases(CustodyAgent& agent, Catalog& catalog, const std::sha
                            EncodingQueue& encoder, StatusPublisher& statuses, FailureDetector& failures,
                            DecommissionList& decommissions,
                            const BaseConfirmer::HistoryPredicate& is_history_known,
-                           const std::function<bool()>& is_catalog_current)
+                           const std::function<bool()>& is_catalog_current,
+                           std::function<bool()> may_collect_bases)
     : tracker_(agent.context, agent.router, agent.ledger, statuses, failures, decommissions),
       confirmer_(agent.context, agent.router, catalog, *store, encoder,
                  [=](NodeId node, const BootId& boot_id) {
                    return is_catalog_current() && is_history_known(node, boot_id);
                  }),
       collector_(agent.context, agent.peers, agent.router, agent.ledger, catalog, *store, decommissions,
-                 is_catalog_current),
+                 std::move(may_collect_bases)),
       restorer_(agent.context, agent.peers, agent.router, catalog, store) {
   confirmer_.claim_observers.add_observer([this, &context = agent.context](NodeId node) {
     collector_.schedule_scan(context.get_name(node), kPulledBaseStream);

@@ -15,7 +15,7 @@ class GatewayBases {
   GatewayBases(CustodyAgent& agent, Catalog& catalog, const std::shared_ptr<ObjectStore>& store,
                EncodingQueue& encoder, StatusPublisher& statuses, FailureDetector& failures,
                DecommissionList& decommissions, const BaseConfirmer::HistoryPredicate& is_history_known,
-               const std::function<bool()>& is_catalog_current);
+               const std::function<bool()>& is_catalog_current, std::function<bool()> may_collect_bases);
 
   void handle_outcome(const PublicationOutcome& outcome);
   void handle_missing_base(CustodyEntry& entry) { tracker_.handle_missing_base(entry); }

@@ -2,6 +2,8 @@
 
 #include "core/rounding.h"
 #include "publication/gateway_store.h"
+#include "status/status_text.h"
+#include "store/disk_space.h"
 
 namespace obt {
 namespace {
@@ -9,6 +11,7 @@ namespace {
 // Rejected ranges occupy the storage and the backhaul of stations, which other streams and repairs need. So a
 // stream is limited only while it advances, or for as long as a deletion and the collection of a base take.
 constexpr Duration kStallTimeout = 10s;
+constexpr Duration kReportInterval = 1s;
 
 }  // namespace
 
@@ -30,11 +33,11 @@ bool BacklogLimiter::is_rejecting_all_pushes() const {
   if (!has_rejected_) return false;
   bool has_incomplete_push = false;
   const bool has_admissible_push = std::ranges::any_of(streams_, [&](const auto& item) {
-    const std::set<TransferId>& ids = item.second.incomplete_ids;
-    if (ids.empty()) return false;
+    const auto& parts = item.second.missing_payload_bytes.get_parts();
+    if (parts.empty()) return false;
     has_incomplete_push = true;
-    const std::optional<StreamHead> head = publisher_.find_stream_head(*ids.begin());
-    return !head || head->needs_input || can_admit(*ids.begin());
+    const std::optional<StreamHead> head = publisher_.find_stream_head(parts.begin()->first);
+    return !head || head->needs_input || can_admit(parts.begin()->first);
   });
   return has_rejected_ = has_incomplete_push && !has_admissible_push;
 }
@@ -46,23 +49,54 @@ bool BacklogLimiter::can_admit(const TransferId& id) const {
   const auto item = streams_.find({entry->orbital_node, entry->manifest->stream});
   if (item == streams_.end() || has_space(*entry->manifest->content, *head, item->second)) return true;
   const StreamBacklog& stream = item->second;
-  const std::pair progress(head->id, head->missing_bytes);
+  const std::uint64_t available_bytes = get_available_bytes();
+  // Staging may use the journal's headroom. Space that a deletion has just freed counts as progress, or the
+  // backlog would take it before the head's next attempt.
+  const bool does_head_fit =
+      available_bytes > 0 && head->missing_bytes <= available_bytes + kJournalHeadroomBytes;
+  const std::tuple progress(head->id, head->missing_bytes, does_head_fit);
   if (std::exchange(stream.progress, progress) != progress || head->is_being_staged)
     stream.progress_time = context_.get_time();
+  // Such a backlog would fill the disk, which stops the other streams too, and no deletion frees a payload.
+  if (!head->needs_input && !does_head_fit && stream.missing_payload_bytes.get_total() > available_bytes)
+    return false;
   return context_.get_time() - stream.progress_time >= kStallTimeout;
 }
 
 bool BacklogLimiter::has_space(const Content& content, const StreamHead& head,
                                const StreamBacklog& stream) const {
-  const std::uint64_t available_bytes =
-      subtract_saturating(context_.store.get_available_disk_bytes(), context_.store.get_pending_bytes());
-  // That input may have to pass a station that rejected ranges have filled, so this limit is the lower one.
-  if (head.needs_input)
-    return head.missing_bytes + estimate_staging_bytes(content, /*can_link=*/true) <= available_bytes;
-  // Nothing tells when files will be deleted, so all that have data must fit. A file that is too large for
-  // the store must not slow the other streams, so each also has an equal share.
-  return total_staging_bytes_ <= available_bytes ||
-         stream.total_staging_bytes <= available_bytes / streams_.size();
+  const std::uint64_t available_bytes = get_available_bytes();
+  // Nothing tells when files will be deleted, so all that have data must fit. The head's input may have to
+  // pass a station that rejected ranges have filled, so until then only two files of its stream count.
+  const std::uint64_t stream_bytes =
+      head.needs_input ? head.missing_bytes + estimate_staging_bytes(content, /*can_link=*/true)
+                       : stream.total_staging_bytes;
+  // A file that is too large for the store must not slow the other streams, so each also has an equal share.
+  return total_staging_bytes_ - stream.total_staging_bytes + stream_bytes <= available_bytes ||
+         stream_bytes <= available_bytes / streams_.size();
+}
+
+std::uint64_t BacklogLimiter::get_available_bytes() const {
+  return subtract_saturating(context_.store.get_available_disk_bytes(), context_.store.get_pending_bytes());
+}
+
+// If the disk fills before a head's payload is complete, no staging attempt fails and reports the full store.
+void BacklogLimiter::report_full_disk() {
+  const std::uint64_t available_bytes = context_.store.get_available_disk_bytes();
+  std::optional<Error> error;
+  for (const auto& [key, stream] : streams_) {
+    if (stream.missing_payload_bytes.get_total() == 0) continue;
+    report_timer_.arm_after(kReportInterval);
+    const auto& [id, missing_bytes] = *stream.missing_payload_bytes.get_parts().begin();
+    if (available_bytes >= std::min<std::uint64_t>(missing_bytes, kMaximumFragmentBytes)) continue;
+    const std::optional<StreamHead> head = publisher_.find_stream_head(id);
+    if (!head || head->id != id) continue;
+    error = Error(ErrorCode::kStorageExhausted,
+                  "cannot receive transfer {}: No space left on the store's device for missing_bytes={}",
+                  to_string(id), missing_bytes);
+    break;
+  }
+  report_store_error(context_.problems, context_.get_name(context_.self), error);
 }
 
 void BacklogLimiter::update_push(const CustodyEntry& entry) {
@@ -75,8 +109,10 @@ void BacklogLimiter::update_push(const CustodyEntry& entry) {
   const std::uint64_t previous_bytes = std::exchange(stream.staging_bytes[entry.id], size_bytes);
   stream.total_staging_bytes += size_bytes - previous_bytes;
   total_staging_bytes_ += size_bytes - previous_bytes;
-  stream.incomplete_ids.erase(entry.id);
-  if (!ledger_.has_whole_payload(entry)) stream.incomplete_ids.insert(entry.id);
+  stream.missing_payload_bytes.set_bytes(entry.id,
+                                         subtract_saturating(entry.manifest->content->payload_bytes,
+                                                             ledger_.get_held_ranges(entry).count_bytes()));
+  if (is_disk_shared(context_.store)) report_timer_.arm_after(kReportInterval);
 }
 
 void BacklogLimiter::remove_push(const CustodyEntry& entry) {
@@ -88,7 +124,7 @@ void BacklogLimiter::remove_push(const CustodyEntry& entry) {
     backlog.total_staging_bytes -= push.mapped();
     total_staging_bytes_ -= push.mapped();
   }
-  backlog.incomplete_ids.erase(entry.id);
+  backlog.missing_payload_bytes.set_bytes(entry.id, 0);
   if (backlog.staging_bytes.empty()) streams_.erase(stream);
 }
 

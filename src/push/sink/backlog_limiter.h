@@ -4,6 +4,7 @@
 
 #include "custody/ledger.h"
 #include "publication/publisher.h"
+#include "store/byte_total.h"
 
 namespace obt {
 
@@ -11,7 +12,8 @@ class BacklogLimiter {
  public:
   BacklogLimiter(const NodeContext& context, Ledger& ledger, const Publisher& publisher);
 
-  // The first file of a stream is always admitted, and so is each file of a stalled stream.
+  // The first file of a stream is always admitted, and so is each file of a stalled stream, unless the first
+  // file waits for space and the backlog would fill the disk.
   bool admit_fragment(const TransferId& id);
   // Whether admit_fragment() would reject every range that is still missing.
   bool is_rejecting_all_pushes() const;
@@ -21,14 +23,17 @@ class BacklogLimiter {
   struct StreamBacklog {
     std::map<TransferId, std::uint64_t> staging_bytes;  // By pending push; 0 until it has data.
     std::uint64_t total_staging_bytes = 0;
-    std::set<TransferId> incomplete_ids;
-    // The head's id and missing_bytes when the stream last lacked space, and when they were first seen.
-    mutable std::pair<TransferId, std::uint64_t> progress;
+    ByteTotal missing_payload_bytes;
+    // The head's id, its missing_bytes and whether they fitted, when the stream last lacked space; and when
+    // those values were first seen.
+    mutable std::tuple<TransferId, std::uint64_t, bool> progress;
     mutable MonotonicTime progress_time;
   };
 
   bool can_admit(const TransferId& id) const;
   bool has_space(const Content& content, const StreamHead& head, const StreamBacklog& stream) const;
+  std::uint64_t get_available_bytes() const;
+  void report_full_disk();
   void update_push(const CustodyEntry& entry);
   void remove_push(const CustodyEntry& entry);
 
@@ -38,6 +43,7 @@ class BacklogLimiter {
   std::map<StreamKey, StreamBacklog> streams_;
   std::uint64_t total_staging_bytes_ = 0;
   mutable bool has_rejected_ = false;  // Since is_rejecting_all_pushes() last returned false.
+  Timer report_timer_{context_.loop, [this] { report_full_disk(); }};
 };
 
 }  // namespace obt
