@@ -23,6 +23,7 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | f04e1d0 | `--faults` with restores and disk losses, from 73,000,000 | 1,500 | 2, both errors of the checker |
 | Near a1085f0 | The same, from 74,000,000, 1,073,000,000 and 1,075,000,000 | 5,700 | 0 |
 | a1085f0 | `--fault-pairs`, 4 seeds from 75,000,000 | 3,120 | 0 |
+| 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
 
 Nearly every failure since fc468c4 was of a new kind, and six of the eleven were faults of the product. So expect one failure in 10,000 to 30,000 fresh seeds, of a kind
 that is not listed here.

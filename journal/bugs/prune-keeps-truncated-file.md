@@ -19,5 +19,11 @@ files alone would have covered only the first case.
 **Test.** `test_prune_in_a_full_store_does_not_count_a_truncated_file_as_kept`.
 
 **The same loss with a current catalog.** A model that fixed the above saw that `prune` also counted a truncated file whose commit record had survived, as after an
-interrupted `rsync` of a backup. It now reads the last byte of each file that it counts as kept, which costs one more request for each. Damage inside a file needs `obt verify`.
+interrupted `rsync` of a backup. It now reads the last byte of each file that it counts as kept, which costs one more request for each.
 The test is `test_prune_does_not_count_a_truncated_file_as_kept`.
+
+**Open.** The `retention` tester, a model, showed two remainders, each with a test that is expected to fail. No fix was tried for either.
+
+- A damaged file of full length still counts as kept, as in 0.3.0. So does a directory with a renamed member, or with one that lacks only part of its last 512 bytes.
+  `prune` would have to hash a kept file of each stream before it deletes another. (`test_prune_does_not_count_a_damaged_file_as_kept`)
+- `prune` does not name the files that it passes over. If every directory lacks a member, it deletes nothing; 0.3.0 did not look. (`test_prune_names_a_truncated_file`)

@@ -18,3 +18,7 @@ name only one of the pushes, and must still remove the file, so a deletion would
 **Cost.** One catalog query for each deleted file, and a second with `--older-than`.
 
 **Test.** `SharedPathTest` and `test_missing_file_whose_path_another_push_has_can_be_abandoned`.
+
+**Open, caused by the fix of backups.** The `retention` tester, a model, showed that a backup keeps a partial file that was at the path of a restated deletion during a copy, and that a restore
+writes it below `objects/`. `archive copy` cannot tell it from the file of a push whose commit the store lacks, and keeps the data. `obt rm ID` removes it.
+`test_backup_drops_the_partial_file_of_a_restated_deletion` is expected to fail.

@@ -399,3 +399,23 @@ def test_prune_does_not_count_a_truncated_file_as_kept(cluster):
     paths[2].write_text("th")  # As an interrupted copy leaves it.
     cluster.run_command("archive-1", "prune", "--keep", 1)
     assert [path.exists() for path in paths] == [False, True, True]
+
+
+@pytest.mark.xfail(strict=True, reason="prune checks only the length of a file")
+@on_directory_store
+def test_prune_does_not_count_a_damaged_file_as_kept(cluster):
+    paths = [Path(cluster.publish_file(name)["path"]) for name in ("first", "second")]
+    paths[1].unlink()
+    paths[1].write_bytes(b"sec\0\0\0")  # As an interrupted copy to a preallocated file leaves it.
+    cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=None)
+    assert paths[0].exists()
+
+
+@pytest.mark.xfail(strict=True, reason="prune passes over incomplete files silently")
+@on_directory_store
+def test_prune_names_a_truncated_file(cluster):
+    paths = [Path(cluster.publish_file(name)["path"]) for name in ("first", "second")]
+    paths[1].unlink()
+    paths[1].write_text("se")
+    result = cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=None)
+    assert "second" in result.stdout + result.stderr

@@ -233,6 +233,22 @@ def test_restore_omits_the_file_of_a_restated_deletion(cluster, tmp_path):
     assert list_names(tmp_path / "restored") == ["after-restore"]
 
 
+@pytest.mark.xfail(strict=True, reason="it may be the file of a push whose commit the store lacks")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_backup_drops_the_partial_file_of_a_restated_deletion(cluster, tmp_path):
+    _, path, _ = restate_deletion(cluster)
+    [missing_file] = list_transfers(cluster, "archive-1", "--state", "failed")
+    cluster.run_command("archive-1", "abandon", missing_file["id"])
+    wait_for_state(cluster, missing_file, "abandoned")
+    path.mkdir(exist_ok=True)
+    (path / "a").touch()
+    backup = tmp_path / "later-backup"
+    copy_archive(cluster, backup)
+    remove_path(path)
+    copy_archive(cluster, backup)
+    assert list_names(backup) == ["after-restore"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain copy looks like a file copied back")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_plain_copy_of_a_backup_keeps_a_restated_deletion(cluster, tmp_path):
