@@ -1,7 +1,15 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Every failure of the sweeps since fc468c4 is traced. Two kinds are open, each with a test that is expected to fail:
+**It has not been shown.** Three failures of 4751058 are not traced, and have no test. They pass on fc468c4, which may be due to timing alone.
+
+| Seed | First violation |
+|---|---|
+| 76012405 | A pull appears before an earlier one. Minimized, it takes a restore, rollbacks of the gateway and a station, and a wiped orbital node. |
+| 1076009409 | A pull appears before an earlier one. |
+| 76017539 | The ground does not rebuild a second copy, after a station's loss and an orbital rollback. |
+
+The earlier failures since fc468c4 are traced. Two kinds are open, each with a test that is expected to fail:
 
 - [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4.
 - [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
@@ -24,8 +32,9 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | Near a1085f0 | The same, from 74,000,000, 1,073,000,000 and 1,075,000,000 | 5,700 | 0 |
 | a1085f0 | `--fault-pairs`, 4 seeds from 75,000,000 | 3,120 | 0 |
 | 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
+| 4751058 | From 76,000,000 and 1,076,000,000 | 21,000 | 3 |
 
-Nearly every failure since fc468c4 was of a new kind, and six of the eleven were faults of the product. So expect one failure in 10,000 to 30,000 fresh seeds, of a kind
+Nearly every failure since fc468c4 was of a new kind, and six of the eleven traced ones were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
 that is not listed here.
 
 ## Causes, since fc468c4
