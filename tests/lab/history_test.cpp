@@ -154,6 +154,22 @@ event action=kill time=1 node=archive-1 duration=90
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(copied_bytes, 100'000), "copied_bytes");
 }
 
+// Expected to fail: after kMinimumTransitBytes, gs-2 has room for the copy, but not for kMaximumSegmentBytes.
+TEST(OpenHistoryTest, KnownIssueStationOf180KilobytesTakesNoCopy) {
+  const std::optional<std::string> violation = find_first_violation(parse_history(R"(
+settings seed=1 duration=20 drain=600 must_drain=true
+drain_passes first_pass_delay=120
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=gs-2 role=station storage_bytes=180000
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=10 end=10.8 downlink_mbps=0.4 uplink_mbps=2 delay=0.03
+transfer row=1 time=0 node=sat-1 direction=push stream=a size_bytes=40000
+event action=kill time=15 node=gs-1
+)"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "has not rebuilt a second copy");
+}
+
 TEST(MirrorHistoryTest, EachGatewayListsAFailedPushWithoutAManifest) {
   const SimulationCase simulation_case = parse_history(R"(
 settings seed=1 duration=80 drain=1

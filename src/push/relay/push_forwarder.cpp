@@ -89,9 +89,12 @@ void PushForwarder::set_draining(bool is_draining) {
 std::uint64_t PushForwarder::get_pinnable_bytes() const {
   const std::uint64_t capacity_bytes = storage_.get_capacity_bytes();
   const BitRate downlink = estimate_planned_rate(context_, context_.self, Direction::kPush);
-  const std::uint64_t transit_bytes = std::max(
-      std::clamp(compute_capacity_bytes(downlink, kTransitTime), capacity_bytes / 8, capacity_bytes / 4 * 3),
-      kMinimumTransitBytes);
+  // A remainder below kMaximumSegmentBytes takes no pin, so it counts toward the three quarters.
+  const std::uint64_t maximum_transit_bytes =
+      subtract_saturating(capacity_bytes / 4 * 3, kMaximumSegmentBytes);
+  const std::uint64_t transit_bytes =
+      std::max({std::min(compute_capacity_bytes(downlink, kTransitTime), maximum_transit_bytes),
+                capacity_bytes / 8, kMinimumTransitBytes});
   return subtract_saturating(capacity_bytes, transit_bytes + pinned_bytes_.get_total());
 }
 
