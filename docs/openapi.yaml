@@ -230,7 +230,11 @@ paths:
         - {name: vanished, in: query, schema: {type: boolean}, description: Record the files that the store lacks as deleted.}
         - {name: dry_run, in: query, schema: {type: boolean}}
       responses:
-        "200": {description: "`file_count`, their `size_bytes`, the first 10,000 `files`, and the cutoff `published_before`."}
+        "200":
+          description: >-
+            `file_count`, their `size_bytes`, the first 10,000 `files`, and the cutoff `published_before`. `damaged_count` files stay but do
+            not count toward `keep`; `damaged_files` has the `id`, `path` and `reason` of the first 10,000. An archive node hashes a kept file
+            of each stream before it deletes from it, and stops if the client disconnects, so set no short timeout.
         default: *error
   /v1/archive/accept:
     post:

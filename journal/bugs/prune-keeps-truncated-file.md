@@ -22,8 +22,13 @@ files alone would have covered only the first case.
 interrupted `rsync` of a backup. It now reads the last byte of each file that it counts as kept, which costs one more request for each.
 The test is `test_prune_does_not_count_a_truncated_file_as_kept`.
 
-**Open.** The `retention` tester, a model, showed two remainders, each with a test that is expected to fail. No fix was tried for either.
+**The same loss with a file of full length.** The `retention` tester, a model, showed that a preallocated file, or a directory with a renamed member, still counted
+as kept, as in 0.3.0. `prune` also did not name the files that it skipped. Now it hashes a stream's files from the newest, with the code of `verify`, until one is intact,
+and deletes only older ones. It names each file that it skips.
 
-- A damaged file of full length still counts as kept, as in 0.3.0. So does a directory with a renamed member, or with one that lacks only part of its last 512 bytes.
-  `prune` would have to hash a kept file of each stream before it deletes another. (`test_prune_does_not_count_a_damaged_file_as_kept`)
-- `prune` does not name the files that it passes over. If every directory lacks a member, it deletes nothing; 0.3.0 did not look. (`test_prune_names_a_truncated_file`)
+- **Cost.** One whole file is read for each stream that has something to delete, also in a dry run, and every damaged file before it. The read runs on the request's thread.
+  The command has no timeout, but an API client that disconnects ends the prune. A stream whose files are all edited or unreadable needs `--keep 0` or `rm`.
+- **Scope.** The other kept files get only the length check, because `--keep 100` would otherwise read 100 checkpoints on each run. An inbox is not checked: it holds
+  copies, jobs edit them, and a satellite must be able to free its disk.
+- **Tests.** `test_prune_does_not_count_a_damaged_file_as_kept`, `test_prune_names_a_truncated_file`, `test_prune_keeps_and_names_damaged_files_down_to_an_intact_one`,
+  `test_prune_spares_only_the_stream_whose_directories_are_all_edited` and `RetentionTest`.

@@ -5,7 +5,6 @@
 #include "archive/catalog_indexer.h"
 #include "archive/transfer_state_copy.h"
 #include "core/deferred_error.h"
-#include "manifest/hash_chain.h"
 #include "publication/base_store.h"
 #include "publication/payload_file.h"
 #include "status/status_text.h"
@@ -193,6 +192,10 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
 
+void require_connection(const ApiCall& call) {
+  if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+}
+
 // It does not wait for the journal, because a deletion must work on a full disk.
 void record_inbox_deletions(const ApiCall& call, std::span<const TransferStatus> files) {
   if (!files.empty() && files.front().direction == Direction::kPull)
@@ -216,25 +219,11 @@ HttpResponse download_content(const ApiCall& call) {
 
 HttpResponse verify_content(const ApiCall& call) {
   const TransferStatus file = get_existing_file(call);
-  const std::string expected_sha256 = format_hex(file.content->sha256);
-  std::string problem;
-  try {
-    Sha256Hasher hasher;
-    call.get_published_files().read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {
-      if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
-      hasher.append_bytes(bytes);
-    });
-    const std::string sha256 = format_hex(hasher.get_digest());
-    if (sha256 != expected_sha256)
-      problem = fmt::format("stored sha256={}, expected {}", sha256, expected_sha256);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kUnavailable) throw;
-    problem = error.what();
-  }
+  const std::string problem = call.get_published_files().verify_file(file, [&] { require_connection(call); });
   if (!problem.empty()) get_existing_file(call);  // Throws if the file was deleted during the read.
   return make_json_response({{"id", file.id},
                              {"path", file.path},
-                             {"sha256", expected_sha256},
+                             {"sha256", format_hex(file.content->sha256)},
                              {"ok", problem.empty()},
                              {"reason", problem}});
 }
@@ -287,7 +276,7 @@ HttpResponse prune_files(const ApiCall& call) {
   std::uint64_t size_bytes = 0;
   DeferredError deletion_error;
   const auto delete_batch = [&](std::vector<TransferStatus> files) {
-    if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
+    require_connection(call);
     call.node.get_catalog().check_rebuild_count(rebuild_count);
     if (!is_dry_run) {
       deletion_error.run_step([&] {
@@ -301,6 +290,12 @@ HttpResponse prune_files(const ApiCall& call) {
       if (++file_count <= kDefaultPageSize) listed_files.push_back(std::move(file));
     }
   };
+  Json damaged_files = Json::array();
+  std::uint64_t damaged_count = 0;
+  const auto report_damage = [&](const TransferStatus& file, const std::string& reason) {
+    if (++damaged_count <= kDefaultPageSize)
+      damaged_files.push_back({{"id", file.id}, {"path", file.path}, {"reason", reason}});
+  };
   if (selects_vanished) {
     published_files.visit_vanished_files(query, delete_batch);
   } else {
@@ -312,7 +307,9 @@ HttpResponse prune_files(const ApiCall& call) {
       });
       if (!files.empty()) delete_batch(std::move(files));
     });
-    published_files.visit_expired_files(query, rule, delete_batch);
+    published_files.visit_expired_files(
+        query, rule, delete_batch,
+        {.check_cancellation = [&] { require_connection(call); }, .report_damage = report_damage});
   }
   deletion_error.throw_if_set();
   call.node.get_catalog().check_rebuild_count(rebuild_count);
@@ -321,6 +318,8 @@ HttpResponse prune_files(const ApiCall& call) {
   document.add_field("dry_run", is_dry_run);
   document.add_field("file_count", file_count);
   document.add_field("size_bytes", size_bytes);
+  document.add_field("damaged_count", damaged_count);
+  document.add_field("damaged_files", damaged_files);
   return make_file_listing(call, std::move(document), std::move(listed_files));
 }
 

@@ -7,6 +7,7 @@
 #include "archive/restore_claims.h"
 #include "core/deferred_error.h"
 #include "manifest/base_file.h"
+#include "manifest/hash_chain.h"
 #include "publication/publication_log.h"
 #include "shards/shard_records.h"
 #include "status/status_text.h"
@@ -381,7 +382,8 @@ void PublishedFiles::visit_contradicted_files(CatalogQuery query, const BatchVis
 }
 
 void PublishedFiles::visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
-                                         const BatchVisitor& visitor) const {
+                                         const BatchVisitor& visitor,
+                                         const RetentionCallbacks& callbacks) const {
   const std::map<Sha256Digest, TransferId> pulled_files = list_pulled_files();
   const auto is_old = [&](const TransferStatus& file) {
     const auto has_expired = [&](const TransferStatus& push) {
@@ -390,33 +392,86 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
     return !rule.published_before ||
            (has_expired(file) && std::ranges::all_of(list_other_pushes_at_path(file), has_expired));
   };
+  const auto is_deletable = [&](const TransferStatus& file) {
+    return is_old(file) && !is_pulled(file, pulled_files);
+  };
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    std::uint64_t newer_count = 0;
-    // An outdated list keeps more files, never fewer.
-    visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
-      std::vector<TransferStatus> expired_files;
-      std::set<std::string> keys;  // Two pushes at one path count as one file.
-      std::vector<TransferStatus> checked_files = files;
-      if (newer_count < rule.kept_count && stream.direction == Direction::kPush)
-        mark_incomplete_files(checked_files);
-      for (std::size_t index = 0; index < files.size(); ++index) {
-        TransferStatus& file = files[index];
-        // A truncated file must not displace an intact one.
-        if (newer_count < rule.kept_count && checked_files[index].is_deleted) continue;
-        if (!keys.insert(format_file_key(file)).second) continue;
-        if (newer_count++ >= rule.kept_count && is_old(file) && !is_pulled(file, pulled_files))
-          expired_files.push_back(std::move(file));
-      }
-      if (!expired_files.empty()) visitor(std::move(expired_files));
-      return true;
-    });
+    if (has_expired_file(stream, rule.kept_count, is_deletable))
+      visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
   }
+}
+
+bool PublishedFiles::has_expired_file(const CatalogStream& stream, std::uint64_t kept_count,
+                                      const FilePredicate& is_deletable) const {
+  std::uint64_t newer_count = 0;
+  bool is_found = false;
+  visit_stream(stream, Catalog::Freshness::kAny, [&](const std::vector<TransferStatus>& files) {
+    for (const TransferStatus& file : files)
+      is_found = is_found || (newer_count++ >= kept_count && is_deletable(file));
+    return !is_found;
+  });
+  return is_found;
+}
+
+void PublishedFiles::visit_expired_stream_files(const CatalogStream& stream, std::uint64_t kept_count,
+                                                const FilePredicate& is_deletable,
+                                                const BatchVisitor& visitor,
+                                                const RetentionCallbacks& callbacks) const {
+  std::uint64_t newer_count = 0;
+  // Jobs may edit the files of an inbox, which are copies.
+  const auto needs_check = [&] { return newer_count < kept_count && stream.direction == Direction::kPush; };
+  // A damaged file must not displace an intact one. Files are hashed until the first one counts as kept.
+  const auto report_if_damaged = [&](TransferStatus file, bool is_incomplete) {
+    std::string reason;
+    if (is_incomplete) {
+      reason =
+          fmt::format("it has fewer than {} bytes, or the content of another push", file.content->size_bytes);
+    } else if (newer_count == 0) {
+      reason = verify_file(file, callbacks.check_cancellation);
+    }
+    if (reason.empty()) return false;
+    mark_absent_files({&file, 1});  // It may have been deleted during the read.
+    if (!file.is_deleted) callbacks.report_damage(file, reason);
+    return true;
+  };
+  // An outdated list keeps more files, never fewer.
+  visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {
+    std::vector<TransferStatus> expired_files;
+    std::set<std::string> keys;  // Two pushes at one path count as one file.
+    std::vector<TransferStatus> checked_files = files;
+    if (needs_check()) mark_incomplete_files(checked_files);
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      TransferStatus& file = files[index];
+      if (needs_check() && report_if_damaged(file, checked_files[index].is_deleted)) continue;
+      if (!keys.insert(format_file_key(file)).second) continue;
+      if (newer_count++ >= kept_count && is_deletable(file)) expired_files.push_back(std::move(file));
+    }
+    if (!expired_files.empty()) visitor(std::move(expired_files));
+    return true;
+  });
 }
 
 void PublishedFiles::read_file(const TransferStatus& file, Range range, const ByteSink& sink) const {
   const ObjectDescriptor descriptor = describe_object(file);
   if (range == Range{0, file.content->size_bytes}) return store_->read_object(descriptor, sink);
   store_->read_object_range(descriptor, range, sink);
+}
+
+std::string PublishedFiles::verify_file(const TransferStatus& file,
+                                        const std::function<void()>& check_cancellation) const {
+  try {
+    Sha256Hasher hasher;
+    read_file(file, {0, file.content->size_bytes}, [&](ByteView bytes) {
+      check_cancellation();
+      hasher.append_bytes(bytes);
+    });
+    const Sha256Digest sha256 = hasher.get_digest();
+    if (sha256 == file.content->sha256) return "";
+    return fmt::format("stored sha256={}, expected {}", format_hex(sha256), format_hex(file.content->sha256));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) throw;
+    return error.what();
+  }
 }
 
 std::map<Sha256Digest, TransferId> PublishedFiles::list_pulled_files() const {

@@ -14,6 +14,12 @@ struct RetentionRule {
   std::optional<WallTime> published_before;
 };
 
+struct RetentionCallbacks {
+  std::function<void()> check_cancellation = [] {};  // See PublishedFiles::verify_file().
+  // For each file that does not count toward kept_count. Such a file does not expire.
+  std::function<void(const TransferStatus&, const std::string& reason)> report_damage = [](auto&&...) {};
+};
+
 struct FilePage : CatalogPage {
   std::size_t absent_count = 0;  // Files that the page omits although no deletion is recorded.
 };
@@ -51,10 +57,15 @@ class PublishedFiles {
   // Visits the files that exist although their deletion is recorded, as after a restore from a plain copy.
   // It omits those whose deletion is only restated, because revoke_restated_deletions() keeps them.
   void visit_reappeared_files(CatalogQuery query, const BatchVisitor& visitor) const;
-  void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule,
-                           const BatchVisitor& visitor) const;
+  // Unless rule.kept_count is 0, a push expires only after a newer one of its stream has passed
+  // verify_file().
+  void visit_expired_files(const CatalogQuery& query, const RetentionRule& rule, const BatchVisitor& visitor,
+                           const RetentionCallbacks& callbacks = {}) const;
   // Streams the stored bytes, without verifying them. For a directory these are its tar archive's.
   void read_file(const TransferStatus& file, Range range, const ByteSink& sink) const;
+  // Hashes the stored bytes. Returns why they are not intact, or an empty string. check_cancellation() is
+  // called for each block, and may throw kUnavailable.
+  std::string verify_file(const TransferStatus& file, const std::function<void()>& check_cancellation) const;
 
   // Throws kAlreadyExists if a pending pull reads one of them.
   void delete_files(std::span<const TransferStatus> files) const;
@@ -68,12 +79,20 @@ class PublishedFiles {
   void revoke_restated_deletions(std::vector<TransferId> ids, std::uint64_t epoch) const;
 
  private:
+  using FilePredicate = std::function<bool(const TransferStatus&)>;
+
   std::map<Sha256Digest, TransferId> list_pulled_files() const;  // With a pull of each.
   DeletionRecord create_deletion_record(std::span<const TransferStatus> files) const;
   void restate_lost_deletions() const;
   void require_unpulled_files(std::span<const TransferStatus> files) const;
   // Visits the matches for which the store contradicts query.is_deleted.
   void visit_contradicted_files(CatalogQuery query, const BatchVisitor& visitor) const;
+  // Whether a file of `stream` expires if every kept file is intact. It reads no file.
+  bool has_expired_file(const CatalogStream& stream, std::uint64_t kept_count,
+                        const FilePredicate& is_deletable) const;
+  void visit_expired_stream_files(const CatalogStream& stream, std::uint64_t kept_count,
+                                  const FilePredicate& is_deletable, const BatchVisitor& visitor,
+                                  const RetentionCallbacks& callbacks) const;
   // Visits batches of existing files by descending sequence number, while `visitor` returns true.
   void visit_stream(const CatalogStream& stream, Catalog::Freshness freshness,
                     const std::function<bool(std::vector<TransferStatus>)>& visitor) const;

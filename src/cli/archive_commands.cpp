@@ -51,6 +51,21 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
   return ExitStatus::kSuccess;
 }
 
+// A node of release 0.3.0 omits both fields.
+void report_damaged_files(const Json& result) {
+  const std::uint64_t damaged_count = result.value("damaged_count", std::uint64_t{0});
+  if (damaged_count == 0) return;
+  for (const Json& file : result["damaged_files"]) {
+    fmt::print(stderr, "obt: skipped {}: {}\n", file["path"].get<std::string>(),
+               file["reason"].get<std::string>());
+  }
+  fmt::print(
+      stderr,
+      "obt: {} damaged or unreadable files were kept, and do not count toward --keep; restore them, or "
+      "delete them with `obt rm`\n",
+      damaged_count);
+}
+
 ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
   if (const auto prefix = parse_shard_selector(session, options.selector);
       prefix && !options.selects_vanished)
@@ -78,6 +93,7 @@ ExitStatus run_prune(ClientSession& session, const PruneOptions& options) {
   session.print_result(result,
                        fmt::format("{}{} {} files, {}{}\n", format_deletions(verb, result["files"]), verb,
                                    result["file_count"].dump(), format_bytes(result["size_bytes"]), cutoff));
+  report_damaged_files(result);
   return ExitStatus::kSuccess;
 }
 

@@ -95,6 +95,31 @@ struct SharedPathTest : RestatementTest {
   const TransferStatus duplicate = create_status(1, "step 2");
 };
 
+using RetentionTest = SharedPathTest;
+
+TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
+  add_statuses({stored, create_file(3, 2), create_file(4, 3)});
+  const auto count_hashed_blocks = [&](const RetentionRule& rule) {
+    int block_count = 0;
+    files.visit_expired_files({.direction = Direction::kPush}, rule, [](const auto&) {},
+                              {.check_cancellation = [&] { ++block_count; }});
+    return block_count;
+  };
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 2}), 1);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 3}), 0);
+  EXPECT_EQ(count_hashed_blocks({.kept_count = 0}), 0);
+  EXPECT_EQ(count_hashed_blocks({.published_before = get_creation_time(stored.id)}), 0);
+}
+
+TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
+  add_statuses({stored, create_file(3, 2)});
+  const RetentionCallbacks callbacks{
+      .check_cancellation = [] { throw Error(ErrorCode::kUnavailable, "the client disconnected"); }};
+  EXPECT_THROW(files.visit_expired_files(
+                   {.direction = Direction::kPush}, {}, [](const auto&) { ADD_FAILURE(); }, callbacks),
+               Error);
+}
+
 TEST_F(SharedPathTest, EqualContentCountsAsOneFileAndIsDeletedTogether) {
   add_statuses({duplicate, stored, create_file(3, 2)});
   prune_files({.kept_count = 2});

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
-from archive_cluster import remove_path
+from archive_cluster import copy_path, remove_path
 from command_support import get_token_header, open_connection, push_path, send_request, write_random_file
 from lab_support import wait_until
 
@@ -401,7 +401,6 @@ def test_prune_does_not_count_a_truncated_file_as_kept(cluster):
     assert [path.exists() for path in paths] == [False, True, True]
 
 
-@pytest.mark.xfail(strict=True, reason="prune checks only the length of a file")
 @on_directory_store
 def test_prune_does_not_count_a_damaged_file_as_kept(cluster):
     paths = [Path(cluster.publish_file(name)["path"]) for name in ("first", "second")]
@@ -411,7 +410,6 @@ def test_prune_does_not_count_a_damaged_file_as_kept(cluster):
     assert paths[0].exists()
 
 
-@pytest.mark.xfail(strict=True, reason="prune passes over incomplete files silently")
 @on_directory_store
 def test_prune_names_a_truncated_file(cluster):
     paths = [Path(cluster.publish_file(name)["path"]) for name in ("first", "second")]
@@ -419,3 +417,32 @@ def test_prune_names_a_truncated_file(cluster):
     paths[1].write_text("se")
     result = cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=None)
     assert "second" in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("rule", [("--keep", 1), ("--older-than", "0s")])
+def test_prune_keeps_and_names_damaged_files_down_to_an_intact_one(cluster, rule):
+    transfers = [cluster.publish_file(name) for name in ("a", "b", "c", "dd")]
+    paths = [cluster.store / f"objects/sat-01/s/{file['sequence']:08}/{file['name']}" for file in transfers]
+    for path in paths[2:]:  # Other content of the same length, and a file that is too short.
+        remove_path(path)
+        copy_path(paths[0], path)
+    for options in (["--dry-run"], []):
+        result = cluster.run_json("archive-1", "prune", *rule, *options)
+        assert [file["name"] for file in result["files"]] == ["a"]
+        assert [file["id"] for file in result["damaged_files"]] == [transfers[3]["id"], transfers[2]["id"]]
+    assert cluster.list_files() == {2: "b", 3: "c", 4: "dd"}
+
+
+@on_directory_store
+def test_prune_spares_only_the_stream_whose_directories_are_all_edited(cluster, tmp_path):
+    write_random_file(tmp_path / "checkpoint/weights")
+    paths = [Path(cluster.wait_for_file(push_path(cluster, tmp_path / "checkpoint"))["path"]) for _ in "ab"]
+    for path in paths:
+        (path / "weights").rename(path / ".weights.AbCdEf")
+    for name in "ab":
+        cluster.publish_file(name, stream="z")
+    result = cluster.run_command("archive-1", "prune", "--keep", 1)
+    assert all(path.exists() and f"skipped {path}: stored sha256=" in result.stderr for path in paths)
+    assert cluster.list_files("sat-01/z") == {2: "b"}
+    cluster.run_command("archive-1", "prune", "--keep", 0, "--older-than", "0s")
+    assert cluster.list_files() == {}
