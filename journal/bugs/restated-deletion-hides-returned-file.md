@@ -28,7 +28,7 @@ as after a copy that exits with 1 or is interrupted. Both backups have the resta
 (`test_restore_gives_a_returned_file_whose_revocation_the_backup_lacks`).
 
 **Cost.** A new catalog table, and a new field in the deletion record. While restated deletions exist, each gateway checks 256 paths every 5 s, or 16 on S3.
-A gateway that reads a restated deletion while it runs 0.3.0 treats it as final. A gateway that has applied a revocation, but not the file's next deletion, which a restore then loses,
+A gateway that reads a restated deletion while it runs 0.3.0 treats it as final. If the store loses both a revocation and the file's next deletion, a gateway that has applied only the former
 revokes that deletion's restatement too. The file is then `failed` until it is abandoned.
 
 **Tests.** `test_deleted_file_of_the_backup_can_be_copied_back_after_accept`, `test_incomplete_copy_of_a_deleted_file_is_neither_listed_nor_pruned`, the three tests that follow it, and `RestatedDeletionTest`.

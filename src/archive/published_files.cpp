@@ -24,9 +24,10 @@ constexpr std::size_t kMaximumPushesPerSequence = 4;  // Each unnoticed restore 
 constexpr const char* kAppliedSource = "applied_deletions";
 constexpr const char* kFinishedSource = "finished_deletions";
 constexpr const char* kEpochSource = "deletion_epoch";
-// It is 1 once the log has revoked any deletion, and so is format_revocation_source() for that file.
+// It is 1 once the log has revoked any deletion.
 constexpr const char* kRevocationsSource = "revoked_deletions";
 
+// Its position is the log index after the file's last applied revocation, or 0.
 std::string format_revocation_source(const TransferId& id) {
   return fmt::format("{}/{}", kRevocationsSource, to_string(id));
 }
@@ -36,21 +37,24 @@ std::string format_revocation_source(const TransferId& id) {
 void restate_lost_revocations(const Catalog& catalog, const RecordLog& deletions) {
   if (catalog.read_position(kRevocationsSource) == 0) return;
   std::set<TransferId> restated_ids;
-  std::set<TransferId> revoked_ids;
+  std::map<TransferId, std::uint64_t> revocation_ends;
   for (LogPosition position;;) {
     const LogSegment<DeletionRecord> segment = deletions.read_records<DeletionRecord>(position);
     position = segment.end;
+    std::uint64_t next_index = position.next_index - segment.records.size();
     for (const DeletionRecord& record : segment.records) {
-      if (record.is_restated) {
-        restated_ids.insert(record.ids.begin(), record.ids.end());
-        for (const TransferId& id : record.ids) revoked_ids.erase(id);
+      ++next_index;
+      if (record.is_restated) restated_ids.insert(record.ids.begin(), record.ids.end());
+      for (const TransferId& id : record.returned_ids) {
+        restated_ids.erase(id);
+        revocation_ends[id] = next_index;
       }
-      revoked_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
     }
     if (!segment.is_at_end) continue;
     DeletionRecord record{.is_finished = true};
+    // If the log has the catalog's last revocation, the restatement is of a later deletion.
     std::ranges::copy_if(restated_ids, std::back_inserter(record.returned_ids), [&](const TransferId& id) {
-      return !revoked_ids.contains(id) && catalog.read_position(format_revocation_source(id)) != 0 &&
+      return catalog.read_position(format_revocation_source(id)) > revocation_ends[id] &&
              catalog.read_deletion_state(id) == DeletionState::kNone;
     });
     if (record.returned_ids.empty()) return;
@@ -639,7 +643,9 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         .clears_deletions = segment.is_restarted,
         .positions = {{kAppliedSource, position.next_index}, {kEpochSource, position.epoch}}};
     if (segment.is_restarted) change.positions[kFinishedSource] = 0;
+    std::uint64_t next_index = position.next_index - segment.records.size();
     for (const DeletionRecord& record : segment.records) {
+      ++next_index;
       std::ranges::copy(record.ids, std::back_inserter(change.deleted_ids));
       if (record.is_restated || record.keys.size() == record.ids.size())
         std::ranges::copy(record.ids, std::back_inserter(change.removed_ids));
@@ -649,8 +655,10 @@ LogPosition PublishedFiles::apply_new_deletions() const {
         if (record.is_restated) change.restated_ids.insert(id);
       }
       change.returned_ids.insert(record.returned_ids.begin(), record.returned_ids.end());
-      for (const TransferId& id : record.returned_ids)
-        change.positions[kRevocationsSource] = change.positions[format_revocation_source(id)] = 1;
+      for (const TransferId& id : record.returned_ids) {
+        change.positions[kRevocationsSource] = 1;
+        change.positions[format_revocation_source(id)] = next_index;
+      }
     }
     catalog_.apply_change(change);
   }

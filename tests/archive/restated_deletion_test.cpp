@@ -127,6 +127,18 @@ TEST_F(RestatedDeletionTest, LostSecondRevocationIsLoggedAgain) {
   expect_state(DeletionState::kNone);
 }
 
+TEST_F(RestatedDeletionTest, GatewayThatMissedALostDeletionDoesNotRevokeItsRestatement) {
+  gateway.files.revoke_restated_deletions({file.id}, epoch);
+  Gateway stale_gateway(*this);
+  stale_gateway.files.apply_new_deletions();
+  gateway.files.delete_files({&file, 1});
+  accept_deletion_log(/*end_index=*/2);
+  expect_state(DeletionState::kRestated);
+  stale_gateway.files.apply_new_deletions();
+  EXPECT_EQ(stale_gateway.catalog.read_deletion_state(file.id), DeletionState::kRestated);
+  expect_state(DeletionState::kRestated);
+}
+
 TEST_F(RestatedDeletionTest, RestatedDeletionsAreListedInPages) {
   gateway.files.delete_files({&other_file, 1});
   store->remove_record(log.format_key(1));
