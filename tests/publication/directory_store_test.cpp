@@ -90,6 +90,26 @@ TEST_F(DirectoryStoreTest, ReadsBackAFileOfOneWrite) {
   EXPECT_THAT([&] { writer->finish_object(); }, throws_error(ErrorCode::kUnavailable, "was modified"));
 }
 
+// An exposure's rename() may have resolved the staging directory before the discard renamed it.
+TEST_F(DirectoryStoreTest, DiscardRemovesNoFileThatAConcurrentRenameCanExpose) {
+  for (const auto& [name, child_name] :
+       {std::pair("model", "object"), std::pair("object", "object-directory")}) {
+    const auto writer = store->begin_object("x", {format_object_key("objects/sat", "s", 1, name)});
+    writer->write_part(0, 0, as_bytes("content"));
+    writer->finish_object();
+    ASSERT_TRUE(disk.get_status(Path("/store/staging/x") / child_name / name));
+    std::vector<std::string> removed_names;
+    file_system.before_removal = [&](const Path& path) {
+      if (disk.get_status(path)) removed_names = disk.list_directory(path);
+    };
+    store->discard_staging("x");
+    file_system.before_removal = [](const Path&) {};
+    EXPECT_THAT(removed_names,
+                testing::AllOf(testing::SizeIs(2), testing::Not(testing::Contains(child_name))));
+    EXPECT_THAT(disk.list_directory("/store/staging"), testing::IsEmpty());
+  }
+}
+
 TEST_F(DirectoryStoreTest, ConcurrentRemovalsOfOneObjectSucceed) {
   for (auto* hook : {&file_system.after_listing, &file_system.before_rename}) {
     publish_directory(kKey);

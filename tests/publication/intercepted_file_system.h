@@ -1,4 +1,4 @@
-// A FileSystem that lets a test act, or throw, just before a rename or a directory sync.
+// A FileSystem that lets a test act, or throw, just before a rename, a removal or a directory sync.
 #pragma once
 
 #include <functional>
@@ -32,13 +32,17 @@ class InterceptedFileSystem final : public FileSystem {
   bool create_hard_link(const Path& existing_path, const Path& new_path) override {
     return target_.create_hard_link(existing_path, new_path);
   }
-  void remove_path(const Path& path) override { target_.remove_path(path); }
+  void remove_path(const Path& path) override {
+    before_removal(path);
+    target_.remove_path(path);
+  }
   std::string get_volatile_id(const Path& path) override { return target_.get_volatile_id(path); }
   std::uint64_t get_available_bytes(const Path& path) override { return target_.get_available_bytes(path); }
 
   std::function<void(const Path& directory)> after_listing = [](const Path&) {};
   std::function<void(const Path& directory)> before_sync = [](const Path&) {};
   std::function<void(const Path& destination)> before_rename = [](const Path&) {};
+  std::function<void(const Path& path)> before_removal = [](const Path&) {};
 
  private:
   FileSystem& target_;

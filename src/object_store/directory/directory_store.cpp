@@ -22,6 +22,8 @@ namespace obt {
 namespace {
 
 constexpr int kRenameAttemptCount = 2;
+constexpr const char* kStagedDirectoryName = "object";
+constexpr const char* kAlternativeStagedDirectoryName = "object-directory";
 
 bool is_published_key(const std::string& key) {
   const Path root = *Path(key).begin();
@@ -244,7 +246,9 @@ class DirectoryStore final : public ObjectStore {
     Path path = get_staging_path(object.staging_name);
     if (!is_published_key(object.descriptor.key)) return path;
     // A gateway of release 0.3.0 must find nothing at staging/STAGING_NAME/NAME.
-    return path / (get_object_name(object.descriptor.key) == "object" ? "object-directory" : "object");
+    return path / (get_object_name(object.descriptor.key) == kStagedDirectoryName
+                       ? kAlternativeStagedDirectoryName
+                       : kStagedDirectoryName);
   }
   Path get_marker_path(const StagedObject& object) const {
     const Path path = get_staging_path(object.staging_name);
@@ -407,21 +411,33 @@ class DirectoryStore final : public ObjectStore {
   // Renames first, so that a concurrent expose_object() cannot expose a directory that is partly removed.
   // Returns whether this call removed it.
   bool remove_staging_directory(const std::string& staging_name) {
-    // A rename would lock staging/.
-    return file_system_.get_status(get_staging_path(staging_name)) &&
-           remove_atomically(get_staging_path(staging_name));
+    const Path path = get_staging_path(staging_name);
+    if (!file_system_.get_status(path)) return false;  // A rename would lock staging/.
+    const Path discarded_path = get_staging_path(create_staging_name());
+    if (!rename_if_present(path, discarded_path)) return false;
+    // An exposure's rename() may have resolved `path` already. Only a rename of its own source excludes it.
+    for (const char* name : {kStagedDirectoryName, kAlternativeStagedDirectoryName}) {
+      if (file_system_.get_status(discarded_path / name))
+        rename_if_present(discarded_path / name, (discarded_path / name).concat(".discarded"));
+    }
+    file_system_.remove_path(discarded_path);
+    return true;
   }
 
-  bool remove_atomically(const Path& path) {
+  void remove_atomically(const Path& path) {
     const Path discarded_path = get_staging_path(create_staging_name());
+    if (rename_if_present(path, discarded_path)) file_system_.remove_path(discarded_path);
+  }
+
+  // Returns false if `from` does not exist.
+  bool rename_if_present(const Path& from, const Path& to) {
     try {
-      file_system_.rename_path(path, discarded_path, RenameMode::kNoReplace);
+      file_system_.rename_path(from, to, RenameMode::kNoReplace);
+      return true;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kNotFound) throw;
       return false;
     }
-    file_system_.remove_path(discarded_path);
-    return true;
   }
 
   // A directory's object may be its tar archive, as in a copy from S3. The descriptor of a retained base does
