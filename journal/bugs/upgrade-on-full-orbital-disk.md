@@ -9,9 +9,12 @@ delivered its pending push.
 
 **Fix.** The first change to the catalog adds the tables. Readers treat them as empty until then.
 
-**What remains.** After a clean stop of 0.3.0, SQLite must create its shared-memory file, so neither release starts on a full disk. Free space before the upgrade.
-`test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release` is expected to fail.
+After a clean stop neither release started, because SQLite had deleted the index of its write-ahead log, and could not create that file again. If the catalog's
+reserve is absent or spent, the node now opens the catalog through SQLite's `unix-excl` VFS, which keeps that index in memory. Taking the space from the journal's
+reserve was rejected, because that had [deadlocked a node with a long queue](full-disk-deadlock.md).
 
-**Cost.** One more query in each change.
+**What remains.** If 0.3.0 has spent the journal's reserve too, the node starts and sends its pushes, but [no commit succeeds](full-disk-deadlock.md) until space is freed.
 
-**Test.** `test_orbital_node_is_upgraded_on_a_full_disk`.
+**Cost.** One more query in each change. After such a start, no other process can open the catalog until the node restarts.
+
+**Test.** `test_orbital_node_is_upgraded_on_a_full_disk` and `test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release`.

@@ -354,12 +354,21 @@ CatalogDatabase::CatalogDatabase(Path path) : path_(std::move(path)) {
     mknod(path_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
     reserve_ = std::make_unique<Reserve>(path_);
   }
-  run_write([&] {
-    writer_.reset();
-    vfs_name_ = prepare_catalog_file(path_);
-    writer_ = std::make_unique<Connection>(path_, vfs_name_);
-    writer_->create_schema();
-  });
+  const auto open_writer = [this](WalIndexStorage index_storage) {
+    run_write([&] {
+      writer_.reset();
+      vfs_name_ = prepare_catalog_file(path_, index_storage);
+      writer_ = std::make_unique<Connection>(path_, vfs_name_);
+      writer_->create_schema();
+    });
+  };
+  try {
+    open_writer(WalIndexStorage::kFile);
+  } catch (const Error& error) {
+    // A clean stop deletes the index's file, and the reserve is spent, or absent as in release 0.3.0.
+    if (error.get_code() != ErrorCode::kStorageExhausted) throw;
+    open_writer(WalIndexStorage::kMemory);
+  }
 }
 
 CatalogDatabase::~CatalogDatabase() = default;

@@ -7,6 +7,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <mutex>
 
 #include "core/error.h"
 
@@ -14,6 +15,8 @@ namespace obt {
 namespace {
 
 constexpr const char* kVfsName = "obt-page-checksums";
+constexpr const char* kExclusiveVfsName = "obt-page-checksums-exclusive";
+constexpr const char* kExclusiveBaseVfsName = "unix-excl";  // It keeps the WAL index on the heap.
 constexpr int kPageBytes = 4096;
 constexpr int kChecksumBytes = sizeof(std::uint32_t);
 // In the header of an SQLite file.
@@ -56,7 +59,8 @@ int write_page(sqlite3_file* file, const void* bytes, int size, sqlite3_int64 of
 
 // The write-ahead log has checksums of its own.
 int open_file(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* result_flags) {
-  sqlite3_vfs* base_vfs = sqlite3_vfs_find(nullptr);
+  sqlite3_vfs* base_vfs =
+      sqlite3_vfs_find(std::string_view(vfs->zName) == kExclusiveVfsName ? kExclusiveBaseVfsName : nullptr);
   const int result = base_vfs->xOpen(base_vfs, name, file, flags, result_flags);
   if (result != SQLITE_OK || (flags & SQLITE_OPEN_MAIN_DB) == 0) return result;
   auto* state = new (reinterpret_cast<char*>(file) + vfs->szOsFile - sizeof(ChecksumMethods))
@@ -67,16 +71,12 @@ int open_file(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags,
   return SQLITE_OK;
 }
 
-const char* register_vfs() {
-  static const sqlite3_vfs* const kVfs = [] {
-    static sqlite3_vfs vfs = *sqlite3_vfs_find("unix");
-    vfs.zName = kVfsName;
-    vfs.szOsFile += sizeof(ChecksumMethods);
-    vfs.xOpen = open_file;
-    sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
-    return &vfs;
-  }();
-  return kVfs->zName;
+void register_checksum_vfs(sqlite3_vfs& vfs, const char* name) {
+  vfs = *sqlite3_vfs_find("unix");
+  vfs.zName = name;
+  vfs.szOsFile += sizeof(ChecksumMethods);
+  vfs.xOpen = open_file;
+  sqlite3_vfs_register(&vfs, /*makeDflt=*/0);
 }
 
 // False for a file that is absent or empty.
@@ -103,8 +103,9 @@ void write_checksums(const Path& path) {
 }
 
 // Returns false if the file is intact, but the copy cannot be written.
-bool try_convert_file(const Path& path, const Path& copy_path) {
-  std::optional<SQLite::Database> database(std::in_place, path.string(), SQLite::OPEN_READWRITE);
+bool try_convert_file(const Path& path, const Path& copy_path, const char* base_vfs_name) {
+  std::optional<SQLite::Database> database(std::in_place, path.c_str(), SQLite::OPEN_READWRITE, 0,
+                                           base_vfs_name);
   if (const std::string result = database->execAndGet("PRAGMA integrity_check(1)"); result != "ok")
     throw Error(ErrorCode::kMalformedData, "catalog {}: {}", path.string(), result);
   try {
@@ -133,9 +134,19 @@ bool try_convert_file(const Path& path, const Path& copy_path) {
 
 }  // namespace
 
-const char* prepare_catalog_file(const Path& path) {
-  const char* vfs_name = register_vfs();
-  return !lacks_checksums(path) || try_convert_file(path, path.string() + ".new") ? vfs_name : nullptr;
+const char* prepare_catalog_file(const Path& path, WalIndexStorage index_storage) {
+  static std::once_flag registration_flag;
+  static sqlite3_vfs default_vfs;
+  static sqlite3_vfs exclusive_vfs;
+  std::call_once(registration_flag, [] {
+    register_checksum_vfs(default_vfs, kVfsName);
+    register_checksum_vfs(exclusive_vfs, kExclusiveVfsName);
+  });
+  const bool is_exclusive = index_storage == WalIndexStorage::kMemory;
+  const char* base_vfs_name = is_exclusive ? kExclusiveBaseVfsName : nullptr;
+  if (lacks_checksums(path) && !try_convert_file(path, path.string() + ".new", base_vfs_name))
+    return base_vfs_name;
+  return is_exclusive ? kExclusiveVfsName : kVfsName;
 }
 
 void reserve_page_checksums(SQLite::Database& database) {

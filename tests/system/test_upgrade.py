@@ -152,8 +152,14 @@ def test_pull_of_a_damaged_shard_resumes_after_a_put_with_another_encoding(relea
 
 
 @pytest.mark.skipif(not OLD_OBT.exists(), reason="`make old-release` has not run")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite must create its shared-memory file")
-def test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release(mount_disk, fleet):  # noqa: F811
+@pytest.mark.parametrize("has_checksums", [False, True])
+@pytest.mark.parametrize("has_journal_reserve", [False, True])
+def test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_release(
+    mount_disk,  # noqa: F811
+    fleet,  # noqa: F811
+    has_checksums,
+    has_journal_reserve,
+):
     disk = fleet.get_data_directory("sat-01")
     mount_disk(disk, 80)
     arguments = ("serve", "--cluster", fleet.cluster_file, "--node", "sat-01")
@@ -162,6 +168,22 @@ def test_orbital_node_starts_on_a_full_disk_after_a_clean_stop_of_the_old_releas
     transfer = fleet.submit_file("a")
     process.terminate()
     process.wait()
+    if has_checksums:  # This release has converted the catalog, and spent its reserve.
+        fleet.start_nodes("sat-01")
+        fleet.processes["sat-01"].terminate()
+        fleet.processes["sat-01"].wait()
+        (disk / "catalog.reserve").write_bytes(b"")
+    if not has_journal_reserve:
+        (disk / "journal/reserve").unlink()
     fill_disk(disk)
     fleet.start_nodes(*fleet.nodes)
     wait_until(lambda: fleet.get_status(transfer).get("state") == "visible")
+    (disk / "filler").unlink()
+    fleet.publish_file("next")
+    wait_until(lambda: "catalog_unwritable" not in fleet.list_problem_kinds("sat-01"))
+    events = fleet.run_command("sat-01", "events", "--json").stdout
+    assert len(events.splitlines()) == 2
+    fleet.kill_nodes("sat-01")
+    fleet.start_nodes("sat-01")
+    assert fleet.run_command("sat-01", "events", "--json").stdout == events
+    assert not (disk / "catalog.sqlite.corrupt").exists()
