@@ -35,7 +35,16 @@ Six streams of 20 MB checkpoints on 400 MiB completed in 20 of 20 runs, and in 1
 
 A full gateway does not drop the ranges of later files instead: other nodes may already have evicted theirs because of its claim.
 
-**Cost.** Only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and its retries can
+With those fixes, the first test below still stalled under `prune` in 1 of 11 runs on a loaded machine, and its workload in 1 of 60 more. File 11 had lost its
+reserved space after it had written its base, while the objects and bases of its successors 12 and 13 held 77 MiB.
+
+| What a successor kept | Fix |
+|---|---|
+| Its staged object | A gateway discards it when an earlier file's staging fails for lack of space, unless the successor's own payload is gone. |
+| Its retained base | Another gateway may rely on a base as soon as it exists, so it is never discarded. On a shared disk a checkpoint is staged only once its predecessors are. |
+
+**Cost.** On a shared disk the checkpoints of one stream are staged one at a time, as those of 256 MiB or more always were. A discarded object is staged again.
+The other fixes cost only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and its retries can
 delay other streams until the first file is published, or has stalled for 10 s. If that file lacks space and the backlog exceeds the free space, this lasts
 until space is freed, and the backlog can fill a station. Without the limit it would fill the gateway's disk first.
 
@@ -43,13 +52,8 @@ until space is freed, and the backlog can fill a station. Without the limit it w
 If the first file waits for a silent station for 10 s, the backlog can still fill the disk, because a station cannot refuse one stream's data. So can a backlog
 that fitted after 10 s. If `prune` then frees less than the first file needs, the remedies are a larger disk or abandoning pushes.
 
-With all of these fixes, the first test below still stalled under `prune` in 1 of 11 runs on a loaded machine, and its workload in 1 of 60 more. In that one,
-file 11 could not be staged, while its successors 12 and 13 had been: their objects and bases held 77 MiB, and 17 MiB were free. File 11 had written its base,
-so its first attempt presumably failed afterwards for lack of space. A successor keeps its staged object when its predecessor fails. Discarding those objects
-in `StreamPublisher::handle_staging_result()` would have freed enough, but is not tried. The test is marked as expected to fail, but not strictly.
-
 **Test.** In `test_full_disks.py`: `test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk`, `test_backlog_leaves_the_space_that_a_late_prune_frees`,
 `test_backlog_of_a_stalled_stream_leaves_the_space_for_its_first_file`, `test_gateway_removes_an_obsolete_base_from_a_full_shared_disk` and
-`test_gateway_reports_a_shared_disk_that_is_too_full_for_a_payload`. Also `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds`.
+`test_gateway_reports_a_shared_disk_that_is_too_full_for_a_payload`. Also `StagingSpaceTest.SuccessorLeavesTheSpaceThatItsPredecessorNeeds` and `InterruptedStagingTest`.
 `test_file_that_exceeds_a_shared_disk_blocks_only_its_stream` guards the other streams. No test forces the order of events that the six streams need.
-`test_backlog_that_fits_leaves_the_space_for_its_first_file` is expected to fail.
+`test_backlog_that_fits_leaves_the_space_for_its_first_file` shows the backlog that fitted, and is expected to fail. The first test is marked so too, but not strictly.

@@ -113,6 +113,7 @@ class StreamPublisher {
   bool advance_staging(Transfer& transfer, std::uint64_t sequence, StagingLoad& load);
   std::optional<bool> compare_with_reserved_file(Transfer& transfer, std::uint64_t sequence);
   void handle_staging_result(TransferId id, const StagingResult& result);
+  void discard_successor_staging(const TransferId& id);
   static void reset_staging(Transfer& transfer);
   void block_staging(const TransferId& id);
   void set_staging_error(Transfer& transfer, const std::optional<Error>& error);

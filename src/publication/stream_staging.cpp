@@ -3,6 +3,7 @@
 
 #include "config/removed_node.h"
 #include "core/rounding.h"
+#include "publication/gateway_store.h"
 #include "publication/stream_publisher.h"
 
 namespace obt {
@@ -98,6 +99,11 @@ bool StreamPublisher::advance_staging(Transfer& transfer, std::uint64_t sequence
   }
   const Manifest& manifest = transfer.manifest;
   if (!transfer.task) {
+    // Payloads can take the space that a predecessor has reserved. A retained base could not return its own,
+    // because another gateway may rely on it.
+    if (load.task_count > 0 && manifest.content->can_be_base && !transfer.is_superseded &&
+        is_disk_shared(context_.environment.store))
+      return false;
     transfer.staged_sequence = sequence;
     const StagingTarget target{
         format_decided_key(node_.name, manifest, sequence),
@@ -185,6 +191,8 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   const std::uint64_t written_bytes = transfer.task->get_written_bytes();
   retry_staging(transfer);
   const auto* error = std::get_if<Error>(&result);
+  if (error && error->get_code() == ErrorCode::kStorageExhausted && !context_.is_inbox)
+    discard_successor_staging(id);
   // Another file occupies the path of the missing one, so the push goes to recovered/.
   if (error && error->get_code() == ErrorCode::kAlreadyExists) transfer.missing_sequence = 0;
   const bool is_inbox_copy = std::holds_alternative<Path>(transfer.source);  // It may have a bad sector.
@@ -211,6 +219,23 @@ void StreamPublisher::handle_staging_result(TransferId id, const StagingResult& 
   } else {
     context_.client.handle_corrupt_ranges(id, std::get<IntervalSet>(result));
   }
+}
+
+// No successor can become visible and be deleted first, so nothing else would free their space.
+void StreamPublisher::discard_successor_staging(const TransferId& id) {
+  bool is_successor = false;
+  std::size_t visited_count = 0;
+  order_.visit_in_order([&](const OrderedTransfer& ordered) {
+    Transfer& transfer = transfers_.at(ordered.id);
+    // Without its own payload, the object may be the file's only copy.
+    if (is_successor && std::holds_alternative<TransferId>(transfer.source) &&
+        (!transfer.object || is_source_complete(transfer))) {
+      reset_staging(transfer);
+      transfer.was_staged = false;
+    }
+    is_successor |= ordered.id == id;
+    return ++visited_count < 2 * get_batch_size();  // As far as list_ordered_candidates() stages.
+  });
 }
 
 void StreamPublisher::reset_staging(Transfer& transfer) {

@@ -4,6 +4,7 @@
 #include "content/memory_codec.h"
 #include "content/synthetic_tensors.h"
 #include "publication/backend_test.h"
+#include "publication/intercepted_file_system.h"
 #include "publication/simulated_machine.h"
 #include "publication/staging_cleaner.h"
 
@@ -225,6 +226,72 @@ TEST(StagingSpaceTest, SuccessorLeavesTheSpaceThatItsPredecessorNeeds) {
   EXPECT_TRUE(gateway->wait_for_outcome(first));
   machine.disk.set_capacity(used_bytes + 62 * kMebibyte);
   EXPECT_TRUE(gateway->wait_for_outcome(second));
+}
+
+// Another writer takes all free space between the first file's base and its visible copy.
+class InterruptedStagingTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kFirstBytes = 64 * kMebibyte;
+  static constexpr std::uint64_t kSecondBytes = 4 * kMebibyte;
+
+  void stage_until_disk_is_full(const std::function<void()>& handle_full_disk = [] {}) {
+    first.manifest.content->can_be_base = true;
+    for (const TestTransfer* transfer : {&first, &second}) gateway.write_payload(*transfer);
+    machine.scheduler.run_for(1s);
+    initial_bytes = machine.disk.get_used_bytes();
+    file_system.before_rename = [this, handle_full_disk](const Path& path) {
+      if (!path.native().starts_with("/archive/bases/sat/s/00000001") || std::exchange(is_full, true)) return;
+      successor_bytes = machine.disk.get_used_bytes() - initial_bytes - kFirstBytes;
+      machine.disk.set_capacity(machine.disk.get_used_bytes());
+      handle_full_disk();
+    };
+    for (const TestTransfer* transfer : {&first, &second})
+      gateway.publisher->add_manifest(transfer->manifest);
+    machine.scheduler.run_for(10s);
+    ASSERT_THAT(gateway.publisher->find_error(first.get_id()),
+                testing::Optional(testing::HasSubstr("No space")));
+  }
+
+  void expect_publication_in_minimal_space() {
+    machine.disk.set_capacity(initial_bytes + 2 * kFirstBytes + kMebibyte);
+    EXPECT_TRUE(gateway.wait_for_outcome(first));
+    machine.disk.set_capacity(initial_bytes + 2 * (kFirstBytes + kSecondBytes) + kMebibyte);
+    EXPECT_TRUE(gateway.wait_for_outcome(second));
+    EXPECT_THAT(gateway.list_visible_numbers(), testing::ElementsAre(1, 2));
+  }
+
+  SimulatedMachine machine;
+  InterceptedFileSystem file_system{machine.disk};
+  PublisherProcess gateway{machine.scheduler,      machine.cluster, kFirstGateway, file_system,
+                           machine.random,
+                           /*is_disk_shared=*/true};
+  TestTransfer first = make_encoded_transfer(1, encode_in_memory(Bytes(kFirstBytes, 1)));
+  TestTransfer second = make_encoded_transfer(2, encode_in_memory(Bytes(kSecondBytes, 2)));
+  std::uint64_t initial_bytes = 0;
+  std::uint64_t successor_bytes = 0;  // What `second` occupied when the disk filled.
+  bool is_full = false;
+};
+
+TEST_F(InterruptedStagingTest, SuccessorReturnsTheSpaceOfItsObject) {
+  stage_until_disk_is_full();
+  ASSERT_GE(successor_bytes, kSecondBytes);
+  expect_publication_in_minimal_space();
+}
+
+TEST_F(InterruptedStagingTest, SuccessorRetainsNoBaseBeforeItsPredecessorIsStaged) {
+  second.manifest.content->can_be_base = true;
+  stage_until_disk_is_full();
+  expect_publication_in_minimal_space();
+}
+
+TEST_F(InterruptedStagingTest, SuccessorKeepsAnObjectWhosePayloadIsGone) {
+  stage_until_disk_is_full([this] {
+    gateway.store->release_ranges(second.get_id(), Range{0, second.payload.size()});
+    gateway.publisher->notify_progress(second.get_id());
+  });
+  ASSERT_FALSE(gateway.store->has_whole_payload(second.manifest.get_descriptor()));
+  machine.disk.set_capacity(initial_bytes + 2 * (kFirstBytes + kSecondBytes));
+  EXPECT_TRUE(gateway.wait_for_outcome(second));
 }
 
 }  // namespace
