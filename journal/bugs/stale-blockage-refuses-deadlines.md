@@ -9,10 +9,11 @@ Found by the `urgency` tester, a model. All four are regressions of [an unreleas
 | After a failover to a gateway of 0.3.0, a blockage never ended. | That release sends no notice that withdraws it. | The node drops the blockages of another gateway than the one that it reports to. |
 | A failed push that its stream had continued without blocked every deadline. | The gateway named every failed push. | It omits a superseded one. |
 
-**Cost.** 32 bytes for each stream in a notice. Behind a failed push, the refusal comes after the upload, because it needs the digest. While a repair is pending, the node does not know of a second lost push
-of the stream, and admits deadlines as 0.3.0 does. It also admits them if the repair is abandoned, until the next notice.
+**Cost.** 32 bytes for each stream in a notice. Behind a failed push, the refusal comes after the upload, because it needs the digest.
+If the repair is abandoned, the node admits deadlines until the next notice.
 
 **Tests.** `SimulatedDeadlineTest.RepetitionOfALostPushIsAdmitted`, `VisiblePushBlocksNoDeadline` and `SupersededPushBlocksNoDeadline`. The failover needs a gateway of 0.3.0, and was checked only with the tester's script.
 
-**Open.** A notice names only a stream's oldest lost push. The `repairs` tester, a model, showed that its repetition is admitted although a second lost push then blocks it,
-as in 0.3.0. No fix was tried. `KnownIssueRepetitionIsAdmittedBehindASecondLostPush` is expected to fail.
+**A second lost push.** A notice named only a stream's oldest lost push. The `repairs` tester, a model, showed that its repetition was admitted although a second lost push then blocked it,
+as in 0.3.0. The notice now also names the newest, in about 55 more bytes. A deadline is admitted only once both are repeated. With three or more lost pushes, the node learns of the others
+from the notice that follows a repair. The tests are `RepetitionIsRefusedBehindASecondLostPush` and `DeadlinesAreAdmittedOnceBothLostPushesAreRepeated`.

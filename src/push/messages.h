@@ -15,7 +15,8 @@ struct StreamBlockage {
   bool operator==(const StreamBlockage&) const = default;
   OBT_FIELDS(id, lacks_manifests, sha256)
 };
-using StreamBlockages = std::map<std::string, StreamBlockage>;
+// For each stream, its oldest blockage. If it has others, the newest follows.
+using StreamBlockages = std::map<std::string, std::vector<StreamBlockage>>;
 
 // From an orbital node to its gateway, throughout each contact.
 struct ChainReport {

@@ -223,8 +223,8 @@ TEST_P(SimulatedDeadlineTest, RepetitionOfALostPushIsAdmitted) {
   for (const std::size_t index : {0, 2, 3}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
 }
 
-// Row 3 repairs row 1, and then waits for row 2 until its abandonment.
-TEST_P(SimulatedDeadlineTest, KnownIssueRepetitionIsAdmittedBehindASecondLostPush) {
+// Row 3 would repair row 1, and then wait for row 2 until its abandonment.
+TEST_P(SimulatedDeadlineTest, RepetitionIsRefusedBehindASecondLostPush) {
   const TemporaryDirectory directory;
   const Path path = directory.get_path() / "checkpoint";
   constexpr std::uint64_t kSizeBytes = 5 * kBytesPerSecond;
@@ -234,8 +234,28 @@ TEST_P(SimulatedDeadlineTest, KnownIssueRepetitionIsAdmittedBehindASecondLostPus
   add_transfer(Direction::kPush, "blocked", kSizeBytes, 15s, 55s, kRefuse);
   scenario.transfers[0].file = scenario.transfers[2].file = path;
   scenario.events = {{3s, EventAction::kWipe, kSatellite, 1s}, {40s, EventAction::kAbandon, kArchive}};
-  const bool is_refused = run_fleet().rows[2].state == RowState::kRefused;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_EQ(run_fleet().rows[2].state, RowState::kRefused);
+}
+
+// Rows 3 and 5 repair rows 1 and 2. Row 4 comes between them.
+TEST_P(SimulatedDeadlineTest, DeadlinesAreAdmittedOnceBothLostPushesAreRepeated) {
+  const TemporaryDirectory directory;
+  const std::array paths{directory.get_path() / "first", directory.get_path() / "second"};
+  constexpr std::uint64_t kSizeBytes = 5 * kBytesPerSecond;
+  write_random_file(paths[0], kSizeBytes, /*value_count=*/256);
+  write_random_file(paths[1], kSizeBytes + 1, /*value_count=*/256);
+  add_pass(kStation, 1s, 60s);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes, 0s);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes + 1, 500ms);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes, 15s);
+  add_transfer(Direction::kPush, "blocked", 1000, 15500ms, 55s, kRefuse);
+  add_transfer(Direction::kPush, "blocked", kSizeBytes + 1, 16s, 55s, kRefuse);
+  scenario.transfers[0].file = scenario.transfers[2].file = paths[0];
+  scenario.transfers[1].file = scenario.transfers[4].file = paths[1];
+  scenario.events = {{3s, EventAction::kWipe, kSatellite, 1s}};
+  const Report report = run_fleet();
+  EXPECT_EQ(report.rows[3].state, RowState::kRefused);
+  for (const std::size_t index : {0, 1, 2, 4}) EXPECT_EQ(report.rows[index].state, RowState::kVisible);
 }
 
 // Row 1 waits for gs-1 until 20 s. The contact ends as soon as the node lists it as visible.

@@ -22,11 +22,15 @@ StreamBlockages BlockageTable::list_blockages(NodeId orbital_node, const Publish
        result.size() < kMaximumListedStreams;
        ++stream) {
     // A push that its stream has continued without has no stream head, and blocks nothing.
-    const auto oldest = std::ranges::find_if(stream->second, [&](const auto& item) {
+    const auto is_blocking = [&](const auto& item) {
       return item.second.lacks_manifests || publisher.find_stream_head(item.first) ||
              publisher.find_missing_push(item.first);
-    });
-    if (oldest != stream->second.end()) result[stream->first.second] = oldest->second;
+    };
+    const auto oldest = std::ranges::find_if(stream->second, is_blocking);
+    if (oldest == stream->second.end()) continue;
+    std::vector<StreamBlockage>& listed = result[stream->first.second] = {oldest->second};
+    const auto newest = std::find_if(stream->second.rbegin(), stream->second.rend(), is_blocking);
+    if (newest->first != oldest->first) listed.push_back(newest->second);
   }
   return result;
 }

@@ -11,7 +11,6 @@ class BlockageTable {
  public:
   BlockageTable(NodeContext& context, Ledger& ledger, StatusPublisher& statuses);
 
-  // The oldest of each stream.
   StreamBlockages list_blockages(NodeId orbital_node, const Publisher& publisher) const;
 
  private:

@@ -79,9 +79,7 @@ void ChainWriter::assign_position(Manifest& manifest) {
   manifest.base = tail.base;
   if (lineage_ != Lineage{{chain}}) manifest.lineage = lineage_;
   store_tail(manifest.stream);
-  const std::size_t blockage_count = blockages_.size();
-  erase_repaired_blockage(manifest);
-  if (blockages_.size() != blockage_count) wait_observers.notify_observers();
+  if (erase_repaired_blockages(manifest)) wait_observers.notify_observers();
 }
 
 void ChainWriter::record_publication(const Manifest& manifest) {
@@ -93,44 +91,59 @@ void ChainWriter::record_publication(const Manifest& manifest) {
 
 std::optional<Reason> ChainWriter::find_blockage(const std::string& stream,
                                                  const std::optional<TransferId>& id) const {
-  const auto blockage = blockages_.find(stream);
-  if (blockage == blockages_.end() || (id && *id < blockage->second.id)) return std::nullopt;
-  if (catalog_.has_final_status(blockage->second.id)) return std::nullopt;
-  if (blockage->second.lacks_manifests) {
+  const std::span<const StreamBlockage> blockages = get_blockages(stream);
+  if (blockages.empty() || (id && *id < blockages.front().id)) return std::nullopt;
+  return explain_blockage(blockages.front());
+}
+
+std::optional<Reason> ChainWriter::find_upload_blockage(const Manifest& manifest) const {
+  for (const StreamBlockage& blockage : get_blockages(manifest.stream)) {
+    // The digest is zero until the upload's commit, which repeats the admission.
+    const bool may_repair =
+        blockage.sha256 && manifest.content &&
+        (manifest.content->sha256 == Sha256Digest{} || manifest.content->sha256 == blockage.sha256);
+    if (!may_repair) return explain_blockage(blockage);
+  }
+  return std::nullopt;
+}
+
+std::span<const StreamBlockage> ChainWriter::get_blockages(const std::string& stream) const {
+  const auto blockages = blockages_.find(stream);
+  return blockages == blockages_.end() ? std::span<const StreamBlockage>() : blockages->second;
+}
+
+std::optional<Reason> ChainWriter::explain_blockage(const StreamBlockage& blockage) const {
+  if (catalog_.has_final_status(blockage.id)) return std::nullopt;
+  if (blockage.lacks_manifests) {
     return Reason{
         ReasonCode::kWaitingForManifest,
         fmt::format("waiting for the manifests of earlier pushes; see the status of {} on an archive node",
-                    to_string(blockage->second.id))};
+                    to_string(blockage.id))};
   }
-  if (ledger_.get_entries().contains(blockage->second.id)) return std::nullopt;  // It gets its own verdict.
-  Reason reason = explain_blocking(blockage->second.id);
+  if (ledger_.get_entries().contains(blockage.id)) return std::nullopt;  // It gets its own verdict.
+  Reason reason = explain_blocking(blockage.id);
   reason.text += ", which this node has lost; see its status on an archive node";
   return reason;
 }
 
-std::optional<Reason> ChainWriter::find_upload_blockage(const Manifest& manifest) const {
-  const auto blockage = blockages_.find(manifest.stream);
-  // The digest is zero until the upload's commit, which repeats the admission.
-  if (blockage != blockages_.end() && blockage->second.sha256 && manifest.content &&
-      (manifest.content->sha256 == Sha256Digest{} || manifest.content->sha256 == blockage->second.sha256))
-    return std::nullopt;
-  return find_blockage(manifest.stream);
-}
-
-void ChainWriter::erase_repaired_blockage(const Manifest& manifest) {
-  const auto blockage = blockages_.find(manifest.stream);
-  if (blockage != blockages_.end() && manifest.content && manifest.content->sha256 == blockage->second.sha256)
-    blockages_.erase(blockage);
+bool ChainWriter::erase_repaired_blockages(const Manifest& manifest) {
+  const auto blockages = blockages_.find(manifest.stream);
+  return blockages != blockages_.end() && manifest.content &&
+         std::erase_if(blockages->second, [&](const StreamBlockage& blockage) {
+           return manifest.content->sha256 == blockage.sha256;
+         }) > 0;
 }
 
 void ChainWriter::set_blockages(NodeId gateway, const StreamBlockages& blockages, std::uint64_t tag) {
   const StreamBlockages previous_blockages = std::exchange(blockages_, blockages);
   blockage_tag_ = tag;
   blockage_gateway_ = gateway;
-  if (std::ranges::any_of(blockages_, [](const auto& item) { return item.second.sha256.has_value(); })) {
+  const auto has_digest = [](const StreamBlockage& blockage) { return blockage.sha256.has_value(); };
+  if (std::ranges::any_of(blockages_,
+                          [&](const auto& item) { return std::ranges::any_of(item.second, has_digest); })) {
     for (const auto& [id, entry] : ledger_.get_entries()) {
       if (entry.direction == Direction::kPush && entry.manifest && !entry.is_closed())
-        erase_repaired_blockage(*entry.manifest);
+        erase_repaired_blockages(*entry.manifest);
     }
   }
   if (blockages_ != previous_blockages) wait_observers.notify_observers();

@@ -21,7 +21,7 @@ class ChainWriter {
   // Without `id`, it is the stream's next push.
   std::optional<Reason> find_blockage(const std::string& stream,
                                       const std::optional<TransferId>& id = {}) const;
-  // The same for a new push. One that may repair the blocking push is not blocked.
+  // The same for a new push. It is not blocked by a push that it may repair.
   std::optional<Reason> find_upload_blockage(const Manifest& manifest) const;
 
   ObserverList<> wait_observers;
@@ -51,7 +51,9 @@ class ChainWriter {
   std::set<ChainId> list_pending_chains() const;  // Those with a push that is not released.
   std::set<ChainId> list_visible_chains() const;  // Those in which a restated cursor can end.
   void store_tail(const std::string& stream);
-  void erase_repaired_blockage(const Manifest& manifest);
+  std::span<const StreamBlockage> get_blockages(const std::string& stream) const;
+  std::optional<Reason> explain_blockage(const StreamBlockage& blockage) const;
+  bool erase_repaired_blockages(const Manifest& manifest);  // Returns whether there was one.
   void set_blockages(NodeId gateway, const StreamBlockages& blockages, std::uint64_t tag);
   void record_passes();
   void send_report();
