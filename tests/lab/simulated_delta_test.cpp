@@ -239,6 +239,31 @@ TEST_P(SimulatedDeltaTest, PullIsADeltaAgainstTheInbox) {
   expect_one_delta(expect_all_visible().uplink);
 }
 
+// Both requests precede the link of the base. The scenario's client repeats them at 10 s.
+TEST_P(SimulatedDeltaTest, ConcurrentPullsWithOneKeyAreOneTransferAndWaitForTheLinkOfItsBase) {
+  add_delta_with_faults({}, Direction::kPull);
+  std::vector<TransferId> ids;
+  options.inspect_nodes = [&](const SimulationContext& context, SimulatedNodes& nodes) {
+    if (context.get_time() != 9s) return;
+    SimulatedNode& node = nodes.at(kSatellite);
+    const auto record_reply = [&ids, &node](const TransferStatus& status) {
+      ids.push_back(status.id);
+      int link_count = 0;
+      node.get_disk().visit_files(node.get_config().data_directory / "bases/inbox",
+                                  [&](const Path&, const SparseBytes&) { ++link_count; });
+      EXPECT_GT(link_count, 0);
+    };
+    for (int index = 0; index < 2; ++index) {
+      node.get_engine().submit_pull(kSatellite,
+                                    {.stream = "model", .name = "row-2.bin", .idempotency_key = "row-2.bin"},
+                                    record_reply, [](const Error& error) { ADD_FAILURE() << error.what(); });
+    }
+  };
+  expect_one_delta(expect_all_visible().uplink);
+  ASSERT_EQ(ids.size(), 2);
+  EXPECT_EQ(ids[0], ids[1]);
+}
+
 TEST_P(SimulatedDeltaTest, PullKeepsABaseThatItsUserHasDeletedMeanwhile) {
   add_delta_with_faults({kDeletedInboxFiles}, Direction::kPull);
   options.inspect_nodes = [](const SimulationContext&, SimulatedNodes& nodes) {

@@ -54,7 +54,10 @@ void Inbox::restore_pulls() {
 
 void Inbox::submit_pull(const Submission& submission, const StatusCallback& callback) {
   Manifest request = registry_.create_manifest(Direction::kPull, submission);
-  if (statuses_.reply_if_repeated(submission, callback)) return;
+  const auto reply_after_linking = [this, callback](const TransferStatus& status) {
+    bases_.call_after_linking(std::bind_front(callback, status));
+  };
+  if (statuses_.reply_if_repeated(submission, reply_after_linking)) return;
   if (const std::optional<Reason> reason = find_deadline_refusal(request, /*payload_bytes=*/1)) {
     registry_.record_refusal(request, *reason, DeadlineStatus::kInfeasible);
   } else {
@@ -64,8 +67,7 @@ void Inbox::submit_pull(const Submission& submission, const StatusCallback& call
                       .boot_id = boot_id_};
     update_pull(registry_.register_transfer(request, submission.idempotency_key));
   }
-  bases_.call_after_linking(
-      [this, id = request.id, callback] { statuses_.reply_when_durable(id, callback); });
+  statuses_.reply_when_durable(request.id, reply_after_linking);  // It indexes the idempotency key at once.
 }
 
 // Once the publisher knows the pull, the abandonment competes with its publication.
