@@ -24,6 +24,7 @@ constexpr ProblemKind kReloadFailed{"reload_failed"};
 
 FileDescriptor lock_data_directory(FileSystem& file_system, const ClusterConfig& cluster,
                                    const NodeConfig& node) {
+  check_data_directory_renamed(file_system, node.data_directory, node.id, node.name);
   create_directories_durably(file_system, node.data_directory);
   FileDescriptor lock = acquire_lock_file(node.data_directory / "lock");
   claim_data_directory(file_system, node.data_directory, node.id, node.name);

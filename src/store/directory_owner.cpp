@@ -25,7 +25,28 @@ std::optional<NodeId> read_owner(FileSystem& file_system, const Path& path) {
   return std::nullopt;
 }
 
+bool is_owned_by(FileSystem& file_system, const Path& directory, NodeId id) try {
+  return read_owner(file_system, directory / "node_id") == id;
+} catch (const Error&) {
+  return false;  // A file, or the directory of another user.
+}
+
 }  // namespace
+
+void check_data_directory_renamed(FileSystem& file_system, const Path& directory, NodeId id,
+                                  std::string_view name) {
+  const Path parent = directory.parent_path();
+  if (directory.filename() != name || parent.filename() != "data" || file_system.get_status(directory) ||
+      !file_system.get_status(parent))
+    return;
+  for (const auto& child : file_system.list_directory(parent)) {
+    if (!is_owned_by(file_system, parent / child, id)) continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                "data_directory={} of {} does not exist, but {} belongs to its id {}. After a rename of the "
+                "node, rename that directory too. To start without its transfers, create an empty one",
+                directory.string(), name, (parent / child).string(), id);
+  }
+}
 
 void claim_data_directory(FileSystem& file_system, const Path& directory, NodeId id, std::string_view name) {
   const Path path = directory / "node_id";

@@ -177,6 +177,29 @@ def test_pending_delta_uses_the_base_of_the_former_name(cluster, tmp_path):
     assert hash_file(cluster.store / "objects/sat-09/s/00000002" / path.name) == hash_file(path)
 
 
+@on_directory_store
+def test_renamed_node_does_not_start_without_its_default_data_directory(cluster):
+    cluster.kill_nodes("gs-01")
+    transfer = submit_push(cluster, "sat-01", "a")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    old_directory, new_directory = map(cluster.get_data_directory, ("sat-01", "sat-09"))
+    new_directory.rename(old_directory)
+    result = cluster.run_command("sat-09", "serve", expected_status=1)
+    assert f"{old_directory} belongs to its id 1" in result.stderr
+    old_directory.rename(new_directory)
+    cluster.start_nodes(*cluster.nodes)
+    assert wait_for_transfer(cluster, "sat-09", transfer)["sequence"] == 1
+
+
+@on_directory_store
+def test_node_starts_on_an_empty_data_directory_beside_its_old_one(cluster):
+    cluster.kill_nodes("sat-01")
+    cluster.get_data_directory("sat-01").rename(cluster.get_data_directory("sat-01-old"))
+    cluster.get_data_directory("sat-01").mkdir()
+    cluster.start_nodes("sat-01")
+    assert publish_file(cluster, "sat-01", "a") == 1
+
+
 @requires_old_release
 @on_directory_store
 def test_node_is_renamed_in_the_restart_that_upgrades_the_fleet(cluster):
