@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/text_values.h"
+
 namespace obt {
 namespace {
 
@@ -71,6 +73,23 @@ LogStates read_related_logs(ObjectStore& store, const AssignmentRequest& request
       add_next_name((states[name] = read_log_state(store, name)).assignment);
   }
   return states;
+}
+
+// Names that differ only in letter case have separate logs, but are one name for the catalog. Returns the
+// last sequence number of each stream for which such a log is ahead of `target`.
+std::map<std::string, std::uint64_t> read_case_variant_sequences(ObjectStore& store, const std::string& name,
+                                                                 const SnapshotRecord& target) {
+  std::map<std::string, std::uint64_t> sequences;
+  for (const std::string& variant : store.list_children(kPublicationLogsKey)) {
+    if (variant == name || to_lower_case(variant) != to_lower_case(name)) continue;
+    for (const auto& [stream, snapshot] : read_log_state(store, variant).streams) {
+      const auto own = target.streams.find(stream);
+      if (snapshot.cursor.last_sequence >
+          (own == target.streams.end() ? 0 : own->second.cursor.last_sequence))
+        sequences[stream] = std::max(sequences[stream], snapshot.cursor.last_sequence);
+    }
+  }
+  return sequences;
 }
 
 NodeOrder get_node_order(const SnapshotRecord& state, NodeId node) {
@@ -144,7 +163,9 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
   const LogAssignmentChange claim{request.node, target.assignment.node};
   if (target.assignment.node == request.node) return {claim};
   const LogStates others = read_related_logs(store, request, target.assignment);
-  if (others.empty() && !target.assignment.former_nodes.contains(request.node)) return {claim};
+  const auto variant_sequences = read_case_variant_sequences(store, request.name, target);
+  if (others.empty() && variant_sequences.empty() && !target.assignment.former_nodes.contains(request.node))
+    return {claim};
   if (!request.may_move) return {.is_deferred = true};
   NodeOrder order = get_node_order(target, request.node);
   for (const auto& [name, state] : others) {
@@ -154,6 +175,10 @@ AssignmentResult assign_log(ObjectStore& store, const AssignmentRequest& request
     if (NodeOrder other = get_node_order(state, request.node);
         compute_recency(other) > compute_recency(order))
       order = std::move(other);
+  }
+  for (const auto& [stream, sequence] : variant_sequences) {
+    StreamCursor& cursor = order.streams[stream].cursor;
+    cursor.last_sequence = std::max(cursor.last_sequence, sequence);
   }
   order.generation = std::max<std::uint64_t>(order.generation, 1) + 1;
   if (append_change({store, request.name, request.author}, target, request.author,

@@ -326,6 +326,18 @@ def test_replacement_reuses_no_number_that_a_restore_has_lost(cluster, other_ids
     assert publish_file(cluster, "sat-01", "c") == 3
 
 
+@pytest.mark.parametrize("node_id", [2, 3], ids=["renamed", "replacement"])
+def test_name_in_another_letter_case_continues_the_sequence_numbers(cluster, node_id):
+    rename_nodes(cluster, {"sat-01": "sat-a"}, {"sat-a": 1, "sat-b": 2})
+    cluster.start_nodes(*cluster.nodes)
+    assert [publish_file(cluster, node, "old") for node in ("sat-a", "sat-a", "sat-b")] == [1, 2, 1]
+    rename_nodes(cluster, {"sat-b": "sat-A"} if node_id == 2 else {}, {"sat-A": node_id})
+    cluster.start_nodes(*cluster.nodes)
+    assert publish_file(cluster, "sat-A", "new") == 3
+    cluster.run_command("archive-1", "prune", "sat-A/s", "--keep", 1)
+    assert cluster.run_command("archive-1", "get", "sat-A/s/latest", "-").stdout == "new"
+
+
 @on_directory_store
 def test_both_gateways_list_a_lost_file_of_a_former_name(cluster):
     gateways = ("archive-1", "archive-2")

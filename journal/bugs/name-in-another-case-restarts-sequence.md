@@ -1,0 +1,13 @@
+# A replacement whose name differed in letter case started its streams at 1
+
+Found by the `operator` tester, a model, with no fault. Release 0.3.0 has it too.
+
+**How it showed.** `SAT-01` replaced `sat-01`. Its pushes got numbers that the streams had used, so `latest` was the old satellite's file, and `prune --keep 1` deleted the new ones.
+
+**Cause.** The catalog ignores letter case, but the two names have separate logs. A log took its numbers only from the logs that had had its node's id.
+
+**Fix.** Before a log first decides for a node, it also takes the sequence numbers of the logs whose names differ only in letter case.
+
+**Cost.** One more listing of `records/` before a node's first push under a name.
+
+**Test.** `test_name_in_another_letter_case_continues_the_sequence_numbers`.
