@@ -74,8 +74,8 @@ void GatewayRole::connect_pushes() {
   statuses_.final_observers.add_observer(
       [this](const TransferStatus& status) { spill_cleaner_.handle_outcome(status.id); });
   statuses_.issue_receipt = [this](const TransferStatus& status) -> std::optional<Receipt> {
-    if (!publication_.may_release_pushes()) return std::nullopt;
     const NodeId node = status.orbital_node;
+    if (!publication_.may_release_transfer(status.direction, node)) return std::nullopt;
     return archive_monitor_.get_receipt(
         status.direction == Direction::kPull && agent_.context.is_orbital(node)
             ? pulls_.get_log_key(node)

@@ -55,8 +55,10 @@ class GatewayRole final : public TransferEndpoint {
     return backlog_limiter_.admit_fragment(descriptor.id);
   }
   bool is_released(const TransferId& id) const override {
-    return can_release_copies(catalog_, id) &&
-           (publication_.may_release_pushes() || catalog_.find_status(id)->direction == Direction::kPull);
+    if (!can_release_copies(catalog_, id)) return false;
+    const TransferStatus status = *catalog_.find_status(id);
+    return status.direction == Direction::kPull ||
+           publication_.may_release_transfer(status.direction, status.orbital_node);
   }
   std::uint64_t get_credit_bytes(NodeId) const override {
     return backlog_limiter_.is_rejecting_all_pushes() ? 0 : compute_gateway_credit(agent_.context.store);

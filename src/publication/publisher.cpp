@@ -62,10 +62,11 @@ Publisher::Publisher(const PublisherEnvironment& environment, PublisherClient& c
       merge_inbox_sequences(states, config.name);
     }
     nodes_[id] = std::make_unique<NodePublisher>(*context_, config, states[config.name]);
-    ++unread_log_count_;
+    unread_nodes_.insert(id);
     // Cleanup waits for the logs, because an interrupted batch needs the objects that it names.
-    nodes_[id]->refresh_outcomes([this] {
-      if (--unread_log_count_ == 0) cleaner_->start_cleanup();
+    nodes_[id]->refresh_outcomes([this, id] {
+      unread_nodes_.erase(id);
+      if (has_read_logs()) cleaner_->start_cleanup();
     });
   }
 }

@@ -157,7 +157,9 @@ class Publisher {
   // The object store error after which the transfer's staging or its node's log is being retried.
   std::optional<std::string> find_error(const TransferId& id) const;
   // Whether every decision from before its creation is reported.
-  bool has_read_logs() const { return unread_log_count_ == 0; }
+  bool has_read_logs() const { return unread_nodes_.empty(); }
+  // The same for one log, which has then also matched the position on this node's disk.
+  bool has_read_log(NodeId orbital_node) const { return !unread_nodes_.contains(orbital_node); }
 
  private:
   StreamPublisher* find_stream(const TransferId& id) const;
@@ -166,7 +168,7 @@ class Publisher {
   const std::unique_ptr<PublisherContext> context_;
   const std::unique_ptr<StagingCleaner> cleaner_;
   std::map<NodeId, std::unique_ptr<NodePublisher>> nodes_;
-  std::size_t unread_log_count_ = 0;
+  std::set<NodeId> unread_nodes_;
 };
 
 }  // namespace obt

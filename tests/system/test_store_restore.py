@@ -405,6 +405,28 @@ def test_missing_file_is_restored_from_the_copy_that_its_node_still_holds(cluste
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+@pytest.mark.parametrize("is_store_mounted", [True, False], ids=["mounted", "unmounted"])
+def test_gateway_that_starts_in_a_contact_releases_no_copy_of_a_lost_file(cluster, is_store_mounted):
+    cluster.publish_file("a")
+    create_backup(cluster)
+    transfer = publish_without_telling_the_node(cluster, "b")
+    cluster.kill_nodes("archive-1")
+    remove_path(cluster.store)
+    if is_store_mounted:
+        (cluster.directory / "backup/store").rename(cluster.store)
+    cluster.start_nodes("sat-01", "archive-1")
+    successor = cluster.submit_file("c")
+    wait_until(lambda: cluster.get_status(successor).get("custody_bytes") == 1)
+    if not is_store_mounted:
+        remove_path(cluster.store)
+        (cluster.directory / "backup/store").rename(cluster.store)
+    cluster.accept_rollback()
+    wait_for_state(cluster, successor, "visible")
+    wait_until(lambda: cluster.list_files() == {1: "a", 2: "b", 3: "c"})
+    wait_for_state(cluster, transfer, "visible")
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_loss_is_detected_again_after_an_accepted_gap(cluster):
     for name in "ab":
         cluster.publish_file(name)

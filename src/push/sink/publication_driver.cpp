@@ -31,6 +31,8 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
       recovery_(context, monitor, catalog, archive.get_object_store(), *publisher_) {
   // A stopped gateway takes custody of decided pushes too.
   release_scan_.start();
+  for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
+    publisher_->get_node(node).refresh_outcomes([this] { release_scan_.start(); });
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
   recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
   // A missing file can return without a decision, while this gateway collects a copy.
@@ -49,6 +51,12 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   chain_observers.add_observer([this](NodeId node) {
     if (publisher_->get_node(node).has_former_name()) indexer_.index_logs([] {});
   });
+}
+
+bool PublicationDriver::may_release_transfer(Direction direction, NodeId orbital_node) const {
+  return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch() &&
+         (direction == Direction::kPull ||
+          (monitor_.is_store_identified() && publisher_->has_read_log(orbital_node)));
 }
 
 void PublicationDriver::refresh_logs() {
@@ -283,7 +291,8 @@ void PublicationDriver::handle_store_error(NodeId orbital_node, const std::optio
 
 void PublicationDriver::release_transfer(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
-  if (entry == nullptr || (!may_release_pushes() && has_outcome(id))) return;
+  if (entry == nullptr || (!may_release_transfer(entry->direction, entry->orbital_node) && has_outcome(id)))
+    return;
   OBT_CHECK(catalog_.has_final_status(id));
   if (catalog_.find_status(id)->state == TransferState::kVisible) publisher_->remove_manifest(id);
   std::set<NodeId> recipients = peers_.get_open_gateways();

@@ -23,10 +23,9 @@ class PublicationDriver final : private PublisherClient {
   CatalogIndexer& get_indexer() { return indexer_; }
   const LogRecovery& get_recovery() const { return recovery_; }
   bool is_catching_up() const { return !indexer_.is_complete() || !recovery_.is_finished(); }
-  // False from a rollback until the catalog says which files the store has lost.
-  bool may_release_pushes() const {
-    return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch();
-  }
+  // False from a rollback until the catalog says which files the store has lost. For a push, also false
+  // while this process cannot have noticed a rollback.
+  bool may_release_transfer(Direction direction, NodeId orbital_node) const;
   void refresh_catalog(const std::string& node_name, std::function<void()> callback);  // See Engine.
   void handle_recovery(NodeId gateway, std::uint64_t epoch);
   void abandon_predecessors(CustodyEntry& entry);
