@@ -78,9 +78,9 @@ MUTATIONS = [
     Mutation(
         "evict_on_lapsed_claim",
         "custody",
-        "src/node/orbital_role.cpp",
-        "entry.get_replicated_ranges(progress.claim)",
-        "progress.claim.replicated",
+        "src/custody/custody_entry.cpp",
+        "if (own.is_claim_outdated || own.claim.replicated.empty()) return {};",
+        "if (!own.is_claim_outdated) return own.claim.replicated;",
         "tests/lab/histories/eviction_after_reported_loss.history",
     ),
 ]
