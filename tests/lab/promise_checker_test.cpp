@@ -362,6 +362,49 @@ TEST_F(PromiseCheckerTest, OrderLossNeedsOwnRecordsAndSnapshotWithoutManifest) {
   expect_violation("stream_order", "before row 1");
 }
 
+// Row 2 is a visible pull. Row 1 precedes it, has reached gs-2, and never appears.
+struct OvertakenPullTest : PromiseCheckerTest {
+  OvertakenPullTest() {
+    for (ScenarioTransfer& transfer : scenario.transfers) transfer.direction = Direction::kPull;
+    set_final_state(0, TransferState::kQueued);
+    observation.files[0].direction = Direction::kPull;
+    observation.files[0].sequence = 1;
+    observation.trace.clear();
+    add_event(1200ms, kOtherStation, kManifestStored);
+  }
+
+  bool has_order_violation() const {
+    return std::ranges::count(create_report().violations, Promise::kStreamOrder, &Violation::promise) > 0;
+  }
+};
+
+TEST_F(OvertakenPullTest, IsForgottenOnlyWithNodeHoldersAndPullLog) {
+  std::vector<ObservedFault> losses{{FaultType::kDiskLoss, kSatellite, 3s, 4s},
+                                    {FaultType::kDiskLoss, kOtherStation, 3s, 4s},
+                                    {FaultType::kDiskLoss, kObjectStore, 3s, 3s}};
+  losses[2].damaged_logs = {"records/sat"};
+  observation.faults = losses;
+  EXPECT_TRUE(has_order_violation());
+  losses[2].damaged_logs = {"pulls/sat"};
+  for (std::size_t index = 0; index < losses.size(); ++index) {
+    observation.faults = losses;
+    observation.faults.erase(observation.faults.begin() + index);
+    EXPECT_TRUE(has_order_violation()) << "without fault " << index;
+  }
+  observation.faults = losses;
+  EXPECT_FALSE(has_order_violation());
+}
+
+TEST_F(OvertakenPullTest, HolderMayReleaseOnlyARequestThatCanBeRefused) {
+  observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms}};
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
+  EXPECT_TRUE(has_order_violation());
+  add_event(1400ms, kOtherStation, kReleased);
+  EXPECT_FALSE(has_order_violation());
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kQueue;
+  EXPECT_TRUE(has_order_violation());
+}
+
 TEST_F(PromiseCheckerTest, DestroyedCopyCountsOnlyUntilEvictingNodeIsTold) {
   for (ObservedFile& file : observation.files) file.time = 19s;
   observation.faults = {{FaultType::kDiskLoss, kArchive, 13s, 14s}};

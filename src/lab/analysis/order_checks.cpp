@@ -145,7 +145,10 @@ class OrderChecker {
     // A submission names its predecessor, unless the disk has lost that.
     const ObservedFault* loss =
         run_.find_submission_loss(earlier_index, run_.observation.transfers[later_index].reply_time);
-    if (loss == nullptr) return false;
+    if (loss == nullptr) {
+      return !earlier_file && is_exempt(Limit::kForgottenFact, earlier_index,
+                                        find_ticket_loss(earlier_index, later_file.time));
+    }
     const Duration end_time = earlier_file ? earlier_file->time : later_file.time;
     if (is_exempt(Limit::kForgottenFact, earlier_index, find_order_loss(earlier_index, end_time)))
       return true;
@@ -236,6 +239,15 @@ class OrderChecker {
     });
   }
 
+  // The fault that removed a pull's ticket from the store, if by `time` no node has its request either.
+  const ObservedFault* find_ticket_loss(std::size_t row_index, Duration time) const {
+    if (direction_ != Direction::kPull || !run_.find_submission_loss(row_index, time) ||
+        !list_manifest_holders(row_index, {time, time}).empty())
+      return nullptr;
+    return run_.faults.find_record_loss(run_.get_log_key(row_index),
+                                        {run_.scenario.transfers[row_index].time, time}, time);
+  }
+
   // The ground nodes that had the row's manifest throughout `period`.
   std::set<NodeId> list_manifest_holders(std::size_t row_index, Period period) const {
     std::set<NodeId> holders;
@@ -244,6 +256,9 @@ class OrderChecker {
       if (event.type == TraceEventType::kManifestStored && event.id == id && time <= period.start &&
           !run_.is_orbital(node) && !run_.find_ledger_loss(node, time, period.end))
         holders.insert(node);
+      if (event.type == TraceEventType::kReleased && event.id == id && time <= period.end &&
+          may_have_ended(row_index, time))
+        holders.erase(node);
     }
     return holders;
   }
