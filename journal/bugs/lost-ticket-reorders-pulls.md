@@ -9,9 +9,19 @@ of one stream appeared in the wrong order. No file was lost.
 
 **Fix.** That request has its lost number, which the node signed. The record with its new ticket also renumbers the stream's pending tickets that followed that number.
 
-**Open.** A request that arrives after the new disk has taken the successor's ticket still follows it, as the `links` tester, a model, showed with a station that was down.
-Waiting for silent stations before the pulls after a gap are served was not tried.
+The `links` tester, a model, then showed the same misorder with a station that was down: the new disk took the successor's ticket before the request arrived. So:
 
-**Cost.** None, unless a pull log has lost a record before its end.
+- If the log has a gap, the gateway offers no ticket that may follow it while the node's new requests wait for silent nodes. The same events end both waits:
+  the station's answer, a decommission, or `obt abandon ID --predecessors`.
+- A request that still comes too late is refused as `out_of_order`. That is the case if the node has lost it, and the stream's last request is newer and is
+  finished or on the node.
+- A restart of the gateway forgets the tickets' numbers from before the epoch. The gateway then uses the predecessor that each request names.
 
-**Test.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`. The history also passes 600 timings. `tests/system/test_lost_ticket.py` expects the open failure.
+**Open.** A ground request names no predecessor, and never becomes a stream's last request. If only ground requests follow the lost ticket, a gateway restart after
+`obt archive accept`, or a decommissioned station that returns, still lets them appear first.
+
+**Cost.** None, unless a pull log has lost a record. With a gap, the pending pulls of the earlier epoch that the node lacks are not prefetched before the node has reported,
+and wait for silent nodes after a disk loss. The refusal compares ids, that is clocks. With a wrong clock it can refuse a pull that would have been in order, if both its ticket and its node's disk are lost.
+
+**Tests.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`, and the histories `lost_ticket_at_silent_station` and `lost_ticket_at_decommissioned_station`,
+which failed 39 and 65 of 100 timings and now pass them. `tests/system/test_lost_ticket.py` runs real nodes, and expects the open failure with a decommission.

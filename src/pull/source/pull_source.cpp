@@ -122,7 +122,8 @@ void PullSource::abandon_predecessors(const CustodyEntry& entry) {
     ledger_.save_entry(predecessor);
     ledger_.raise_event(predecessor, EntryEvent::kRequestChanged);
   }
-  if (!ticket) node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
+  if (!ticket || node.issuer.may_follow_lost_ticket(entry))
+    node.waived_boot_ids[entry.manifest->stream] = node.reported_boot_id;
   resume_requests(entry.orbital_node);
 }
 
@@ -450,7 +451,20 @@ bool PullSource::can_remove_obstacle(const CustodyEntry& entry, const StalledPul
          (!shards_.find_read_failure(entry.id) || shards_.find_replacement(entry.id));
 }
 
-PullOffer PullSource::describe_offer(const CustodyEntry& entry) const {
+// A silent ground node may hold the request of a ticket that the log has lost. A new disk would not wait for
+// it, so the tickets after it wait as new requests do, and then until that request has a ticket again.
+bool PullSource::is_offer_withheld(const CustodyEntry& entry) const {
+  const auto position = nodes_.find(entry.orbital_node);
+  if (position == nodes_.end() || entry.is_abandonment_requested) return false;
+  const NodePulls& node = position->second;
+  if (!node.issuer.may_follow_lost_ticket(entry) || node.issuer.is_known_to_node(entry)) return false;
+  const std::string& stream = entry.manifest->stream;
+  return !node.reported_boot_id || find_history_wait(entry.orbital_node, stream) ||
+         node.issuer.has_preordered_request(stream);
+}
+
+std::optional<PullOffer> PullSource::describe_offer(const CustodyEntry& entry) const {
+  if (is_offer_withheld(entry)) return std::nullopt;
   PullOffer offer{*entry.manifest, entry.is_abandonment_requested, shards_.find_read_failure(entry.id)};
   offer.abandoned_by = statuses_.find_abandoning_token(entry);
   offer.request.signature = {};

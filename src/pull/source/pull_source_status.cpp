@@ -12,8 +12,9 @@ void PullSource::describe_pull(const CustodyEntry& entry, TransferStatus& status
     status.eta = bookings_.get_booking(entry.id).eta;
     status.deadline_status = bookings_.get_booking(entry.id).deadline_status;
   }
-  const std::optional<Reason> history_wait =
-      find_ticket(entry) ? std::nullopt : find_history_wait(entry.orbital_node, status.stream);
+  const std::optional<Reason> history_wait = find_ticket(entry) && !is_offer_withheld(entry)
+                                                 ? std::nullopt
+                                                 : find_history_wait(entry.orbital_node, status.stream);
   const std::optional<PlannedPull> planned_pull = shards_.find_plan(entry);
   if (planned_pull) status.content = planned_pull->file;
   if (status.content && !status.content->get_origin().empty()) status.name = status.content->get_origin();

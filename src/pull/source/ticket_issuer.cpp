@@ -74,12 +74,12 @@ void TicketIssuer::add_request(const CustodyEntry& entry) {
   if (awaits_ticket(request)) {
     if (!book_.contains(entry.id))
       book_.add_request(entry.id, request.stream, request.ticket->previous_request);
-    if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
   } else {
     book_.remove_pull(entry.id);
     const std::uint64_t number = request.ticket.value_or(Ticket{}).number;
     if (preordered_numbers_.emplace(entry.id, number).second) preordered_pulls_.emplace(number, entry.id);
   }
+  if (sources_.get_knowledge(entry.id).is_orphaned) orphaned_ids_.insert(entry.id);
   follower_.schedule_proposal();
 }
 
@@ -118,6 +118,28 @@ void TicketIssuer::renumber_stream(const TransferId& id, std::uint64_t last_numb
 void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> callback) {
   next_read_callbacks_[id] = std::move(callback);
   follower_.schedule_read();
+}
+
+bool TicketIssuer::may_follow_lost_ticket(const CustodyEntry& entry) const {
+  const std::optional<Ticket> ticket = book_.find_ticket(entry.id);
+  if (!ticket || get_epoch_base() == 0) return false;
+  const std::shared_ptr<const Epoch> epoch = shards_.get_object_store().find_log_registry()->get_epoch();
+  const auto log = epoch->logs.find(follower_.get_log().get_key());
+  if (log == epoch->logs.end() || log->second.lost_indices.empty()) return false;
+  if (ticket->number <= get_epoch_base() || original_numbers_.contains(entry.id)) return true;
+  // A restart forgets original_numbers_.
+  const std::optional<TransferId> previous_id = entry.manifest->ticket.value_or(Ticket{}).previous_request;
+  return previous_id && !book_.find_ticket(*previous_id) && !catalog_.has_final_status(*previous_id);
+}
+
+bool TicketIssuer::has_preordered_request(const std::string& stream) const {
+  return std::ranges::any_of(preordered_numbers_ | std::views::keys, [&](const TransferId& id) {
+    return ledger_.find_entry(id)->manifest->stream == stream;
+  });
+}
+
+bool TicketIssuer::is_known_to_node(const CustodyEntry& entry) const {
+  return sources_.is_confirmed(entry) && !sources_.get_knowledge(entry.id).is_orphaned;
 }
 
 void TicketIssuer::mark_passed_tickets(const std::string& stream, std::uint64_t last_number) {
@@ -240,14 +262,27 @@ TicketIssuer::NumberedPulls TicketIssuer::list_later_tickets(const std::string& 
   for (const TransferId& id : book_.list_tickets(stream)) {
     std::uint64_t number =
         original_numbers_.contains(id) ? original_numbers_.at(id) : book_.find_ticket(id)->number;
-    const std::uint64_t signed_number = ledger_.find_entry(id)->manifest->ticket.value_or(Ticket{}).number;
-    if (signed_number > 0) number = std::min(number, signed_number);
+    const Ticket signed_ticket = ledger_.find_entry(id)->manifest->ticket.value_or(Ticket{});
+    if (signed_ticket.number > 0) number = std::min(number, signed_ticket.number);
+    // A restart forgets original_numbers_, but the request still names its predecessor.
+    if (const std::optional<TransferId>& previous_id = signed_ticket.previous_request;
+        number > get_epoch_base() && previous_id && preordered_numbers_.contains(*previous_id))
+      number = std::min(number, preordered_numbers_.at(*previous_id) + 1);
     const bool is_later =
         number > lost_number && number >> kTicketEpochShift == lost_number >> kTicketEpochShift;
     if (!is_later && pulls.empty()) continue;
     pulls.emplace_back(std::max(is_later ? number : UINT64_MAX, pulls.empty() ? 0 : pulls.back().first), id);
   }
   return pulls;
+}
+
+// Whether the node may have passed a newer request of the stream without this preordered one. It then gets a
+// ticket only once the node turns out to know it, and is refused if the node has lost it.
+bool TicketIssuer::is_overtaken(const CustodyEntry& entry) const {
+  const std::optional<TransferId> last_id = book_.find_last_request(entry.manifest->stream);
+  if (preordered_numbers_.at(entry.id) == 0 || last_id <= entry.id || is_known_to_node(entry)) return false;
+  const CustodyEntry* last_entry = ledger_.find_entry(*last_id);
+  return last_entry == nullptr || is_known_to_node(*last_entry);
 }
 
 void TicketIssuer::propose_requests(PullRecord& record) const {
@@ -261,7 +296,7 @@ void TicketIssuer::propose_requests(PullRecord& record) const {
   for (const auto& [number, id] : preordered_pulls_) {
     if (proposed_ids.size() >= kBatchSize) break;
     const Manifest& request = *ledger_.find_entry(id)->manifest;
-    if (!may_order(request.stream)) continue;
+    if (!may_order(request.stream) || is_overtaken(*ledger_.find_entry(id))) continue;
     std::vector<TransferId> ids =
         book_.list_request_chain(request.ticket.value_or(Ticket{}).previous_request);
     ids.push_back(id);
@@ -273,26 +308,40 @@ void TicketIssuer::propose_requests(PullRecord& record) const {
       std::ranges::copy(list_later_tickets(request.stream, number), std::back_inserter(pulls));
   }
   std::ranges::stable_sort(pulls, {}, &NumberedPulls::value_type::first);
-  for (const auto& [number, id] : pulls) record.tickets.push_back(describe_ticket(id));
+  for (const auto& [number, id] : pulls) {
+    record.tickets.push_back(describe_ticket(id));
+    if (proposed_ids.contains(id)) propose_last_request(record, record.tickets.back().request);
+  }
   if (!record.tickets.empty()) return;
-  const auto is_known_to_node = [this](const TransferId& id) {
-    return sources_.is_confirmed(*ledger_.find_entry(id))
-               ? std::optional(!sources_.get_knowledge(id).is_orphaned)
-               : std::nullopt;
+  const auto find_node_answer = [this](const TransferId& id) {
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    return sources_.is_confirmed(entry) ? std::optional(is_known_to_node(entry)) : std::nullopt;
   };
-  for (const TransferId& id : book_.list_next_requests(kBatchSize, is_known_to_node, may_order)) {
+  for (const TransferId& id : book_.list_next_requests(kBatchSize, find_node_answer, may_order)) {
     record.tickets.push_back(describe_ticket(id));
     record.last_requests[record.tickets.back().request.stream] = id;
   }
 }
 
+// The log has lost the records in which this request became its stream's last. Otherwise an older request
+// that names the log's last one would get the next ticket. A request that names none may be a ground request.
+void TicketIssuer::propose_last_request(PullRecord& record, const Manifest& request) const {
+  if (request.ticket.value_or(Ticket{}).previous_request &&
+      book_.find_last_request(request.stream) < request.id)
+    record.last_requests[request.stream] = request.id;
+}
+
 // Only a process that knows a request can state that it is newer than its stream's last one.
 void TicketIssuer::propose_refusals(PullRecord& record) const {
-  if (!preordered_numbers_.empty()) return;  // They may take their predecessors along.
   for (const TransferId& id : orphaned_ids_) {
     if (record.outcomes.size() == kBatchSize) break;
-    if (!listener_.may_order_requests(orbital_node_, ledger_.find_entry(id)->manifest->stream)) continue;
-    if (!book_.is_blocked(id) || outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
+    const CustodyEntry& entry = *ledger_.find_entry(id);
+    // Preordered requests may take their predecessors along.
+    const bool is_too_late = preordered_numbers_.contains(id)
+                                 ? is_overtaken(entry)
+                                 : preordered_numbers_.empty() && book_.is_blocked(id);
+    if (!is_too_late || !listener_.may_order_requests(orbital_node_, entry.manifest->stream)) continue;
+    if (outcomes_.contains(id) || !sources_.get_knowledge(id).is_orphaned) continue;
     record.outcomes.push_back(create_outcome(describe_ticket(id).request, TransferState::kRefused,
                                              /*sequence=*/0, context_.get_wall_time()));
     record.outcomes.back().refusal_reason = {

@@ -53,6 +53,10 @@ class TicketIssuer final : private LogClient<PullRecord> {
   // Calls back after a new read has reached the log's end. It replaces a waiting callback for `id`.
   void call_after_read(const TransferId& id, std::function<void()> callback);
 
+  // Whether the pull has a ticket, and a record that the log has lost may have had an earlier one.
+  bool may_follow_lost_ticket(const CustodyEntry& entry) const;
+  bool has_preordered_request(const std::string& stream) const;
+  bool is_known_to_node(const CustodyEntry& entry) const;  // The node's current process has said so.
   std::uint64_t get_last_number() const { return last_number_; }
   const TicketBook& get_book() const { return book_; }
   LogFollower<PullRecord>& get_follower() { return follower_; }
@@ -74,7 +78,9 @@ class TicketIssuer final : private LogClient<PullRecord> {
   void propose_renumbering(PullRecord& record);
   using NumberedPulls = std::vector<std::pair<std::uint64_t, TransferId>>;
   NumberedPulls list_later_tickets(const std::string& stream, std::uint64_t lost_number) const;
+  bool is_overtaken(const CustodyEntry& entry) const;
   void propose_requests(PullRecord& record) const;
+  void propose_last_request(PullRecord& record, const Manifest& request) const;
   void propose_refusals(PullRecord& record) const;
   void propose_outcomes(PullRecord& record) const;
   void propose_contents(PullRecord& record);
