@@ -15,13 +15,15 @@ The `links` tester, a model, then showed the same misorder with a station that w
   the station's answer, a decommission, or `obt abandon ID --predecessors`.
 - A request that still comes too late is refused as `out_of_order`. That is the case if the node has lost it, and the stream's last request is newer and is
   finished or on the node.
+- A restored orbital disk can supply the request in its revision without a ticket. It then goes before the pending ticket whose request names it.
 - A restart of the gateway forgets the tickets' numbers from before the epoch. The gateway then uses the predecessor that each request names.
 
 **Open.** A ground request names no predecessor, and never becomes a stream's last request. If only ground requests follow the lost ticket, a gateway restart after
-`obt archive accept`, or a decommissioned station that returns, still lets them appear first.
+`obt archive accept`, or a decommissioned station that returns, still lets them appear first. After such a restart, a request without its lost number also
+goes to the end of the stream, or is refused if its node has lost it.
 
 **Cost.** None, unless a pull log has lost a record. With a gap, the pending pulls of the earlier epoch that the node lacks are not prefetched before the node has reported,
 and wait for silent nodes after a disk loss. The refusal compares ids, that is clocks. With a wrong clock it can refuse a pull that would have been in order, if both its ticket and its node's disk are lost.
 
-**Tests.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`, and the histories `lost_ticket_at_silent_station` and `lost_ticket_at_decommissioned_station`,
-which failed 39 and 65 of 100 timings and now pass them. `tests/system/test_lost_ticket.py` runs real nodes, and expects the open failure with a decommission.
+**Tests.** `HistoryTest.PullWithALostTicketPrecedesItsSuccessor`, and the histories `lost_ticket_at_silent_station`, `lost_ticket_at_decommissioned_station`
+and `lost_ticket_on_restored_disk`, which failed 39, 65 and 39 of 100 timings and now pass them. `tests/system/test_lost_ticket.py` runs real nodes, and expects the open failure with a decommission.

@@ -122,10 +122,7 @@ void TicketIssuer::call_after_read(const TransferId& id, std::function<void()> c
 
 bool TicketIssuer::may_follow_lost_ticket(const CustodyEntry& entry) const {
   const std::optional<Ticket> ticket = book_.find_ticket(entry.id);
-  if (!ticket || get_epoch_base() == 0) return false;
-  const std::shared_ptr<const Epoch> epoch = shards_.get_object_store().find_log_registry()->get_epoch();
-  const auto log = epoch->logs.find(follower_.get_log().get_key());
-  if (log == epoch->logs.end() || log->second.lost_indices.empty()) return false;
+  if (!ticket || !has_log_gap()) return false;
   if (ticket->number <= get_epoch_base() || original_numbers_.contains(entry.id)) return true;
   // A restart forgets original_numbers_.
   const std::optional<TransferId> previous_id = entry.manifest->ticket.value_or(Ticket{}).previous_request;
@@ -150,12 +147,20 @@ std::uint64_t TicketIssuer::get_epoch_base() const {
   return follower_.get_position().epoch << kTicketEpochShift;
 }
 
+bool TicketIssuer::has_log_gap() const {
+  if (get_epoch_base() == 0) return false;
+  const std::shared_ptr<const Epoch> epoch = shards_.get_object_store().find_log_registry()->get_epoch();
+  const auto log = epoch->logs.find(follower_.get_log().get_key());
+  return log != epoch->logs.end() && !log->second.lost_indices.empty();
+}
+
 std::optional<PullRecord> TicketIssuer::propose_record() {
   ground_requests_.begin_operation();
   current_read_callbacks_.merge(std::exchange(next_read_callbacks_, {}));
   PullRecord record;
   propose_renumbering(record);
   if (record.empty()) {
+    preorder_named_requests();
     propose_requests(record);
     propose_refusals(record);
     std::ranges::move(
@@ -274,6 +279,18 @@ TicketIssuer::NumberedPulls TicketIssuer::list_later_tickets(const std::string& 
     pulls.emplace_back(std::max(is_later ? number : UINT64_MAX, pulls.empty() ? 0 : pulls.back().first), id);
   }
   return pulls;
+}
+
+// A request may return in a revision from before its lost ticket. A successor that names it shows its number.
+void TicketIssuer::preorder_named_requests() {
+  if (!has_log_gap()) return;
+  for (const auto& [successor_id, number] : original_numbers_) {
+    const CustodyEntry* successor = ledger_.find_entry(successor_id);
+    if (successor == nullptr || !successor->manifest) continue;
+    const std::optional<TransferId> id = successor->manifest->ticket.value_or(Ticket{}).previous_request;
+    if (!id || !book_.contains(*id) || book_.find_ticket(*id)) continue;
+    if (preordered_numbers_.emplace(*id, number - 1).second) preordered_pulls_.emplace(number - 1, *id);
+  }
 }
 
 // Whether the node may have passed a newer request of the stream without this preordered one. It then gets a

@@ -75,9 +75,11 @@ class TicketIssuer final : private LogClient<PullRecord> {
   IssuedTicket describe_ticket(const TransferId& id, std::uint64_t number = 0) const;
   void mark_passed_tickets(const std::string& stream, std::uint64_t last_number);
   std::uint64_t get_epoch_base() const;  // Every ticket of this epoch has a higher number.
+  bool has_log_gap() const;              // Whether this epoch has accepted the loss of single records.
   void propose_renumbering(PullRecord& record);
   using NumberedPulls = std::vector<std::pair<std::uint64_t, TransferId>>;
   NumberedPulls list_later_tickets(const std::string& stream, std::uint64_t lost_number) const;
+  void preorder_named_requests();
   bool is_overtaken(const CustodyEntry& entry) const;
   void propose_requests(PullRecord& record) const;
   void propose_last_request(PullRecord& record, const Manifest& request) const;
