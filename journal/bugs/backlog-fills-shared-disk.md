@@ -46,7 +46,7 @@ reserved space after it had written its base, while the objects and bases of its
 **Cost.** On a shared disk the checkpoints of one stream are staged one at a time, as those of 256 MiB or more always were. A discarded object is staged again.
 The other fixes cost only on a shared disk whose free space is less than the staging of its pending files: the backlog stays at the stations, and its retries can
 delay other streams until the first file is published, or has stalled for 10 s. If that file lacks space and the backlog exceeds the free space, this lasts
-until space is freed, and the backlog can fill a station. Without the limit it would fill the gateway's disk first.
+until space is freed, or [a station is half full](limited-backlog-fills-station.md).
 
 **What remains.** The disk must hold the kept files, their bases, the next payload of every stream and one staging: the six streams above stall on 320 MiB.
 If the first file waits for a silent station for 10 s, the backlog can still fill the disk, because a station cannot refuse one stream's data. So can a backlog

@@ -122,7 +122,8 @@ class GatewayRole final : public TransferEndpoint {
                        agent_.ledger,  agent_.receiver, decommissions_};
   VanishedFileMonitor vanished_files_;
   PublicationDriver publication_;
-  BacklogLimiter backlog_limiter_{agent_.context, agent_.ledger, publication_.get_publisher()};
+  BacklogLimiter backlog_limiter_{agent_.context, agent_.peers, agent_.ledger, sources_,
+                                  publication_.get_publisher()};
   OutcomeReconciler reconciler_;
   LogRefresher log_refresher_{agent_.context,
                               agent_.peers,

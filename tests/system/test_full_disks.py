@@ -398,6 +398,26 @@ def test_file_that_exceeds_a_shared_disk_blocks_only_its_stream(mount_disk, flee
     fleet.wait_for_file(successor)
 
 
+def test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station(mount_disk, fleet, tmp_path):
+    fleet.configure_nodes({"sat-01": 1, "sat-02": 2, "gs-01": 11, "archive-1": 21})
+    mount_shared_disk(mount_disk, fleet, 250)
+    text = fleet.cluster_file.read_text()
+    fleet.cluster_file.write_text(text.replace("id = 11\n", 'id = 11\nstorage_bytes = "20MB"\n'))
+    plan = fleet.directory / "plan.csv"
+    plan.write_text(plan.read_text().replace(",400,", ",40,", 1))  # sat-01 needs 45 s to fill the disk.
+    fleet.start_nodes(*fleet.nodes)
+    (tmp_path / "oversized").write_bytes(bytes(260 * MEBIBYTE))
+    push_path(fleet, tmp_path / "oversized", stream="blocked")
+    wait_until(lambda: "publication_blocked" in fleet.list_problem_kinds())
+    successor = push_path(fleet, write_random_file(tmp_path / "file", 260 * MEBIBYTE), stream="blocked")
+    # The station alone cannot hold that much.
+    wait_until(lambda: fleet.get_status(successor, "sat-01")["custody_bytes"] > 30 * MEBIBYTE, 60)
+    fleet.kill_nodes("sat-01")
+    path = write_random_file(tmp_path / "other", 10 * MEBIBYTE)
+    transfer = fleet.run_json("sat-02", "push", path, "--stream", "other")
+    fleet.run_command("sat-02", "wait", transfer["id"], "--timeout", 60)
+
+
 def test_compressed_pull_waits_until_the_disk_holds_payload_and_file(mount_disk, fleet, tmp_path):
     disk = fleet.get_data_directory("sat-01")
     mount_disk(disk, 120)

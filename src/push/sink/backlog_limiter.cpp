@@ -15,8 +15,9 @@ constexpr Duration kReportInterval = 1s;
 
 }  // namespace
 
-BacklogLimiter::BacklogLimiter(const NodeContext& context, Ledger& ledger, const Publisher& publisher)
-    : context_(context), ledger_(ledger), publisher_(publisher) {
+BacklogLimiter::BacklogLimiter(const NodeContext& context, const PeerTable& peers, Ledger& ledger,
+                               const SourceTracker& sources, const Publisher& publisher)
+    : context_(context), peers_(peers), ledger_(ledger), sources_(sources), publisher_(publisher) {
   using enum EntryEvent;
   ledger.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped},
                    std::bind_front(&BacklogLimiter::update_push, this));
@@ -57,10 +58,21 @@ bool BacklogLimiter::can_admit(const TransferId& id) const {
   const std::tuple progress(head->id, head->missing_bytes, does_head_fit);
   if (std::exchange(stream.progress, progress) != progress || head->is_being_staged)
     stream.progress_time = context_.get_time();
+  if (context_.get_time() - stream.progress_time < kStallTimeout) return false;
   // Such a backlog would fill the disk, which stops the other streams too, and no deletion frees a payload.
-  if (!head->needs_input && !does_head_fit && stream.missing_payload_bytes.get_total() > available_bytes)
-    return false;
-  return context_.get_time() - stream.progress_time >= kStallTimeout;
+  return head->needs_input || does_head_fit || stream.missing_payload_bytes.get_total() <= available_bytes ||
+         can_relieve_station();
+}
+
+// A full station stops the other streams at once, whereas a backlog in orbit may take many passes to fill the
+// disk.
+bool BacklogLimiter::can_relieve_station() const {
+  return std::ranges::any_of(peers_.get_open_peers(), [this](NodeId peer) {
+    const NodeSummary* summary =
+        context_.is_orbital(peer) || context_.is_gateway(peer) ? nullptr : sources_.find_summary(peer);
+    return summary != nullptr && summary->get_pinned_bytes() > summary->capacity_bytes / 2 &&
+           summary->push_backlog_bytes <= get_available_bytes();
+  });
 }
 
 bool BacklogLimiter::has_space(const Content& content, const StreamHead& head,

@@ -4,16 +4,18 @@
 
 #include "custody/ledger.h"
 #include "publication/publisher.h"
+#include "status/source_tracker.h"
 #include "store/byte_total.h"
 
 namespace obt {
 
 class BacklogLimiter {
  public:
-  BacklogLimiter(const NodeContext& context, Ledger& ledger, const Publisher& publisher);
+  BacklogLimiter(const NodeContext& context, const PeerTable& peers, Ledger& ledger,
+                 const SourceTracker& sources, const Publisher& publisher);
 
   // The first file of a stream is always admitted, and so is each file of a stalled stream, unless the first
-  // file waits for space and the backlog would fill the disk.
+  // file waits for space, the backlog would fill the disk, and the stations can keep it.
   bool admit_fragment(const TransferId& id);
   // Whether admit_fragment() would reject every range that is still missing.
   bool is_rejecting_all_pushes() const;
@@ -32,13 +34,16 @@ class BacklogLimiter {
 
   bool can_admit(const TransferId& id) const;
   bool has_space(const Content& content, const StreamHead& head, const StreamBacklog& stream) const;
+  bool can_relieve_station() const;
   std::uint64_t get_available_bytes() const;
   void report_full_disk();
   void update_push(const CustodyEntry& entry);
   void remove_push(const CustodyEntry& entry);
 
   const NodeContext& context_;
+  const PeerTable& peers_;
   Ledger& ledger_;
+  const SourceTracker& sources_;
   const Publisher& publisher_;
   std::map<StreamKey, StreamBacklog> streams_;
   std::uint64_t total_staging_bytes_ = 0;

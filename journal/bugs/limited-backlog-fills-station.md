@@ -1,0 +1,16 @@
+# A blocked stream filled a station while the gateway's disk was almost empty
+
+Found by the `recoveries` tester, a model. It was a regression of the [limit on a shared disk](backlog-fills-shared-disk.md).
+
+**How it showed.** A stream's first file lacked space on a shared disk of 250 MiB, and 260 MB of successors were queued in orbit. One pass filled a station of
+30 MB. Another satellite's push with a deadline was admitted, waited for that station, and became `late`. The gateway had 248 MB free.
+
+**Cause.** The limit had no timeout for a backlog that exceeds the free space, on the assumption that it would fill the gateway's disk before a station. That
+is false if the station is small, or the backlog is still in orbit.
+
+**Fix.** The timeout of 10 s applies to that backlog too while a station in contact reports that it cannot evict over half of its storage, and its own
+backlog fits the free space. Removing the limit was rejected: with large stations it keeps the space that `prune` frees.
+
+**Cost.** Behind such a station, the backlog of a stream that waits for space can fill the shared disk over several passes, as in release 0.3.0.
+
+**Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station`.
