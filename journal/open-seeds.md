@@ -1,17 +1,13 @@
 # Sweeps of simulator seeds
 
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
-**It has not been shown.** Two failures of 4751058 are not traced, and have no test. They pass on fc468c4, which may be due to timing alone.
-
-| Seed | First violation |
-|---|---|
-| 76012405 | A pull appears before an earlier one. Minimized, it takes a restore, rollbacks of the gateway and a station, and a wiped orbital node. |
-| 1076009409 | A pull appears before an earlier one. |
-
-The earlier failures since fc468c4 are traced. Two kinds are open, each with a test that is expected to fail:
+**It has not been shown.** Every failure since fc468c4 is traced. These kinds are open, each with a test that is expected to fail:
 
 - [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4.
 - [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
+- [A deleted file returns after the loss of its record and of the gateway's disk](bugs/deletion-lost-with-record-and-gateway.md), within the limit `forgotten_fact`.
+- [The bases of forgotten pushes remain](bugs/bases-of-forgotten-pushes-remain.md), within the same limit.
+- [A station with less than 256 KiB can refuse a second copy](bugs/last-pinnable-segment-is-unused.md).
 
 | Code | Seeds | Runs | Failures |
 |---|---|---|---|
@@ -33,7 +29,7 @@ The earlier failures since fc468c4 are traced. Two kinds are open, each with a t
 | 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
 | 4751058 | From 76,000,000 and 1,076,000,000 | 21,000 | 3 |
 
-Nearly every failure since fc468c4 was of a new kind, and seven of the twelve traced ones were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
+Nearly every failure since fc468c4 was of a new kind, and eight of the sixteen were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
 that is not listed here.
 
 ## Causes, since fc468c4
@@ -45,6 +41,10 @@ that is not listed here.
 | 1071010715 | An absent file is `visible` | [Its status was only in the database](bugs/lost-file-stays-visible-in-database.md). |
 | 71033628 | A pull stalls | [Its empty payload counted as complete](bugs/empty-pull-stalls-after-rollback.md). |
 | 1072014918 | A station resends acknowledged ranges | [It served an old demand after a restart](bugs/restarted-station-serves-old-demand.md). |
+| 76012405 | A pull appears before an earlier one | [An older request followed a ticket that was issued again](bugs/older-request-follows-reissued-ticket.md), and the next row's error. |
+| 1076009409 | The same | [The checker took a forgotten pull for a pending one](bugs/checker-counts-forgotten-pull.md). |
+| 1077054266 | A deleted file exists | **Open.** [Its record was damaged, and the gateway lost its disk](bugs/deletion-lost-with-record-and-gateway.md). |
+| 78016457 | Old bases remain | **Open.** [Every record of their pushes was lost](bugs/bases-of-forgotten-pushes-remain.md). |
 | 76017539 | The ground does not rebuild a second copy | [A station did not use its last 64 KiB](bugs/last-pinnable-segment-is-unused.md). **Open** below 256 KiB of storage. |
 | 71025662 | The store has no shard payload | [It was collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). |
 | 71012406, 1071003366, 1071010284, and two with `--faults` | A sequence gap, a lost base, a second publication, a vanished file | [Errors of the checker](bugs/checker-fails-correct-runs.md) |

@@ -170,6 +170,57 @@ event action=kill time=15 node=gs-1
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "has not rebuilt a second copy");
 }
 
+// Runs a history that fails only in some timings under each seed up to kMaximumSeed, until one fails.
+std::optional<std::string> find_violation_in_any_timing(std::string_view history) {
+  constexpr std::uint64_t kMaximumSeed = 100;
+  SimulationCase simulation_case = parse_history(history);
+  for (std::uint64_t seed = 1; seed <= kMaximumSeed; ++seed) {
+    simulation_case.scenario.seed = seed;
+    if (std::optional<std::string> violation = find_first_violation(simulation_case)) return violation;
+  }
+  return std::nullopt;
+}
+
+// Expected to fail if the seed selects the deletion's record: only it and archive-1 knew of the deletion.
+TEST(OpenHistoryTest, KnownIssueDeletedFileReturnsAfterTheLossOfItsRecordAndGateway) {
+  const std::optional<std::string> violation = find_violation_in_any_timing(R"(
+settings seed=1 duration=19.902 drain=1800 must_drain=true
+drain_passes
+node name=sat-1 role=orbital
+node name=gs-1 role=station
+node name=gs-2 role=station backhaul_mbps=1.655
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-2 start=0.014 end=1.158 downlink_mbps=4.534 uplink_mbps=1.963 delay=0.02
+transfer row=1 time=0 node=sat-1 direction=push stream=model size_bytes=128414
+event action=wipe time=5.504 node=archive-1 duration=1.293
+device_fault type=power_loss time=0.78 node=sat-1 duration=9.272
+store_fault type=damaged_record time=5.504 snapshot_time=1.253 duration=7.737
+file_deletion time=2.551 node=archive-1 row=1 kept_count=0
+)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt),
+                          "exists although its deletion was acknowledged");
+}
+
+// Expected to fail: no node and no record knows rows 1 and 2, so their bases look like those of pending
+// pushes.
+TEST(OpenHistoryTest, KnownIssueBasesOfForgottenPushesRemain) {
+  const std::optional<std::string> violation = find_violation_in_any_timing(R"(
+settings seed=1 duration=21.919 drain=1800 must_drain=true mtu=1280 ground_loss_fraction=0.1
+drain_passes
+node name=sat-1 role=orbital
+node name=gs-1 role=station backhaul_mbps=1.755 backhaul_delay=0.04
+node name=archive-1 role=archive
+contact node=sat-1 station=gs-1 start=0.375675808 end=2.451182096 downlink_mbps=4.879041 uplink_mbps=2.710665 delay=0.02
+transfer row=1 time=0 node=sat-1 direction=push stream=model size_bytes=112020 content=checkpoint
+transfer row=2 time=1.271 node=sat-1 direction=push stream=model size_bytes=112020 content=checkpoint
+transfer row=3 time=5.715 node=sat-1 direction=push stream=model size_bytes=112020 content=checkpoint
+event action=wipe time=1.383 node=sat-1 duration=0.1
+event action=wipe time=10.091 node=archive-1 duration=0.331
+store_fault type=expiry time=10.091 snapshot_time=4.801 duration=6.781
+)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "still has the bases");
+}
+
 TEST(MirrorHistoryTest, EachGatewayListsAFailedPushWithoutAManifest) {
   const SimulationCase simulation_case = parse_history(R"(
 settings seed=1 duration=80 drain=1
