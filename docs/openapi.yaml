@@ -217,7 +217,7 @@ paths:
   /v1/transfers/{id}/delete:
     parameters: *id_parameter
     post:
-      summary: Delete a visible or recovered file. 409 while a pull reads it.
+      summary: Delete a visible or recovered file. 409 while a pull reads it. `path_shared_with` names another push that keeps its file at that path.
       responses: *transfer_responses
   /v1/prune:
     post:

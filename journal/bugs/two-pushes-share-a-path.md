@@ -8,16 +8,22 @@ which had the only copy of the other.
 
 **Cause.** Retention and deletion assumed that a path belongs to one transfer.
 
-**Fix.** Pushes with one path count once for `prune`, with the age of the later one. With equal content they are deleted together. No deletion removes a
+**Fix.** Pushes with one path count once for `prune`, with the age of the later one. With equal content it deletes them together. No deletion removes a
 path that holds the file of another visible push, and the remedy of `file_missing` does not advise overwriting it.
 
-**What remains.** If the contents are equal, `obt rm ID` of one push deletes the other too. That includes an `rm` that is repeated after the restore, when only the later push should remain.
-The `deletions` tester suspected this, and `SharedPathTest.KnownIssueDeletionOfOneIdDeletesAnotherPushWithEqualContent` shows it. No fix was built: `prune` and `rm` of a path also
-name only one of the pushes, and must still remove the file, so a deletion would have to carry how its file was selected.
-
-**Cost.** One catalog query for each deleted file, and a second with `--older-than`.
+**Cost.** Two catalog queries for each deleted file, and a third with `--older-than`.
 
 **Test.** `SharedPathTest` and `test_missing_file_whose_path_another_push_has_can_be_abandoned`.
+
+**`rm ID` still deleted the other push** in two cases. The `deletions` tester suspected the first, and the model that fixed it found the second.
+
+| Case | Fix |
+|---|---|
+| The contents were equal, also when an `rm` was repeated after the restore. | A deletion covers only the pushes that it names, and `prune` names both. The file goes with the last one. A pull of the path finds the push that remains. |
+| `rm` followed `archive accept` before the gateway had read the other push's commit. | In an archive with an epoch, `rm` waits up to 20 s for the gateway to catch up, and then refuses. It does not wait in a full store, where catching up needs a deletion. |
+
+So `rm` of `latest` leaves a file that an equal push shares, and says so. A gateway of 0.3.0 does not know this rule, and its `prune` can remove that file.
+The tests are in `test_shared_paths.py` and `SharedPathTest`.
 
 **Open, caused by the fix of backups.** The `retention` tester, a model, showed that a backup keeps a partial file that was at the path of a restated deletion during a copy, and that a restore
 writes it below `objects/`. `archive copy` cannot tell it from the file of a push whose commit the store lacks, and keeps the data. `obt rm ID` removes it.

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "api/handlers.h"
+#include "archive/archive_identity.h"
 #include "archive/catalog_indexer.h"
 #include "archive/transfer_state_copy.h"
 #include "core/deferred_error.h"
@@ -192,6 +193,18 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
   return make_file_listing(call, std::move(document), std::move(page.statuses));
 }
 
+// After a restore, a catalog that has not caught up can lack another push at a file's path.
+void wait_for_shared_paths(const ApiCall& call) {
+  if (call.node.get_self().role != Role::kArchive || !call.get_snapshot().is_catching_up ||
+      read_epoch_number(*call.node.open_file_store()) == 0)
+    return;
+  try {
+    call.wait_until_caught_up();
+  } catch (const Error&) {
+    if (!call.get_snapshot().is_store_full) throw;  // Then catching up needs the space that a deletion frees.
+  }
+}
+
 void require_connection(const ApiCall& call) {
   if (!call.request.is_connected()) throw Error(ErrorCode::kUnavailable, "the client disconnected");
 }
@@ -230,6 +243,7 @@ HttpResponse verify_content(const ApiCall& call) {
 
 HttpResponse delete_file(const ApiCall& call) {
   call.check_gateway_releases();
+  wait_for_shared_paths(call);
   return delete_published_file(call, get_published_transfer(call));
 }
 
@@ -251,7 +265,10 @@ HttpResponse delete_published_file(const ApiCall& call, const TransferStatus& fi
     call.get_published_files().delete_files({&file, 1});
     record_inbox_deletions(call, {&file, 1});
   }
-  return make_json_response(describe_transfer(call.get_transfer(), call.get_name_lookup(), call.token));
+  JsonWriter document = describe_transfer(call.get_transfer(), call.get_name_lookup(), call.token);
+  if (const auto pushes = call.get_published_files().list_other_pushes_at_path(file); !pushes.empty())
+    document.add_field("path_shared_with", pushes.front().id);
+  return make_json_response(document);
 }
 
 HttpResponse prune_files(const ApiCall& call) {
@@ -284,9 +301,10 @@ HttpResponse prune_files(const ApiCall& call) {
         record_inbox_deletions(call, files);
       });
     }
+    std::set<std::string> keys;  // Two pushes can share one file.
     for (TransferStatus& file : files) {
       file.is_deleted = !is_dry_run;
-      size_bytes += file.content->size_bytes;
+      if (keys.insert(format_file_key(file)).second) size_bytes += file.content->size_bytes;
       if (++file_count <= kDefaultPageSize) listed_files.push_back(std::move(file));
     }
   };

@@ -350,6 +350,9 @@ std::optional<TransferStatus> PublishedFiles::find_push(const RestorePath& path)
       path.sequence ? find_match(*path.sequence, {})
                     : find_newest_push({path.node_name, Direction::kPush, path.stream});
   if (!file || (!path.file_name.empty() && path.file_name != file->name)) return pending_push;
+  if (file->is_deleted) {
+    if (const auto pushes = list_other_pushes_at_path(*file); !pushes.empty()) file = pushes.front();
+  }
   mark_absent_files({&*file, 1});
   return file;
 }
@@ -448,7 +451,11 @@ void PublishedFiles::visit_expired_stream_files(const CatalogStream& stream, std
       TransferStatus& file = files[index];
       if (needs_check() && report_if_damaged(file, checked_files[index].is_deleted)) continue;
       if (!keys.insert(format_file_key(file)).second) continue;
-      if (newer_count++ >= kept_count && is_deletable(file)) expired_files.push_back(std::move(file));
+      if (newer_count++ < kept_count || !is_deletable(file)) continue;
+      for (TransferStatus& push : list_other_pushes_at_path(file)) {
+        if (push.content->sha256 == file.content->sha256) expired_files.push_back(std::move(push));
+      }
+      expired_files.push_back(std::move(file));
     }
     if (!expired_files.empty()) visitor(std::move(expired_files));
     return true;
@@ -510,30 +517,19 @@ void PublishedFiles::fence_deletions() const {
     is_appended = deletions_->append_record(apply_new_deletions(), record).is_appended;
 }
 
-// Pushes with one path and content are one file, and are deleted together. A path that holds the file of
-// another push keeps it.
+// A path that holds the file of another push keeps it.
 DeletionRecord PublishedFiles::create_deletion_record(std::span<const TransferStatus> files) const {
   DeletionRecord record;
   std::set<TransferId> ids;
   for (const TransferStatus& file : files) ids.insert(file.id);
   for (const TransferStatus& file : files) {
     record.ids.push_back(file.id);
-    if (file.is_missing) continue;
-    const std::vector<TransferStatus> pushes = list_other_pushes_at_path(file);
-    const auto has_same_content = [&](const TransferStatus& push) {
-      return push.content->sha256 == file.content->sha256;
+    const auto needs_path = [&](const TransferStatus& push) {
+      return !ids.contains(push.id) && (file.is_deleted || push.content->sha256 == file.content->sha256 ||
+                                        confirm_returned_file(*store_, push));
     };
-    if (std::ranges::any_of(pushes, [&](const TransferStatus& push) {
-          return !ids.contains(push.id) &&
-                 (file.is_deleted || (!has_same_content(push) && confirm_returned_file(*store_, push)));
-        }))
-      continue;
-    record.keys.push_back(format_file_key(file));
-    for (const TransferStatus& push : pushes) {
-      if (!has_same_content(push) || !ids.insert(push.id).second) continue;
-      record.ids.push_back(push.id);
-      record.keys.push_back(format_file_key(push));
-    }
+    if (!file.is_missing && std::ranges::none_of(list_other_pushes_at_path(file), needs_path))
+      record.keys.push_back(format_file_key(file));
   }
   return record;
 }
@@ -557,7 +553,9 @@ void PublishedFiles::delete_files(std::span<const TransferStatus> files) const {
                                      segment.records.front().ids != record.ids ||
                                      segment.records.front().keys != record.keys;) {
     try {
-      end = apply_new_deletions();    // In a new epoch it can append a record too.
+      end = apply_new_deletions();  // In a new epoch it can append a record too.
+      // Another gateway may have deleted the push for which a path was kept.
+      if (record.keys.size() < record.ids.size()) record = create_deletion_record(files);
       require_unpulled_files(files);  // After `end` is read: see restore_claims.h.
       segment = deletions_->append_record(end, record);
     } catch (const Error& error) {

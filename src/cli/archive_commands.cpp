@@ -48,6 +48,13 @@ ExitStatus run_rm(ClientSession& session, const RemoveOptions& options) {
   for (const std::string& id : ids)
     files.push_back(session.client.post_json("/v1/transfers/" + id + "/delete"));
   session.print_result({{"files", files}}, format_deletions("deleted", files));
+  for (const Json& file : files) {
+    const std::string other_id = file.value("path_shared_with", "");
+    const auto is_other_push = [&](const Json& push) { return push["id"] == other_id; };
+    if (!other_id.empty() && std::ranges::none_of(files, is_other_push))
+      fmt::print(stderr, "obt: push {} also has the path {}, and stays visible\n", other_id,
+                 file.value("path", ""));
+  }
   return ExitStatus::kSuccess;
 }
 

@@ -1,6 +1,5 @@
 #include "archive/log_recovery.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "object_store/directory/directory_store.h"
@@ -146,11 +145,21 @@ TEST_F(SharedPathTest, DeletionOfAPushWithOtherContentKeepsTheFile) {
   EXPECT_FALSE(is_deleted(stored));
 }
 
-TEST_F(SharedPathTest, KnownIssueDeletionOfOneIdDeletesAnotherPushWithEqualContent) {
+TEST_F(SharedPathTest, DeletionOfOneIdKeepsAnotherPushWithEqualContent) {
   add_statuses({duplicate, stored});
   files.delete_files({&duplicate, 1});
   EXPECT_TRUE(is_deleted(duplicate));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored_file()), "has_stored_file");
+  EXPECT_FALSE(is_deleted(stored));
+  EXPECT_TRUE(has_stored_file());
+  files.visit_reappeared_files({.direction = Direction::kPush}, [](const auto&) { ADD_FAILURE(); });
+}
+
+TEST_F(SharedPathTest, LastDeletionRemovesTheFileIfAnotherGatewayLoggedTheFirst) {
+  add_statuses({duplicate, stored});
+  RecordLog(*store, kDeletionLogKey)
+      .append_record({}, DeletionRecord{.ids = {duplicate.id}, .is_finished = true});
+  files.delete_files({&stored, 1});
+  EXPECT_FALSE(has_stored_file());
 }
 
 TEST_F(SharedPathTest, AbandonmentOfAMissingPushKeepsTheFile) {

@@ -40,8 +40,8 @@ def restore_on_empty_gateway(cluster, backup, *arguments):
     cluster.start_nodes("archive-1")
 
 
-def publish_files_at_one_path(cluster):
-    """Returns a push that archive-2 reports as missing, and the visible push that has got its path."""
+def reuse_path_after_rollback(cluster, content):
+    """Returns a lost push of "b" that only archive-2 knows, and the push of `content` that has got its path."""
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
     site = ("sat-01", "gs-01", "archive-1")
     paths = [cluster.store, *map(cluster.get_data_directory, site)]
@@ -59,11 +59,17 @@ def publish_files_at_one_path(cluster):
         remove_path(path)
         copy_path(cluster.directory / "backup" / path.name, path)
     cluster.start_nodes(*site)
-    (cluster.directory / "b").write_text("other content")
+    (cluster.directory / "b").write_text(content)
     current = cluster.wait_for_file(push_path(cluster, cluster.directory / "b", stream="s"))
     assert current["path"] == lost["path"]
     cluster.start_nodes("archive-2")
     wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds("archive-2"))
+    return lost, current
+
+
+def publish_files_at_one_path(cluster):
+    """Returns a push that archive-2 reports as missing, and the visible push that has got its path."""
+    lost, current = reuse_path_after_rollback(cluster, "other content")
     cluster.run_command("archive-2", "archive", "accept")
     wait_until(lambda: "Do not overwrite" in str(cluster.run_json("archive-2", "status")["problems"]))
     return lost, current
