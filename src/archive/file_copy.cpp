@@ -169,11 +169,18 @@ void ArchiveFileCopy::list_unlogged_files(const LogContents& logs) {
 void ArchiveFileCopy::copy_file(const std::string& key, const LogContents& logs) {
   const auto entry = logs.files.find(key);
   const bool is_logged = entry != logs.files.end();
-  const std::optional<Error> error =
-      copier_.try_job([&] { is_logged ? copy_logged_file(entry->second) : copy_unlogged_file(key); });
+  const auto copy_content = [&] { is_logged ? copy_logged_file(entry->second) : copy_unlogged_file(key); };
+  std::optional<Error> error = copier_.try_job(copy_content);
   // Users delete recovered files themselves.
   const bool may_be_absent = is_recovered_key(key) || (is_logged && !entry->second.front().is_committed);
-  if (error && may_be_absent && !copier_.get_source().find_absent_objects({key}).empty()) return;
+  const auto is_absence_allowed = [&] {
+    return error && may_be_absent && !copier_.get_source().find_absent_objects({key}).empty();
+  };
+  if (is_absence_allowed()) return;
+  if (error && may_be_absent && error->get_code() == ErrorCode::kNotFound) {
+    error = copier_.try_job(copy_content);  // The file was published after the first attempt.
+    if (is_absence_allowed()) return;
+  }
   const std::scoped_lock lock(mutex_);
   if (error) {
     errors_.emplace(key, *error);
