@@ -10,7 +10,7 @@ exited with 1, so the store stayed full.
 **Fix.** If lack of space is the store's only obstacle, and the store is in epoch 0, `prune` applies the deletion log and uses the catalog as it is. That catalog
 can only lack files, which makes `prune` keep more. The first fix covered every epoch, and [lost data](prune-keeps-truncated-file.md).
 
-**What remains.** In a later epoch, `prune` refuses until the gateway has caught up, so the operator must add space.
+**What remains.** In a later epoch, `prune` refuses until the gateway has caught up, so the operator must add space or use `obt rm ID`.
 `test_prune_frees_a_store_that_is_too_full_to_finish_a_recovery` is expected to fail.
 
 In every epoch, `ls`, `get`, `rm PATH`, `prune --vanished` and the deletion of shards refuse until then, because an incomplete catalog would make their results

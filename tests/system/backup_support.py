@@ -41,7 +41,7 @@ def restore_on_empty_gateway(cluster, backup, *arguments):
 
 
 def reuse_path_after_rollback(cluster, content):
-    """Returns a lost push of "b" that only archive-2 knows, and the push of `content` that has got its path."""
+    """Returns a lost push of "b" that only archive-2 knows, and the push of `content` at its path."""
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
     site = ("sat-01", "gs-01", "archive-1")
     paths = [cluster.store, *map(cluster.get_data_directory, site)]
