@@ -282,7 +282,6 @@ def test_gateway_does_not_spill_onto_its_own_disk(mount_disk, fleet, tmp_path):
     fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "file", 56 * MEBIBYTE)))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="staged successors can keep the needed space")
 def test_backlog_leaves_the_space_for_its_publication_on_a_shared_disk(mount_disk, fleet, tmp_path):
     mount_shared_disk(mount_disk, fleet, 250)
     fleet.start_nodes("sat-01", "gs-01")
