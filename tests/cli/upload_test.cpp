@@ -82,6 +82,73 @@ TEST(DirectoryUploadTest, FailsIfAMemberIsReplacedByOneOfEqualSizeAndTime) {
   EXPECT_THROW(read_remainder(), Error);
 }
 
+// The parameter says whether the upload is the file's directory.
+class HardLinkUploadTest : public testing::TestWithParam<bool> {
+ protected:
+  HardLinkUploadTest() {
+    std::filesystem::create_directory(path_.parent_path());
+    std::ofstream(path_) << std::string(kFileBytes, '\1');
+    std::filesystem::create_hard_link(path_, link_path_);
+    upload_ = open_upload(GetParam() ? path_.parent_path() : path_);
+    read_upload(kFileBytes / 2);
+    wait_for_new_change_time();
+  }
+
+  void read_upload(std::uint64_t end_offset) {
+    Bytes chunk(4096);
+    while (bytes_.size() < end_offset) {
+      const std::size_t size = upload_.source(chunk);
+      ASSERT_GT(size, 0);
+      bytes_.insert(bytes_.end(), chunk.data(), chunk.data() + size);
+    }
+  }
+
+  // File times advance in clock ticks.
+  void wait_for_new_change_time() const {
+    const Path clock_path = directory_.get_path() / "clock";
+    const auto read_file_clock = [&] {
+      std::ofstream(clock_path) << "tick";
+      return std::filesystem::last_write_time(clock_path);
+    };
+    for (const auto start_time = read_file_clock(); read_file_clock() == start_time;) continue;
+  }
+
+  TemporaryDirectory directory_;
+  Path path_ = directory_.get_path() / "step-2/frozen.bin";
+  Path link_path_ = directory_.get_path() / "link";
+  Upload upload_;
+  Bytes bytes_;
+};
+
+TEST_P(HardLinkUploadTest, SucceedsIfAnotherLinkIsDeleted) {
+  std::filesystem::remove(link_path_);
+  read_upload(*upload_.size_bytes);
+  EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
+}
+
+TEST_P(HardLinkUploadTest, SucceedsIfAnotherLinkIsCreated) {
+  std::filesystem::create_hard_link(path_, directory_.get_path() / "new-link");
+  read_upload(*upload_.size_bytes);
+  EXPECT_EQ(std::ranges::count(bytes_, 1), kFileBytes);
+}
+
+TEST_P(HardLinkUploadTest, FailsIfTheContentChangesAndTheModificationTimeIsRestored) {
+  const auto modification_time = std::filesystem::last_write_time(path_);
+  std::ofstream(link_path_, std::ios::in) << std::string(kFileBytes, '\2');
+  std::filesystem::last_write_time(path_, modification_time);
+  std::filesystem::remove(link_path_);
+  EXPECT_THROW(read_upload(*upload_.size_bytes), Error);
+  EXPECT_LT(bytes_.size(), *upload_.size_bytes);
+}
+
+TEST_P(HardLinkUploadTest, FailsIfEveryLinkIsDeleted) {
+  std::filesystem::remove(link_path_);
+  std::filesystem::remove(path_);
+  EXPECT_THROW(read_upload(*upload_.size_bytes), Error);
+}
+
+INSTANTIATE_TEST_SUITE_P(FileOrDirectory, HardLinkUploadTest, testing::Bool());
+
 class VolatileUploadTest : public testing::Test {
  protected:
   VolatileUploadTest() {
