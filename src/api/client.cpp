@@ -86,7 +86,9 @@ Json ApiClient::post_json(const std::string& path, const QueryParameters& query)
 
 bool ApiClient::is_healthy() {
   try {
-    return get_json("/health").contains("status");
+    // A proxy may answer /health itself, with any body.
+    perform_call({.target = {"/health"}, .stall_timeout = kResponseTimeout});
+    return true;
   } catch (const Error&) {
     return false;
   }

@@ -69,7 +69,8 @@ bool wait_for_node(ClientSession& session, MonotonicTime deadline) {
   cancel_requests_after(session.client, end_time);
   for (bool is_first = true;; is_first = false) {
     try {
-      session.client.get_json("/health");
+      // A proxy may answer /health itself, with any body.
+      session.client.stream_response("/health", {}, [](ByteView /*body*/) {});
       return true;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) return true;  // The next request reports it.

@@ -32,7 +32,8 @@ IN_OPEN = 0x20
 def start_faulty_proxy(cluster, node, select_fault):
     """Yields a function that runs a command through a proxy that ignores Range.
 
-    select_fault(path) returns "forbid", "disconnect" (after the node's response), "truncate" or None.
+    select_fault(path) returns "forbid", "disconnect" (after the node's response), "truncate", "text" (a
+    body that is not JSON) or None.
     """
     headers = get_token_header(cluster, node)
 
@@ -49,6 +50,8 @@ def start_faulty_proxy(cluster, node, select_fault):
                 status, body = send_request(
                     connection, self.command, self.path, request_body, headers | condition
                 )
+            if fault == "text":
+                body = b"ok\n"
             self.close_connection = fault is not None
             if fault != "disconnect":
                 self.send_response(status)
@@ -88,6 +91,13 @@ def test_accepted_push_is_printed_although_its_wait_fails(cluster, tmp_path):
     assert json.loads(result.stdout)["id"] == list_transfers(cluster, "sat-01")[0]["id"]
 
 
+def test_wait_succeeds_behind_a_proxy_whose_health_page_is_not_json(cluster, tmp_path):
+    transfer = push_path(cluster, write_random_file(tmp_path / "file"), "--wait")
+    with start_faulty_proxy(cluster, "archive-1", lambda path: "text" if path == "/health" else None) as run:
+        result = run("wait", transfer["id"], "--timeout", "20s")
+    assert json.loads(result.stdout)["state"] == "visible"
+
+
 def test_accepted_pull_is_printed_although_the_next_fails(start_cluster):
     cluster = start_cluster(nodes=("sat-01", "sat-02", "gs-01", "archive-1"))
     with start_faulty_proxy(cluster, "archive-1", lambda path: "forbid" if "sat-02" in path else None) as run:
@@ -124,6 +134,19 @@ def test_download_that_makes_no_progress_fails(cluster, tmp_path):
     ) as run:
         run("get", transfer["id"], tmp_path / "copy", expected_status=1)
     assert not (tmp_path / "copy").exists()
+
+
+def test_download_resumes_behind_a_proxy_whose_health_page_is_not_json(cluster, tmp_path):
+    source = write_random_file(tmp_path / "file")
+    transfer = push_path(cluster, source, "--wait")
+    content_faults = iter(["truncate", None])
+
+    def select_fault(path):
+        return next(content_faults) if "/content" in path else "text" if path == "/health" else None
+
+    with start_faulty_proxy(cluster, "archive-1", select_fault) as run:
+        run("get", transfer["id"], tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == source.read_bytes()
 
 
 def test_stopped_node_discards_the_request_of_a_client_that_gave_up(cluster, tmp_path):
