@@ -1,5 +1,7 @@
 #include "api/http_client.h"
 
+#include <poll.h>
+
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -111,6 +113,14 @@ int refuse_repetition(CallState* state, char*, char*, int, int) {
   return state->is_repetition_refused ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 
+// Between requests a server sends only the end of its connection. Over TLS that is a close_notify alert,
+// which libcurl 7.88 takes for data on a live connection.
+bool is_connection_closed(CURL* handle) {
+  pollfd connection{.fd = CURL_SOCKET_BAD, .events = POLLIN};
+  curl_easy_getinfo(handle, CURLINFO_ACTIVESOCKET, &connection.fd);
+  return connection.fd != CURL_SOCKET_BAD && poll(&connection, 1, /*timeout=*/0) > 0;
+}
+
 void set_callbacks(CallState& state) {
   curl_easy_setopt(state.handle, CURLOPT_READFUNCTION, read_request_body);
   curl_easy_setopt(state.handle, CURLOPT_READDATA, &state);
@@ -174,6 +184,7 @@ HttpClient::HttpClient(HttpEndpoint endpoint, Duration upload_timeout)
     : endpoint_(std::move(endpoint)), upload_timeout_(upload_timeout), handle_(create_curl_handle()) {}
 
 HttpResult HttpClient::perform_call(const HttpCall& call) {
+  if (is_connection_closed(handle_.get())) handle_ = create_curl_handle();
   CURL* handle = handle_.get();
   CallState state{handle, call, is_cancelled_, endpoint_, upload_timeout_};
   const CurlHeaderList headers(

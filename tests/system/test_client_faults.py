@@ -6,7 +6,9 @@ import http.server
 import io
 import json
 import os
+import signal
 import socket
+import ssl
 import struct
 import subprocess
 import tarfile
@@ -23,9 +25,18 @@ from command_support import (
     send_request,
     write_random_file,
 )
-from lab_support import run_obt
+from lab_support import run_obt, start_obt
+from s3_support import create_certificate
 
 IN_OPEN = 0x20
+
+
+def write_proxy_cluster_file(cluster, node, api_url):
+    api_line = f'api = "{cluster.nodes[node]["api"]}"'
+    path = cluster.cluster_file.with_name("proxy.toml")
+    path.write_text(cluster.cluster_file.read_text().replace(api_line, f'{api_line}\napi_url = "{api_url}"'))
+    assert "api_url" in path.read_text()
+    return path
 
 
 @contextlib.contextmanager
@@ -62,11 +73,7 @@ def start_faulty_proxy(cluster, node, select_fault):
     Handler.do_GET = Handler.do_POST = Handler.relay_request
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        api_line = f'api = "{cluster.nodes[node]["api"]}"'
-        url_line = f'\napi_url = "http://127.0.0.1:{server.server_port}"'
-        cluster_file = cluster.cluster_file.with_name("proxy.toml")
-        cluster_file.write_text(cluster.cluster_file.read_text().replace(api_line, api_line + url_line))
-        assert "api_url" in cluster_file.read_text()
+        cluster_file = write_proxy_cluster_file(cluster, node, f"http://127.0.0.1:{server.server_port}")
         try:
             yield lambda *arguments, **options: run_obt(
                 *arguments, "--json", "--cluster", cluster_file, "--node", node, timeout=50, **options
@@ -125,6 +132,65 @@ def test_submission_is_not_repeated_when_a_reused_connection_closes(start_cluste
         "sat-02",
     ]
     assert "may have taken effect" in result.stderr
+
+
+def test_submission_avoids_a_tls_connection_that_a_proxy_has_closed(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=("sat-01", "sat-02", "gs-01", "archive-1"))
+    headers = get_token_header(cluster, "archive-1")
+    cluster.run_command("archive-1", "put", write_random_file(tmp_path / "file"), "shard")
+    certificate = create_certificate(tmp_path / "proxy.pem", "IP:127.0.0.1")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, certificate.with_suffix(".key"))
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        """Closes each connection without a Connection header, before the client can send its next request."""
+
+        def relay_request(self):
+            connection = open_connection(cluster, "archive-1")
+            status, body = send_request(connection, self.command, self.path, headers=headers)
+            client.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, client.pid, os.WSTOPPED)
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.wfile.write(f"HTTP/1.1 {status} OK\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+            self.connection.setblocking(False)
+            with contextlib.suppress(ssl.SSLWantReadError):
+                self.connection.unwrap()  # Sends close_notify.
+            self.connection.shutdown(socket.SHUT_WR)
+            client.send_signal(signal.SIGCONT)
+
+    Handler.do_GET = Handler.do_POST = Handler.relay_request
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        cluster_file = write_proxy_cluster_file(
+            cluster, "archive-1", f"https://127.0.0.1:{server.server_port}"
+        )
+        client = start_obt(
+            *(
+                "pull",
+                "shard",
+                "--stream",
+                "s",
+                "--to",
+                "all",
+                "--cluster",
+                cluster_file,
+                "--node",
+                "archive-1",
+            ),
+            env=os.environ | {"OBT_CA_BUNDLE": str(certificate)},
+            stderr=subprocess.PIPE,
+        )
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            errors = client.communicate(timeout=50)[1]
+        finally:
+            client.kill()
+            server.shutdown()
+    assert client.returncode == 0, errors
+    assert sorted(transfer["node"] for transfer in list_transfers(cluster, "archive-1")) == [
+        "sat-01",
+        "sat-02",
+    ]
 
 
 def test_download_that_makes_no_progress_fails(cluster, tmp_path):
