@@ -53,10 +53,22 @@ void check_restoring_user(const ClusterConfig& cluster) {
   }
 }
 
+// Returns whether `store` begins with "s3:" in any case, or with another "SCHEME:/".
+bool has_url_scheme(const std::string& store) {
+  const std::size_t slash_index = store.find('/');
+  return store.starts_with("s3:") || store.starts_with("S3:") ||
+         (slash_index != std::string::npos && store.substr(0, slash_index).ends_with(':'));
+}
+
 ExitStatus run_copy(CopyOptions options, const GlobalOptions& global) {
   const ArchiveConfig configured = options.source.store.empty() || !global.cluster_path.empty()
                                        ? global.load_cluster().archive
                                        : ArchiveConfig();
+  for (const std::string& store : {options.source.store, options.destination.store}) {
+    if (store.starts_with("s3://") || !has_url_scheme(store)) continue;
+    throw UsageError(fmt::format(
+        "store '{0}' is not s3://BUCKET/PREFIX; for a directory of that name, write ./{0}", store));
+  }
   if (options.source.store.empty()) options.source.store = configured.store;
   PosixFileSystem file_system;
   SystemRandom random;

@@ -107,3 +107,17 @@ def test_prune_removes_files_that_a_plain_copy_brought_back(cluster, tmp_path):
     shutil.copytree(tmp_path / "objects", cluster.store / "objects", dirs_exist_ok=True)
     assert cluster.run_json("archive-1", "prune", "--keep", 5)["file_count"] == 1
     assert [path.name for path in cluster.store.glob("objects/*/*/*/*")] == ["b"]
+
+
+@on_directory_store
+def test_malformed_s3_url_is_not_taken_for_a_directory(cluster, tmp_path):
+    working_directory = tmp_path / "working"
+    working_directory.mkdir()
+    for store in ("s3:/bucket", "S3://bucket/prefix", "s3:bucket", "s3a://bucket", "host:/backup"):
+        for arguments in ([store], ["backup", "--from", store]):
+            result = cluster.run_tool("archive", "copy", *arguments, cwd=working_directory, expected_status=2)
+            assert f"'{store}' is not s3://BUCKET/PREFIX" in result.stderr
+    assert list(working_directory.iterdir()) == []
+    for store in ("./s3:/bucket", "backup-12:00/archive"):
+        copy_archive(cluster, store, cwd=working_directory)
+        assert (working_directory / store / "identity").is_dir()
