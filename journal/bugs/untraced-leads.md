@@ -10,3 +10,19 @@ Testers, all models, saw these but could not repeat or trace them.
 | `returns` | During a contact, a gateway listed an old priority of a ground request for 30 s, after a change in orbit. Two more runs of its random commands repeated it, each right after that gateway's disk loss. The simulator shows it [only between contacts](gateway-lists-priority-from-before-orbital-change.md). |
 | `repairs` | For about 1 s after a change of gateway, a satellite admitted deadlines behind a lost push. |
 | `repairs` | In one run, the upgrade revoked the tokens of a moved data directory whose `node_id` had been touched. |
+| `clients` | Of 30 piped `put`s that paused for 45 s, 7 were cancelled, as documented. Over TLS `obt` printed "Broken pipe" instead of the 503's message. |
+| `clients` | Once a stream `inbox` exists, `inbox/1/latest` no longer selects the stream named `1`, as it did in 0.3.0. The selector has both meanings; `1/latest` has one. |
+| `clients` | `watch` pushed no save of DeepSpeed ZeRO-3 whose `client_state` has a `global_steps` that differs by rank, and exited with 0. 0.3.0 pushed them. See `find_file_of_other_step()`. |
+| `clients` | After `touch` of a finished checkpoint's directory, `watch` skipped it with "files were deleted from it", and exited with 5. |
+| `clients` | After a resume, `watch` pushed the Trainer's `final-model` twice, because the old `README.md` counted as stale. 0.3.0 pushed it once. |
+| `core` | With MinIO and slow disks, a gateway gave the event `abandoned` for four pushes, and listed them as `queued` 0.5 s later. By reading, `published_ids_` covers only outcomes with a path. |
+| `core` | After its catalog was deleted, a gateway listed 43 final transfers as pending, and `get` of a visible one gave 404. |
+| `core` | A complete push became visible 2 s after another gateway acknowledged its `abandon`, while its owner was cut off from the store. The intent may have preceded the command. |
+| `core` | Three spill records remained 30 s after a second restore. |
+| `core` | `wait` returned `queued` after 1 s of 2 while the journal could not be written. `put` gave 404 while the store was unmounted. |
+| `core` | By reading, a keyed push that is repeated with another `directory` flag is no conflict (`check_push_reply()`). |
+| `operator` | After c390eff was stopped just after a pull finished, the upgraded satellite listed `quarantined_files` for that pull's leftover payload, twice. Nothing was lost. |
+| `operator` | In one of 38 random sequences of procedures, `prune` kept one file more than the tester's model. |
+| `operator` | The key of a ground request of c390eff is forgotten once the gateway's disk is lost too. |
+| `recoveries` | By reading, a gateway stores that it has heard a node even while its store is unmounted and no receipt is verified. A contact that delivers the summary but not a pull's request would then permit the collection of its shard. |
+| `recoveries` | By reading, a first file that is already staged still counts its staging in `missing_bytes`, so the backlog of a stream behind a foreign file may be limited needlessly. |
