@@ -1,4 +1,7 @@
 // obt rm, prune, archive format and archive accept.
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "archive/archive_identity.h"
 #include "cli/commands.h"
 #include "cli/file_selector.h"
@@ -7,6 +10,7 @@
 #include "cli/text_format.h"
 #include "config/text_file.h"
 #include "core/file_operations.h"
+#include "platform/file_descriptor.h"
 #include "platform/posix_file_system.h"
 #include "platform/system_random.h"
 
@@ -160,6 +164,26 @@ void register_accept(Command command) {
   });
 }
 
+// Gives `path` the user and group of `owner` if root owns it, and returns whether it did. A file system may
+// refuse that.
+bool transfer_root_ownership(const Path& path, const struct stat& owner) {
+  struct stat status {};
+  return geteuid() == 0 && lstat(path.c_str(), &status) == 0 && status.st_uid == 0 &&
+         lchown(path.c_str(), owner.st_uid, owner.st_gid) == 0;
+}
+
+// The gateways must write to the directories that root's format creates in their store.
+void transfer_formatted_paths(const Path& store) {
+  struct stat owner {};
+  if (geteuid() != 0 || stat(store.c_str(), &owner) != 0 || owner.st_uid == 0) return;
+  transfer_root_ownership(store / "probes", owner);
+  transfer_root_ownership(store / "staging", owner);
+  transfer_root_ownership(store / "identity", owner);
+  if (std::filesystem::is_symlink(store / "identity")) return;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(store / "identity"))
+    transfer_root_ownership(entry.path(), owner);
+}
+
 }  // namespace
 
 std::string format_store(const GlobalOptions& options) {
@@ -167,10 +191,14 @@ std::string format_store(const GlobalOptions& options) {
   PosixFileSystem file_system;
   SystemRandom random;
   const std::uint64_t id = format_archive(archive, file_system, random);
+  if (!archive.store.starts_with("s3://")) transfer_formatted_paths(archive.store);
   if (!archive.id) {
     const Path path = std::filesystem::canonical(options.cluster_path);
     const std::filesystem::perms permissions = std::filesystem::status(path).permissions();
+    struct stat owner {};
+    check_system_call(stat(path.c_str(), &owner), "stat " + path.string());
     replace_file_durably(file_system, path, as_bytes(insert_archive_id(read_text_file(path), id)));
+    transfer_root_ownership(path, owner);
     std::filesystem::permissions(path, permissions);
   }
   return fmt::format("{:016x}", id);

@@ -1,5 +1,7 @@
 """A gateway publishes only to the fleet's store, and says why it cannot."""
 
+import os
+
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
 from archive_cluster import copy_path, remove_path
@@ -152,3 +154,17 @@ def test_gateway_waits_for_the_format_of_a_new_store(cluster):
     assert cluster.run_json("archive-1", "archive", "format")["id"] == archive_id
     assert cluster.cluster_file.read_text().count(archive_id) == 1
     assert cluster.wait_for_file(transfer)["sequence"] == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner needs root")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_format_by_root_keeps_the_owners_of_the_store_and_the_cluster_file(cluster):
+    cluster.kill_nodes(*cluster.nodes)
+    remove_path(cluster.store)
+    cluster.store.mkdir()
+    os.chown(cluster.store, 1234, 1235)
+    os.chown(cluster.cluster_file, 0, 1235)
+    cluster.format_store()
+    assert (cluster.store / "identity/archive").is_file()
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in cluster.store.rglob("*")} == {(1234, 1235)}
+    assert cluster.cluster_file.stat().st_gid == 1235
