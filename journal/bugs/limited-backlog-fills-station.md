@@ -15,6 +15,6 @@ backlog fits the free space. Removing the limit was rejected: with large station
 
 **What remains.** With large stations the limit lasts until space is freed, and the same tester showed two more effects, which 0.3.0 does not have. After 30 s the
 satellite bypasses the station and sends acknowledged ranges again, which breaks promise 3. And the rejected retries can saturate a thin backhaul, so that
-other streams wait. No fix was tried, and no test shows them. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
+other streams wait. No fix was tried, and the two tests of `test_limited_backlog.py` are expected to fail. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
 
 **Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station`.

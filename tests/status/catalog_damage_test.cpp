@@ -95,6 +95,8 @@ TEST_F(CatalogDamageTest, FileOfAnEarlierReleaseIsReadableWhileItCannotBeConvert
   remove_checksums();
   std::filesystem::create_directories(path.string() + ".new/obstacle");
   EXPECT_EQ(read_answers(), expected_answers);
+  // The conversion has given it the mode of the file, with which only root could remove it.
+  std::filesystem::permissions(path.string() + ".new", std::filesystem::perms::owner_all);
 }
 
 TEST_F(CatalogDamageTest, ConversionDetectsEarlierDamage) {
