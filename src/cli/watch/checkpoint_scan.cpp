@@ -6,6 +6,7 @@
 #include <cstring>
 #include <deque>
 #include <set>
+#include <utility>
 
 #include "cli/watch/file_names.h"
 
@@ -92,6 +93,19 @@ void move_originals_first(std::vector<Checkpoint>& checkpoints) {
         std::iter_swap(first, other);
     }
   }
+}
+
+// Whether the tensor file `entry`, which belongs to no checkpoint, may hold the weights of a finished save.
+bool may_hold_saved_weights(const Entry& entry) {
+  const Path& path = entry.path;
+  const bool is_in_root = entry.name_prefix.empty();
+  // DCP ends a save with .metadata, or without collectives with __RANK.metadata.
+  if (path.extension() == ".distcp")
+    return exists(path.parent_path() / "__0.metadata") ||
+           (is_in_root && exists(path.parent_path() / ".metadata"));
+  return is_model_weights_file(path) || matches_pattern(path, "*model_states.pt") ||
+         (is_in_root &&
+          matches_any_pattern(path, std::array{"*model*.pt", "*model*.pth", "*model*.safetensors"}));
 }
 
 class Scanner {
@@ -194,7 +208,14 @@ class Scanner {
   void note_unmatched_file(const Entry& entry) {
     if (is_member_of_final_model(entry.path)) return;
     result_.unmatched_tensor_file = entry.path;
-    if (!is_model_weights_file(entry.path) || std::filesystem::is_symlink(entry.path)) return;
+    if (std::filesystem::is_symlink(entry.path)) return;
+    if (!may_hold_saved_weights(entry)) {
+      // note_unmatched_directory() names only subdirectories.
+      if (entry.name_prefix.empty() && !is_framework_file(entry.path) &&
+          !std::exchange(has_named_root_file_, true))
+        result_.other_paths[entry.get_name()] = "nothing declares it a finished checkpoint";
+      return;
+    }
     result_.has_unmatched_model = true;
     if (!model_name_prefixes_.insert(entry.name_prefix).second) return;
     result_.other_paths[entry.get_name()] =
@@ -224,6 +245,7 @@ class Scanner {
   Path root_;
   std::set<Path> visited_paths_;               // Canonical.
   std::set<std::string> model_name_prefixes_;  // Of the directories in which a file of weights is reported.
+  bool has_named_root_file_ = false;           // A tensor file of the watched directory that is no model.
   std::deque<Entry> links_;
   ScanResult result_;
 };

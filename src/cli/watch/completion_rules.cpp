@@ -4,6 +4,7 @@
 #include <fstream>
 #include <set>
 
+#include "cli/watch/content_checks.h"
 #include "cli/watch/file_completeness.h"
 #include "cli/watch/file_names.h"
 #include "core/error.h"
@@ -213,6 +214,30 @@ bool is_model_directory(const Path& directory) {
              0;
 }
 
+// Whether `directory` has weights that `marker` follows, so that no later save is in progress there.
+bool has_marked_weights(const Path& directory, const Path& marker) {
+  FileTime weights_time = FileTime::min();
+  for (const auto& child : std::filesystem::directory_iterator(directory)) {
+    if (is_model_weights_file(child)) weights_time = std::max(weights_time, read_metadata(child).write_time);
+  }
+  return weights_time != FileTime::min() && weights_time <= read_metadata(directory / marker).write_time;
+}
+
+// An export that has stopped, or a directory that no push can read. One with an open state file may yet end.
+bool is_incomplete_export(const Path& directory) {
+  if (matches_pattern(directory, "*[0-9]_[A-Z]*")) return false;  // A module, such as 1_Pooling.
+  const Inspection inspection{.tree = read_checkpoint_tree(directory)};
+  const CheckpointTree& tree = inspection.tree;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (!entry.is_regular_file() && !entry.is_directory() && !is_scratch_file(entry)) return true;
+  }
+  if (tree.count_files("*model*-of-*") > 0 && tree.count_files("*model*.index.json") == 0) return true;
+  return check_file_contents(inspection).readiness == Readiness::kUnfinished &&
+         !tree.find_state_file([&](const Path& file, const FileMetadata&) {
+           return query_writer_state(tree.get_path(file)) == WriterState::kOpen;
+         });
+}
+
 // save_pretrained() rewrites the weights without training_args.bin. It writes one file, or shards and then
 // their index. Returns FileTime::min() unless the state files are such a whole set.
 FileTime find_weights_save_time(const Inspection& inspection) {
@@ -245,15 +270,25 @@ Inspection inspect_final_model(const Path& path) {
   std::vector<std::string> member_names;
   std::vector<std::string> omitted_names;
   for (const Path& child : children) {
-    if (has_temporary_name(child) || is_log_file(child) || !exists(child)) continue;
-    bool is_member = std::filesystem::is_regular_file(child) &&
-                     !(is_run_directory && matches_any_pattern(child, std::array{"*.jsonl", "*.csv", "*.db",
-                                                                                 "*.db-*", "*.sqlite*"}));
+    if (has_temporary_name(child) || (is_log_file(child) && child.extension() != ".txt") || !exists(child))
+      continue;
+    // Unlike is_log_file(), these do not match ontology.txt.
+    constexpr std::array kTextLogPatterns = {"log[!a-z]*txt", "logs[!a-z]*txt", "*[!a-z]log[!a-z]*txt",
+                                             "*[!a-z]logs[!a-z]*txt"};
+    bool is_member =
+        std::filesystem::is_regular_file(child) && !matches_any_pattern(child, kTextLogPatterns) &&
+        !(is_run_directory &&
+          matches_any_pattern(child, std::array{"*.jsonl", "*.csv", "*.db", "*.db-*", "*.sqlite*"}));
     if (is_directory(child)) {
       constexpr std::array kLogDirectories = {"runs", "logs", "wandb", "mlruns", "tensorboard", "lost+found"};
       try {
         if (matches_any_pattern(child, kLogDirectories) || holds_trainer_output(child)) continue;
         is_member = !is_run_directory || is_model_directory(child);
+        if (is_member && is_run_directory && has_marked_weights(path, marker) &&
+            is_incomplete_export(child)) {
+          omitted_names.push_back(child.filename().string() + " (incomplete)");
+          continue;
+        }
       } catch (const std::runtime_error&) {
         // A run's directory may hold a private cache, or a link to the project that contains it.
         if (!is_run_directory || matches_pattern(child, kModulePattern)) throw;

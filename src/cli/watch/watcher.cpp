@@ -91,6 +91,14 @@ std::vector<Path> list_unfinished_sidecars(const Inspection& inspection) {
   return files;
 }
 
+// The scan counts an export below a final model as its member, but only the newest push is repeated for it.
+std::optional<Path> find_unpushed_export(const Checkpoint& checkpoint, const SaveRecord& record) {
+  if (checkpoint.inspection.member_names.empty() || record.version == checkpoint.version) return std::nullopt;
+  return checkpoint.inspection.tree.find_state_file([&](const Path& file, const FileMetadata& metadata) {
+    return metadata.write_time > record.write_time && is_model_weights_file(file);
+  });
+}
+
 }  // namespace
 
 ScanOutcome Watcher::push_ready_checkpoints() {
@@ -123,6 +131,12 @@ ScanOutcome Watcher::push_ready_checkpoints() {
     const Readiness readiness = assessment.finding.readiness;
     if (assessment.archived != nullptr) {
       report_added_files(checkpoint, *assessment.archived);
+      if (const std::optional<Path> export_file = find_unpushed_export(checkpoint, *assessment.archived)) {
+        wait_messages_.push_back(
+            fmt::format("{} was pushed without the weights in {}; use `obt push` for them", checkpoint.name,
+                        export_file->string()));
+        outcome.has_left_out = true;
+      }
     } else if (readiness != kReady) {
       report_waiting(checkpoint, assessment, outcome);
       const bool is_active = checkpoint.inspection.undeclared_reason.empty() &&
