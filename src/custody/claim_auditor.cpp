@@ -1,5 +1,7 @@
 #include "custody/claim_auditor.h"
 
+#include "messaging/planned_rate.h"
+
 namespace obt {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr std::size_t kOldestEntryCount = 4;
 constexpr std::size_t kMinimumRotatingCount = 64;
 constexpr std::size_t kMaximumExaminedCount = 4096;
 constexpr std::size_t kRoundsPerRotation = 16;
+// A reply takes about 25 bytes for each unsent push, so these audits take 1% of the uplink.
+constexpr std::uint64_t kUplinkBytesPerUnsentAudit = 2500;
 
 Duration compute_routine_interval(Duration idle_time) {
   return std::clamp(idle_time / kIdleTimePerInterval, kMinimumRoutineInterval, kMaximumRoutineInterval);
@@ -104,6 +108,7 @@ void ClaimAuditor::audit_idle_entries() {
   const auto& entries = ledger_.get_entries();
   if (!can_reach_custodians() || entries.empty()) return;
   queue_oldest_entries();
+  if (context_.is_orbital(context_.self)) queue_unsent_pushes();
   const MonotonicTime activity_time = std::max(contact_time_, queue_rotating_entries());
   for (auto& [custodian, queue] : queues_) send_queued_audits(custodian, queue);
   // A long ledger takes many rounds, which must not make each rotation longer.
@@ -120,6 +125,34 @@ void ClaimAuditor::queue_oldest_entries() {
     if (!is_idle(entry)) continue;
     queue_audits(entry, MonotonicTime::max());
     ++queued_count;
+  }
+}
+
+// A gateway can abandon a push that still waits for the link, and its final notice can be lost. The cursor is
+// separate from that of the rotation, so a queue that takes several contacts is covered too.
+void ClaimAuditor::queue_unsent_pushes() {
+  const NodeId gateway = peers_.select_gateway(context_.self);
+  if (gateway == kNoNode) return;
+  AuditQueue& queue = queues_[gateway];
+  if (queue.unanswered_count >= kMaximumUnansweredCount) return;
+  const std::uint64_t uplink_bytes = compute_capacity_bytes(
+      estimate_planned_rate(context_, context_.self, Direction::kPull), kMinimumRoutineInterval);
+  std::uint64_t remaining_count = std::clamp<std::uint64_t>(
+      uplink_bytes / kUplinkBytesPerUnsentAudit + released_count_, 1, kMaximumIdsPerMessage);
+  const MonotonicTime stale_time = std::max(contact_time_, context_.get_time() - kMaximumRoutineInterval);
+  const auto& entries = ledger_.get_entries();
+  auto position = entries.upper_bound(unsent_cursor_);
+  for (std::size_t count = std::min(entries.size(), kMaximumExaminedCount); count > 0 && remaining_count > 0;
+       --count, ++position) {
+    if (position == entries.end()) position = entries.begin();
+    const CustodyEntry& entry = position->second;
+    unsent_cursor_ = entry.id;
+    // Without a peer, its manifest has not been sent.
+    if (entry.peers.empty() || entry.get_progress(gateway).audit_reply_time >= stale_time ||
+        !is_idle(entry) || !is_unsent_push(entry))
+      continue;
+    queue.ids.insert(entry.id);
+    --remaining_count;
   }
 }
 
@@ -158,7 +191,7 @@ bool ClaimAuditor::is_idle(const CustodyEntry& entry) const {
 
 // No custodian holds any of a push that still waits for its turn on the link.
 bool ClaimAuditor::is_unsent_push(const CustodyEntry& entry) const {
-  return entry.orbital_node == context_.self && entry.direction == Direction::kPush &&
+  return entry.orbital_node == context_.self && entry.direction == Direction::kPush && !entry.is_closed() &&
          !ledger_.get_held_ranges(entry).empty() && std::ranges::all_of(entry.peers, [](const auto& item) {
            return item.second.claim.ranges.empty() && item.second.unconfirmed.empty();
          });

@@ -36,6 +36,7 @@ class ClaimAuditor {
   void audit_due_entries();
   void audit_idle_entries();
   void queue_oldest_entries();
+  void queue_unsent_pushes();
   MonotonicTime queue_rotating_entries();  // Returns the latest activity among the entries that it examined.
   bool is_idle(const CustodyEntry& entry) const;
   bool is_unsent_push(const CustodyEntry& entry) const;
@@ -56,6 +57,7 @@ class ClaimAuditor {
   std::map<NodeId, AuditQueue> queues_;
   TransferId cursor_;               // The last entry of the previous routine round.
   std::size_t released_count_ = 0;  // In the replies since that round.
+  TransferId unsent_cursor_;        // The last entry that queue_unsent_pushes() has examined.
   MonotonicTime contact_time_;
   std::optional<MonotonicTime> uplink_data_time_;
   MonotonicTime next_due_audit_time_;

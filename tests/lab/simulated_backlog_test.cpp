@@ -15,6 +15,61 @@ TEST_P(SimulatedBacklogTest, AuditsOfIdlePushesTakeLittleUplink) {
   EXPECT_LT(expect_all_visible().feedback_fraction.value(), 0.012);
 }
 
+TEST_P(SimulatedBacklogTest, AbandonmentBetweenPassesReachesAPushDeepInTheQueue) {
+  constexpr std::size_t kAbandonedIndex = 150;
+  for (int index = 0; index < 200; ++index) add_push(100'000);
+  for (const Duration start : {1s, 10s}) add_pass(kStation, start, start + 4s);
+  add_pass(kStation, 20s, 50s);
+  scenario.events.push_back(
+      {.time = 8s, .action = EventAction::kAbandon, .target = kArchive, .transfer_index = kAbandonedIndex});
+  std::size_t abandoned_count = 0;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() != 18s) return;
+    const Catalog& catalog = nodes.at(kSatellite).get_engine().get_catalog();
+    abandoned_count = catalog.list_statuses({.states = {TransferState::kAbandoned}}).statuses.size();
+  };
+  EXPECT_EQ(run_fleet().rows[kAbandonedIndex].state, RowState::kAbandoned);
+  EXPECT_EQ(abandoned_count, 1);
+}
+
+// The push is sent blind, so the archive decides. Its only final notice finds no contact.
+TEST_P(SimulatedBacklogTest, AbandonmentInOrbitEndsBehindOlderPendingPulls) {
+  scenario.nodes.front().storage_bytes = 400'000;
+  scenario.transfers.assign(6, {0s, kSatellite, Direction::kPull, "shards", 200'000});
+  add_push(20'000, 11s);
+  for (const Duration start : {1s, 10s, 20s, 35s}) add_pass(kStation, start, start + 5s);
+  scenario.contacts.erase(scenario.contacts.begin() + 1);
+  scenario.events = {
+      {.time = 17s, .action = EventAction::kAbandon, .target = kSatellite, .transfer_index = 6},
+      {18s, EventAction::kKill, kArchive, 10s}};
+  std::vector<std::size_t> abandoned_counts;
+  options.inspect_nodes = [&](const SimulationContext& context, const SimulatedNodes& nodes) {
+    if (context.get_time() != 34s && context.get_time() != 40s) return;
+    const Catalog& catalog = nodes.at(kSatellite).get_engine().get_catalog();
+    abandoned_counts.push_back(
+        catalog.list_statuses({.states = {TransferState::kAbandoned}}).statuses.size());
+  };
+  run_fleet();
+  EXPECT_THAT(abandoned_counts, testing::ElementsAre(0, 1));
+}
+
+TEST_P(SimulatedBacklogTest, AuditsOfUnsentPushesTakeLittleOfASlowUplink) {
+  add_push(25 * kBytesPerSecond);
+  for (int index = 0; index < 2000; ++index) add_push(1000);
+  for (const Duration start : {1s, 20s}) add_pass(kStation, start, start + 10s);
+  constexpr BitRate kUplinkRate{200'000};
+  for (std::vector<ScenarioContact>* rows : {&scenario.plan, &scenario.contacts})
+    rows->back().uplink = kUplinkRate;
+  std::uint64_t uplink_bytes = 0;
+  simulation_case.packet_filter = [&](NodePair pair, Duration time, std::size_t size_bytes) {
+    if (pair == NodePair(kStation, kSatellite) && time >= 20s) uplink_bytes += size_bytes;
+    return std::optional<Duration>(0s);
+  };
+  run_fleet();
+  // Signals and reports take up to 90 kB. An audit of every push would add 60 kB.
+  EXPECT_LT(uplink_bytes, 105'000);
+}
+
 TEST_P(SimulatedBacklogTest, LongQueueWithDistantDeadlinesSharesTheBackhaul) {
   constexpr NodeId kOtherSatellite = kArchive + 1;
   scenario.nodes.push_back({"sat-2", Role::kOrbital});
