@@ -95,14 +95,29 @@ JobAttempt LogRecovery::prepare_comparison() {
 
 void LogRecovery::compare_log(const std::string& node_name, Differences& differences) const {
   std::unordered_map<TransferId, std::pair<TransferState, std::uint64_t>> logged_outcomes;
+  std::set<TransferId> logged_loss_ids;
   index_log(catalog_, *store_, node_name, {0, UINT64_MAX}, [&](const TransferStatus& status) {
     logged_outcomes[status.id] = {status.state, status.sequence};
+    if (status.is_missing) logged_loss_ids.insert(status.id);
   });
   const CatalogQuery query{.node_name = node_name, .direction = Direction::kPush};
-  // A backup can have the records of files that it lacks.
+  // A backup can have the records of files that it lacks. After an earlier restore of it, the catalog lists
+  // them as missing. Those are read first, because the publisher concurrently makes them visible again.
+  CatalogQuery failed_query = query;
+  failed_query.states = {TransferState::kFailed};
+  std::vector<TransferStatus> missing_files;
+  catalog_.visit_statuses(
+      [&](const TransferStatus& status) {
+        if (status.is_missing && !logged_loss_ids.contains(status.id)) missing_files.push_back(status);
+      },
+      failed_query);
+  files_.mark_incomplete_files(missing_files);
+  std::set<TransferId> absent_ids;
+  for (const TransferStatus& file : missing_files) {
+    if (file.is_deleted) absent_ids.insert(file.id);
+  }
   CatalogQuery visible_query = query;
   visible_query.states = {TransferState::kVisible};
-  std::set<TransferId> absent_ids;
   files_.visit_vanished_files(visible_query, [&](const std::vector<TransferStatus>& files) {
     for (const TransferStatus& file : files) absent_ids.insert(file.id);
   });
