@@ -238,6 +238,9 @@ FilePage PublishedFiles::list_files(CatalogQuery query) const {
   query.is_deleted = is_deleted ? std::nullopt : std::optional(false);
   const std::size_t limit = query.limit;
   query.limit = std::min(limit, kMaximumPageSize) + 1;
+  // Another gateway may have abandoned a missing file. The listing itself does not need that record.
+  if (query.direction == Direction::kPush && catalog_.get_missing_count() > 0)
+    DeferredError().run_step([this] { apply_new_deletions(); });
   FilePage result;
   std::size_t skipped_count = 0;
   for (bool has_more = true; has_more && !result.is_truncated;) {

@@ -111,6 +111,19 @@ def lose_file(cluster):
     return transfer, lambda: (cluster.directory / "saved-file").rename(cluster.store / key)
 
 
+def test_verify_passes_after_another_gateway_abandons_the_missing_file(cluster):
+    transfer, _ = lose_file(cluster)
+    archive_text = cluster.cluster_file.read_text().split("[[nodes]]")[0]
+    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
+    assert cluster.cluster_file.read_text().startswith(archive_text)  # The archive keeps its id.
+    cluster.start_nodes("archive-1", "archive-2")
+    for node in ("archive-1", "archive-2"):
+        wait_until(lambda node=node: cluster.get_status(transfer, node).get("state") == "failed")
+    cluster.run_command("archive-1", "verify", expected_status=1)
+    cluster.run_command("archive-2", "abandon", transfer["id"])
+    assert cluster.run_json("archive-1", "verify")["verified_count"] == 1
+
+
 def test_deletion_of_a_returned_file_is_no_abandonment(cluster):
     transfer, return_file = lose_file(cluster)
     cluster.kill_nodes("sat-01")
@@ -318,6 +331,19 @@ def test_pulls_continue_after_a_restore(cluster, tmp_path):
     restore_backup(cluster, "restored")
     cluster.accept_rollback()
     assert pull_shard() == 3
+
+
+def test_store_with_only_objects_is_formatted_and_accepted(cluster):
+    transfer = cluster.publish_file("a")
+    cluster.kill_nodes("archive-1")
+    cluster.store.rename(cluster.directory / "lost-store")
+    copy_path(cluster.directory / "lost-store/objects", cluster.store / "objects")
+    cluster.format_store()
+    cluster.start_nodes("archive-1")
+    cluster.accept_rollback()
+    cluster.publish_file("b")
+    wait_for_state(cluster, transfer, "visible")
+    assert cluster.list_files() == {1: "a", 2: "b"}
 
 
 def test_accepted_empty_store_continues_the_streams(cluster):
