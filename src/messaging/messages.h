@@ -208,8 +208,9 @@ struct FinalNotice {
   WallTime time;
   std::optional<Receipt> receipt;  // From a gateway: of the log that has the outcome, at or after its record.
   std::string abandoned_by;
+  std::string node_name;  // In the path of a published push. Empty: the name of the receipt's log.
 
-  OBT_FIELDS(id, orbital_node, state, sequence, time, receipt, abandoned_by)
+  OBT_FIELDS(id, orbital_node, state, sequence, time, receipt, abandoned_by, node_name)
 };
 
 struct ManifestList {

@@ -185,6 +185,11 @@ void OrbitalRole::apply_final_notice(const FinalNotice& notice) {
   if (entry->direction == Direction::kPush) {
     TransferStatus status = describe_manifest(*entry->manifest);
     if (status.abandoned_by.empty()) status.abandoned_by = notice.abandoned_by;
+    // During a rename, the gateway that published the file may have had another name for this node.
+    if (notice.receipt &&
+        (notice.state == TransferState::kVisible || notice.state == TransferState::kRecovered))
+      status.node_name =
+          notice.node_name.empty() ? Path(notice.receipt->log).filename().string() : notice.node_name;
     statuses_.finalize_status(std::move(status), notice.state, notice.sequence, notice.time);
     push_failures_.erase(notice.id);
     if (notice.state == TransferState::kVisible) {

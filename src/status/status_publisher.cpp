@@ -192,13 +192,16 @@ void StatusPublisher::send_final_notice(NodeId recipient, const TransferId& id) 
   if (!context_.is_gateway(context_.self) && !context_.is_gateway(recipient)) return;
   const std::optional<TransferStatus> status = catalog_.find_status(id);
   if (!status || !status->final_time) return;
-  const FinalNotice notice{id,
-                           status->orbital_node,
-                           status->state,
-                           status->sequence,
-                           *status->final_time,
-                           issue_receipt ? issue_receipt(*status) : std::nullopt,
-                           status->abandoned_by};
+  FinalNotice notice{id,
+                     status->orbital_node,
+                     status->state,
+                     status->sequence,
+                     *status->final_time,
+                     issue_receipt ? issue_receipt(*status) : std::nullopt,
+                     status->abandoned_by};
+  if (status->direction == Direction::kPush && !status->path.empty() && notice.receipt &&
+      Path(notice.receipt->log).filename() != status->node_name)
+    notice.node_name = status->node_name;
   if (!issue_receipt || notice.receipt) router_.send_message(recipient, notice, kPiggybackDelay);
 }
 

@@ -105,6 +105,40 @@ def test_new_id_takes_a_name_that_has_pulled(cluster, keeps_first_node):
 
 
 @on_directory_store
+@pytest.mark.parametrize("first_node", ["sat-01", "archive-1"])
+def test_path_in_orbit_has_the_node_name_of_the_publishing_gateway(cluster, first_node):
+    cluster.publish_file("a")
+    old_text = cluster.cluster_file.read_text()
+    new_text = old_text.replace('name = "sat-01"', 'name = "sat-09"')
+    copy_path(cluster.directory / "keys/sat-01", cluster.directory / "keys/sat-09")
+    orbital_name, archive_name = ("sat-09", "sat-01") if first_node == "sat-01" else ("sat-01", "sat-09")
+    cluster.kill_nodes(first_node)
+    cluster.cluster_file.write_text(new_text)
+    cluster.start_nodes(orbital_name if first_node == "sat-01" else first_node)
+    cluster.cluster_file.write_text(new_text if first_node == "sat-01" else old_text)
+    push = wait_for_transfer(cluster, orbital_name, submit_push(cluster, orbital_name, "b"))
+    assert push["path"] == str(cluster.store / f"objects/{archive_name}/s/00000002/b")
+    cluster.kill_nodes(*cluster.processes)
+    cluster.cluster_file.write_text(new_text)
+    cluster.start_nodes("sat-09", *GROUND_IDS)
+    assert cluster.get_status(push, "sat-09")["path"] == push["path"]
+
+
+@on_directory_store
+def test_outcome_that_arrives_after_a_rename_has_the_former_name(cluster):
+    cluster.kill_nodes("archive-1")
+    push = submit_push(cluster, "sat-01", "a")
+    wait_until(lambda: cluster.get_status(push, "sat-01")["custody_bytes"] > 0)
+    cluster.kill_nodes("sat-01")
+    cluster.start_nodes("archive-1")
+    wait_until(lambda: cluster.get_status(push).get("state") == "visible")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    path = wait_for_transfer(cluster, "sat-09", push)["path"]
+    assert path == str(cluster.store / "objects/sat-01/s/00000001/a")
+
+
+@on_directory_store
 @with_gateway_disks
 def test_two_nodes_swap_their_names(cluster, is_gateway_wiped):
     cluster.configure_nodes({"sat-01": 1, "sat-02": 2} | GROUND_IDS)
