@@ -191,7 +191,7 @@ HttpResponse submit_batch(const ApiCall& call) {
   require_record_space(call,
                        std::ranges::count_if(items, [](const BatchItem& item) { return !item.content; }));
   const auto prepare_item = [&](std::size_t index) {
-    if (!items[index].content) prepare_pull(call, items[index].submission);
+    if (!items[index].content) prepare_pull(call, items[index].submission, items[index].destination);
   };
   run_parallel_jobs(items.size(), prepare_item,
                     call.node.get_self().role == Role::kArchive ? kLookupThreadCount : 1);

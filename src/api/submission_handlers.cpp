@@ -93,7 +93,7 @@ HttpResponse pull_shard(const ApiCall& call) {
   Submission submission = read_submission(call, call.query, Direction::kPull);
   const NodeId destination = get_pull_destination(call);
   require_record_space(call, /*pull_count=*/1);
-  prepare_pull(call, submission);
+  prepare_pull(call, submission, destination);
   call.node.get_catalog().load_idempotency_key(submission.idempotency_key);
   const auto status = call.request_status([&](Engine& engine, const auto&... callbacks) {
     engine.submit_pull(destination, submission, callbacks...);

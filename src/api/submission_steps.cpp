@@ -1,5 +1,7 @@
 #include "api/submission_steps.h"
 
+#include <thread>
+
 #include "api/authorization.h"
 #include "config/text_values.h"
 #include "manifest/restore_path.h"
@@ -10,6 +12,7 @@ namespace obt {
 namespace {
 
 constexpr Duration kRestoreLookupTimeout = 2s;
+constexpr Duration kPullLogPollInterval = 20ms;
 
 // Runs `lookup` on a worker thread, so that a stalled store holds the caller for `timeout` at most.
 std::variant<bool, Error> run_store_lookup(NodeRuntime& node, Duration timeout,
@@ -80,6 +83,52 @@ std::string select_key_scope(const ApiCall& call, const Submission& submission) 
   return holder && holder->stream == submission.stream ? submission.idempotency_key : stream_key;
 }
 
+std::string wait_for_pull_log_name(const ApiCall& call, NodeId orbital_node) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kStoreTimeout;;) {
+    std::optional<std::string> name;
+    call.node.run_on_engine([&](Engine& engine) { name = engine.find_pull_log_name(orbital_node); });
+    if (name) return *std::move(name);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the archive's store has not confirmed the request (the pull log was not read within {} "
+                  "s), but may have it; repeat it with the same idempotency key",
+                  to_seconds(kStoreTimeout));
+    }
+    std::this_thread::sleep_for(kPullLogPollInterval);
+  }
+}
+
+// `obt pull --to` sends KEY/NODE_NAME, or KEY/NODE_NAME/SHA256 for each shard of a data set. NODE_NAME stands
+// for the destination's id, so the returned key has the name of its pull log instead, or @ID if that key
+// belongs to a node that the destination has replaced. Both differ from `key` only after such a change.
+std::string resolve_node_key(const ApiCall& call, const std::string& key, NodeId destination) {
+  const std::string node_name = call.node.read_cluster([&](const ClusterConfig& cluster) {
+    const NodeConfig* node = cluster.find_node(destination);
+    return node != nullptr && node->role == Role::kOrbital ? node->name : "";
+  });
+  constexpr std::size_t kDigestSuffixBytes = 1 + 2 * sizeof(Sha256Digest);
+  std::string_view prefix = key;
+  if (!prefix.ends_with('/' + node_name) && key.size() > kDigestSuffixBytes &&
+      key[key.size() - kDigestSuffixBytes] == '/')
+    prefix.remove_suffix(kDigestSuffixBytes);
+  if (node_name.empty() || !prefix.ends_with('/' + node_name)) return key;
+  const std::string suffix = key.substr(prefix.size());
+  prefix.remove_suffix(node_name.size());
+
+  const Catalog& catalog = call.node.get_catalog();
+  const auto is_held_by_destination = [&](const std::string& candidate) {
+    const std::optional<TransferStatus> holder = find_by_key(catalog, candidate);
+    return holder && holder->orbital_node == destination;
+  };
+  if (is_held_by_destination(key)) return key;
+  std::string log_key = fmt::format("{}{}{}", prefix, wait_for_pull_log_name(call, destination), suffix);
+  std::string id_key = fmt::format("{}@{}{}", prefix, destination, suffix);
+  if (is_held_by_destination(id_key)) return id_key;
+  if (log_key != key && is_held_by_destination(key)) return key;  // The log may have been read only now.
+  const std::optional<TransferStatus> holder = find_by_key(catalog, log_key);
+  return holder && holder->orbital_node != destination ? id_key : log_key;
+}
+
 // Loads the list of the key's pulls into memory, and gives the submission the key of the last one. The engine
 // continues from there with the current log. Returns whether the key has a pull.
 bool select_pull_key(const ApiCall& call, Submission& submission) {
@@ -106,10 +155,12 @@ std::optional<Sha256Digest> find_shard_digest(const ApiCall& call, const std::st
 
 }  // namespace
 
-void prepare_pull(const ApiCall& call, Submission& submission) {
+void prepare_pull(const ApiCall& call, Submission& submission, NodeId destination) {
   validate_object_name(submission.name);
   const bool is_gateway = call.node.get_self().role == Role::kArchive;
   const bool has_key = !submission.idempotency_key.empty();
+  if (is_gateway && has_key)
+    submission.idempotency_key = resolve_node_key(call, submission.idempotency_key, destination);
   const bool is_repeated = has_key && select_pull_key(call, submission);
   if (!submission.name.starts_with(kRestorePrefix)) {
     if (is_gateway && has_key) submission.shard_sha256 = find_shard_digest(call, submission.name);

@@ -13,7 +13,7 @@ PushStart begin_push(const ApiCall& call, const Submission& submission);
 void cancel_push_on_error(const ApiCall& call, const std::shared_ptr<PushWriter>& writer,
                           const std::function<void()>& write_content);
 // Throws for a restore that names no push. For a keyed ground request, it sets shard_sha256.
-void prepare_pull(const ApiCall& call, Submission& submission);
+void prepare_pull(const ApiCall& call, Submission& submission, NodeId destination);
 NodeId get_pull_destination(const ApiCall& call);
 
 // These throw kAlreadyExists if `status` is another transfer that has the submission's idempotency key.

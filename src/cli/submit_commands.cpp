@@ -157,6 +157,7 @@ ExitStatus finish_ground_requests(ClientSession& session, Json& transfers,
 }
 
 // A valid key that has no room for its suffixes is hashed. pull_data_set() appends a digest for each shard.
+// The archive node's resolve_node_key() parses these suffixes.
 std::string derive_node_key(const SubmitOptions& options, const std::string& node_name) {
   const std::string& key = options.idempotency_key;
   const std::size_t suffix_bytes =

@@ -45,6 +45,7 @@ class GatewayRole final : public TransferEndpoint {
   void set_priority(const TransferId& id, std::int32_t priority, StatusCallback callback,
                     ErrorCallback error_callback) override;
   PublicationDriver& get_publication() { return publication_; }
+  PullSource& get_pulls() { return pulls_; }
   std::vector<NodeSummary> list_summaries() const override;
   bool is_out_of_service(NodeId node) const override { return decommissions_.is_out_of_service(node); }
   bool is_catching_up() const override { return publication_.is_catching_up() || !pulls_.has_read_logs(); }

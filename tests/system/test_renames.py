@@ -104,6 +104,64 @@ def test_new_id_takes_a_name_that_has_pulled(cluster, keeps_first_node):
     assert list_objects(cluster) - {"sat-09/2/c"} == {"sat-01/1/a", "sat-01/2/b"}
 
 
+def pull_data_set(cluster, new_shards, key="K"):
+    """Puts new_shards, pulls the data set to every node, and returns the file names in each inbox."""
+    for name in new_shards:
+        cluster.run_command("archive-1", "put", write_random_file(cluster.directory / name), f"set/{name}")
+    arguments = ("--stream", "s", "--to", "all", "--idempotency-key", key, "--timeout", 60)
+    cluster.run_command("archive-1", "pull", "set/", *arguments)
+    return {
+        node: "".join(cluster.list_files(node=node).values()).replace("set/", "")
+        for node in cluster.nodes
+        if node not in GROUND_IDS
+    }
+
+
+@on_directory_store
+@with_gateway_disks
+@pytest.mark.parametrize(
+    ("new_names", "orbital_ids"),
+    [
+        ({"sat-01": "sat-09"}, {"sat-09": 1, "sat-02": 5}),
+        ({"sat-01": "sat-02", "sat-02": "sat-01"}, {"sat-02": 1, "sat-01": 5}),
+        ({"sat-01": "sat-09"}, {"sat-01": 2, "sat-02": 5}),
+        ({"sat-01": "sat-09"}, {"sat-09": 1, "sat-01": 2, "sat-02": 5}),
+    ],
+    ids=["rename", "swap", "replacement", "reused_name"],
+)
+def test_repeated_keyed_pull_delivers_each_shard_once(cluster, new_names, orbital_ids, is_gateway_wiped):
+    cluster.configure_nodes({"sat-01": 1, "sat-02": 5} | GROUND_IDS)
+    cluster.start_nodes(*cluster.nodes)
+    pull_data_set(cluster, "ab")
+    rename_nodes(cluster, new_names, orbital_ids, is_gateway_wiped)
+    cluster.start_nodes(*cluster.nodes)
+    assert pull_data_set(cluster, "c") == dict.fromkeys(orbital_ids, "abc")
+    assert pull_data_set(cluster, "d") == dict.fromkeys(orbital_ids, "abcd")
+
+
+@requires_old_release
+@on_directory_store
+def test_key_of_the_old_release_matches_after_a_rename(cluster):
+    cluster.wipe_node("archive-1")
+    start_old_release(cluster, "archive-1")
+    pull_data_set(cluster, "ab")
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-09": 1})
+    cluster.start_nodes(*cluster.nodes)
+    assert pull_data_set(cluster, "c") == {"sat-09": "abc"}
+
+
+@on_directory_store
+@pytest.mark.xfail(
+    strict=True, reason="whether the client hashes a long key depends on the node name's length"
+)
+def test_long_key_matches_after_a_rename_to_a_longer_name(cluster):
+    key = "k" * 184  # With /sat-01 and a shard's digest, it has the maximum of 256 bytes.
+    pull_data_set(cluster, "a", key)
+    rename_nodes(cluster, {"sat-01": "sat-001"}, {"sat-001": 1})
+    cluster.start_nodes(*cluster.nodes)
+    assert pull_data_set(cluster, "b", key) == {"sat-001": "ab"}
+
+
 @on_directory_store
 @pytest.mark.parametrize("first_node", ["sat-01", "archive-1"])
 def test_path_in_orbit_has_the_node_name_of_the_publishing_gateway(cluster, first_node):

@@ -164,7 +164,9 @@ void InboxLossDetector::read_catalog_batch(OutcomeBatch& batch) const {
                                                      .states = {TransferState::kVisible},
                                                      .before = batch.position.catalog_end_id,
                                                      .limit = kCatalogBatchSize});
-    for (const TransferStatus& status : page.statuses) batch.add_status(status);
+    for (const TransferStatus& status : page.statuses) {
+      if (!other_node_ids_.contains(status.orbital_node)) batch.add_status(status);
+    }
     batch.position.is_at_end = !page.is_truncated;
     if (page.is_truncated) batch.position.catalog_end_id = page.statuses.front().id;
   }

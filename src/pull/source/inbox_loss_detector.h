@@ -11,6 +11,7 @@
 
 #include <deque>
 
+#include "config/removed_node.h"
 #include "messaging/message_router.h"
 #include "pull/messages.h"
 #include "pull/source/pull_log.h"
@@ -22,14 +23,18 @@ namespace obt {
 class InboxLossDetector {
  public:
   InboxLossDetector(EventLoop& loop, MessageRouter& router, const Catalog& catalog, const RecordLog& log,
-                    CustodyStore& local_store, NodeId orbital_node, std::string node_name)
+                    CustodyStore& local_store, NodeId orbital_node, const ClusterConfig& cluster)
       : loop_(loop),
         router_(router),
         catalog_(catalog),
         log_(log),
         local_store_(local_store),
         orbital_node_(orbital_node),
-        node_name_(std::move(node_name)) {}
+        node_name_(cluster.get_node(orbital_node).name) {
+    for (const NodeConfig& node : cluster.nodes) {
+      if (node.id != orbital_node && !is_removed_node(node)) other_node_ids_.insert(node.id);
+    }
+  }
 
   // Each one gets a search: the node's process, and whether its history is known.
   using SearchKey = std::pair<BootId, bool>;
@@ -81,6 +86,7 @@ class InboxLossDetector {
   CustodyStore& local_store_;
   NodeId orbital_node_;
   std::string node_name_;
+  std::set<NodeId> other_node_ids_;  // One of them may have had node_name_, and still has those pulls.
   SearchKey key_{};
   const std::string markers_key_ = fmt::format("inbox_searches/{}", orbital_node_);
   const std::string record_name_ = fmt::format("inbox_checked_index/{}", orbital_node_);
