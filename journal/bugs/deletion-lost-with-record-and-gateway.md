@@ -1,6 +1,6 @@
 # A deleted file returns after the loss of its record and of the gateway's disk
 
-**Open.** Found by a sweep of simulator seeds (1077054266 on 4751058), and traced by a model.
+**Open.** Found by a sweep of simulator seeds (1077054266 on 4751058, and 1079009876 on 76d84e2), and traced by a model.
 
 **How it shows.** A push is published and pruned before its orbital node hears of the publication. The deletion's record is then damaged, and the only gateway
 loses its disk. After `obt archive accept` the gateway lists `file_missing`, and the node sends the file again. Without either fault, 40 of 40 timings pass.

@@ -280,6 +280,7 @@ void CatalogIndexer::report_missing_files(const std::vector<TransferStatus>& fil
                                to_string(file.id), gateway_name_)});
   }
   if (!is_last_page) return;
+  if (!unchecked_paths_.empty()) return_observers.notify_observers();
   for (const std::string& path : unchecked_paths_) {
     problems_.clear_problem(kFileMissing, path);
     missing_paths_.erase(path);

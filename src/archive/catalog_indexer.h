@@ -25,7 +25,7 @@ class CatalogIndexer {
   // Calls back once the catalog has the outcomes of every batch before the publisher's positions.
   void index_logs(std::function<void()> callback);
 
-  ObserverList<> return_observers;  // A missing file is visible again.
+  ObserverList<> return_observers;  // A missing file is visible again, or deleted.
 
  private:
   JobAttempt prepare_indexing();

@@ -40,6 +40,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   using enum EntryEvent;
   ledger_.subscribe({kCreated, kManifestChanged, kRangesStored, kRangesDropped, kRequestChanged},
                     std::bind_front(&PublicationDriver::update_publisher, this));
+  ledger_.subscribe({kCreated}, std::bind_front(&PublicationDriver::release_if_deleted, this));
   failures_.change_observers.add_observer(std::bind_front(&PublicationDriver::handle_failure_change, this));
   peers_.ownership_observers.add_observer([this] {
     for (const TransferId& id : publisher_->list_missing_ids()) track_missing_push(id);
@@ -305,6 +306,28 @@ void PublicationDriver::release_transfer(const TransferId& id) {
   ledger_.release_entry(*entry);
 }
 
+// A missing file can return and be deleted between two checks of the indexer. Its status in memory then keeps
+// is_missing, so a late manifest creates an entry that no node will complete.
+void PublicationDriver::release_if_deleted(const CustodyEntry& entry) {
+  if (entry.direction != Direction::kPush || !catalog_.has_final_status(entry.id) || has_outcome(entry.id))
+    return;
+  read_stored_status(entry.id, [this](const TransferStatus& status) {
+    if (status.is_deleted && !status.is_missing && catalog_.has_final_status(status.id) &&
+        may_release_transfer(status.direction, status.orbital_node))
+      release_transfer(status.id);
+  });
+}
+
+// `callback` gets an empty status if the catalog cannot be read.
+void PublicationDriver::read_stored_status(const TransferId& id,
+                                           const std::function<void(const TransferStatus&)>& callback) {
+  const auto status = std::make_shared<TransferStatus>();
+  context_.loop.submit_work(
+      WorkLane::kRequest,
+      [this, id, status] { *status = catalog_.read_status(id).value_or(TransferStatus()); },
+      [status, callback](const std::optional<Error>&) { callback(*status); });
+}
+
 void PublicationDriver::handle_corrupt_ranges(const TransferId& id, const IntervalSet& ranges) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
@@ -318,15 +341,11 @@ void PublicationDriver::handle_missing_base(const TransferId& id) {
   CustodyEntry* entry = ledger_.find_entry(id);
   if (entry == nullptr) return;
   if (catalog_.has_final_status(id) && failures_.has_source_lost(*entry)) {
-    const auto status = std::make_shared<TransferStatus>();
-    context_.loop.submit_work(
-        WorkLane::kRequest,
-        [this, id, status] { *status = catalog_.read_status(id).value_or(TransferStatus()); },
-        [this, status](const std::optional<Error>&) {
-          if (!status->is_deleted) return;
-          catalog_.amend_status(*status);
-          release_transfer(status->id);
-        });
+    read_stored_status(id, [this](const TransferStatus& status) {
+      if (!status.is_deleted) return;
+      catalog_.amend_status(status);
+      release_transfer(status.id);
+    });
   }
   missing_base_observers.notify_observers(*entry);
 }

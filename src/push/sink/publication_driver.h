@@ -80,6 +80,8 @@ class PublicationDriver final : private PublisherClient {
   void handle_failure_change(CustodyEntry& entry);
   void supply_failed_pushes(const CustodyEntry& source);
   void release_transfer(const TransferId& id);
+  void release_if_deleted(const CustodyEntry& entry);
+  void read_stored_status(const TransferId& id, const std::function<void(const TransferStatus&)>& callback);
 
   const NodeContext& context_;
   PeerTable& peers_;
@@ -100,6 +102,7 @@ class PublicationDriver final : private PublisherClient {
   LedgerScan ownership_scan_{context_.loop, ledger_,
                              std::bind_front(&PublicationDriver::update_publisher, this)};
   LedgerScan release_scan_{context_.loop, ledger_, [this](CustodyEntry& entry) {
+                             release_if_deleted(entry);
                              if (entry.direction == Direction::kPush && has_outcome(entry.id))
                                release_transfer(entry.id);
                            }};
