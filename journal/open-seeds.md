@@ -3,7 +3,7 @@
 The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with checkpoints, and none in 100 seeds for each pair of fault kinds.
 **It has not been shown.** Every failure since fc468c4 is traced. These kinds are open, each with a test that is expected to fail:
 
-- [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4.
+- [A replaced shard is collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md): 1 of the 58,843 seeds of fc468c4, and 1 of 103,000 of 4751058.
 - [A pull on a disk that returns follows a later pull](bugs/pull-of-returned-disk-is-overtaken.md). The checker excuses it, so the table does not count it.
 - [A deleted file returns after the loss of its record and of the gateway's disk](bugs/deletion-lost-with-record-and-gateway.md), within the limit `forgotten_fact`.
 - [The bases of forgotten pushes remain](bugs/bases-of-forgotten-pushes-remain.md), within the same limit.
@@ -29,7 +29,7 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
 | 4751058 | From 76,000,000 and 1,076,000,000 | 21,000 | 3 |
 
-Nearly every failure since fc468c4 was of a new kind, and eight of the sixteen were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
+Most failures since fc468c4 were of a new kind, and about half were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
 that is not listed here.
 
 ## Causes, since fc468c4
@@ -43,10 +43,12 @@ that is not listed here.
 | 1072014918 | A station resends acknowledged ranges | [It served an old demand after a restart](bugs/restarted-station-serves-old-demand.md). |
 | 76012405 | A pull appears before an earlier one | [An older request followed a ticket that was issued again](bugs/older-request-follows-reissued-ticket.md), and the next row's error. |
 | 1076009409 | The same | [The checker took a forgotten pull for a pending one](bugs/checker-counts-forgotten-pull.md). |
-| 1077054266 | A deleted file exists | **Open.** [Its record was damaged, and the gateway lost its disk](bugs/deletion-lost-with-record-and-gateway.md). |
+| 77076383 | The same | [The checker missed a refusal that rollbacks removed](bugs/checker-forgets-a-refusal.md). |
+| 77077189, 1079003277 | A station still lists a push; a deleted file exists | [A gateway took custody of a deleted file](bugs/gateway-awaits-deleted-file.md). |
+| 1077054266, 1079009876 | A deleted file exists | **Open.** [Its record was damaged, and the gateway lost its disk](bugs/deletion-lost-with-record-and-gateway.md). |
 | 78016457 | Old bases remain | **Open.** [Every record of their pushes was lost](bugs/bases-of-forgotten-pushes-remain.md). |
 | 76017539 | The ground does not rebuild a second copy | [A station did not use its last 64 KiB](bugs/last-pinnable-segment-is-unused.md). **Open** below 256 KiB of storage. |
-| 71025662 | The store has no shard payload | [It was collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). |
+| 71025662, 77065236 | The store has no shard payload | [It was collected during an unnoticed restore](bugs/shard-collected-during-unnoticed-restore.md). |
 | 71012406, 1071003366, 1071010284, and two with `--faults` | A sequence gap, a lost base, a second publication, a vanished file | [Errors of the checker](bugs/checker-fails-correct-runs.md) |
 
 ## Causes, from abb133d to fc468c4

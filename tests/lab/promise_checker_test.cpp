@@ -405,6 +405,21 @@ TEST_F(OvertakenPullTest, HolderMayReleaseOnlyARequestThatCanBeRefused) {
   EXPECT_TRUE(has_order_violation());
 }
 
+TEST_F(OvertakenPullTest, ForgottenRefusalNeedsAnEventAndARefusableDeadline) {
+  scenario.transfers[0].deadline = 2s;
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
+  observation.transfers[0].has_refusal_event = true;
+  EXPECT_TRUE(has_order_violation());  // Its node still lists it as queued.
+  std::vector<TransferStatus>& statuses = observation.final_statuses[kSatellite];
+  statuses.erase(statuses.begin());
+  EXPECT_FALSE(has_order_violation());
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kQueue;
+  EXPECT_TRUE(has_order_violation());
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
+  observation.transfers[0].has_refusal_event = false;
+  EXPECT_TRUE(has_order_violation());
+}
+
 TEST_F(PromiseCheckerTest, DestroyedCopyCountsOnlyUntilEvictingNodeIsTold) {
   for (ObservedFile& file : observation.files) file.time = 19s;
   observation.faults = {{FaultType::kDiskLoss, kArchive, 13s, 14s}};

@@ -21,6 +21,7 @@ struct ObservedTransfer {
   std::optional<Duration> recovery_time;  // Simulator only: when its file appeared below recovered/.
   std::optional<Sha256Digest> replacement_sha256;  // Simulator only: its shard was replaced by this content.
   Duration replacement_time{};
+  bool has_refusal_event = false;  // Simulator only: its orbital node has refused it for its deadline.
 };
 
 // A file that appeared below objects/ or an inbox. An observer that finds sequence N looks for the stream's

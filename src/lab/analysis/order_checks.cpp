@@ -116,6 +116,11 @@ class OrderChecker {
     const ObservedTransfer& observed = run_.observation.transfers[row_index];
     if (outcome.visible_time) return *outcome.visible_time;
     if (outcome.state == RowState::kRefused || !observed.reply) return Duration::min();
+    // check_statuses() checks that faults explain why no node lists it any more.
+    const ScenarioTransfer& transfer = run_.scenario.transfers[row_index];
+    if (observed.has_refusal_event && run_.rows[row_index].final_statuses.empty() && transfer.deadline &&
+        transfer.if_infeasible == InfeasiblePolicy::kRefuse)
+      return Duration::min();
     return observed.abandon_request_time.value_or(kUnlimitedDuration);
   }
 

@@ -101,6 +101,10 @@ void StatusMonitor::read_events(const SimulatedNode& node) {
          node.get_engine().get_catalog().wait_for_events(consumer.cursor, kEventPageSize, 0s)) {
       consumer.cursor = event.cursor;
       consumer.cursor_time = context_.get_time();
+      if (const std::optional<std::size_t> row_index = context_.find_row_index(event.status.id);
+          row_index && config.role == Role::kOrbital && event.status.state == TransferState::kRefused &&
+          event.status.reason.code == ReasonCode::kDeadlineInfeasible)
+        context_.observation.transfers[*row_index].has_refusal_event = true;
       if (!consumer.ids.insert(event.status.id).second)
         context_.add_violation(Promise::kNoSilentDrop, context_.find_row_index(event.status.id),
                                config.name + " repeats its event");
