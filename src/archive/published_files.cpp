@@ -405,10 +405,20 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
   const auto is_deletable = [&](const TransferStatus& file) {
     return is_old(file) && !is_pulled(file, pulled_files);
   };
+  std::optional<Error> first_error;
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    if (has_expired_file(stream, rule.kept_count, is_deletable))
+    if (!has_expired_file(stream, rule.kept_count, is_deletable)) continue;
+    try {
       visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
+    } catch (const Error& error) {
+      // A store can fail each read of one damaged object like an outage. In an outage, the next stream's
+      // has_expired_file() throws.
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      callbacks.check_cancellation();
+      if (!first_error) first_error = error;
+    }
   }
+  if (first_error) throw Error(*first_error);
 }
 
 bool PublishedFiles::has_expired_file(const CatalogStream& stream, std::uint64_t kept_count,
@@ -439,10 +449,10 @@ void PublishedFiles::visit_expired_stream_files(const CatalogStream& stream, std
     } else if (newer_count == 0) {
       reason = verify_file(file, callbacks.check_cancellation);
     }
-    if (reason.empty()) return false;
+    if (reason.empty() && newer_count > 0) return false;
     mark_absent_files({&file, 1});  // It may have been deleted during the read.
-    if (!file.is_deleted) callbacks.report_damage(file, reason);
-    return true;
+    if (!reason.empty() && !file.is_deleted) callbacks.report_damage(file, reason);
+    return !reason.empty() || file.is_deleted;
   };
   // An outdated list keeps more files, never fewer.
   visit_stream(stream, Catalog::Freshness::kAny, [&](std::vector<TransferStatus> files) {

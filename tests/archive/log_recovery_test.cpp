@@ -110,6 +110,17 @@ TEST_F(RetentionTest, HashesOneFileAndOnlyIfAnotherExpires) {
   EXPECT_EQ(count_hashed_blocks({.published_before = get_creation_time(stored.id)}), 0);
 }
 
+TEST_F(RetentionTest, FileThatIsDeletedDuringItsHashDoesNotCountAsKept) {
+  const TransferStatus newest = create_file(3, 2);
+  add_statuses({stored, newest});
+  files.visit_expired_files({.direction = Direction::kPush}, {.kept_count = 1},
+                            [](const auto&) { ADD_FAILURE() << "the stream's last file has expired"; },
+                            {.check_cancellation = [&] {
+                              files.delete_files({&newest, 1});
+                            }});
+  EXPECT_TRUE(is_deleted(newest));
+}
+
 TEST_F(RetentionTest, NothingExpiresAfterACancelledRead) {
   add_statuses({stored, create_file(3, 2)});
   const RetentionCallbacks callbacks{
