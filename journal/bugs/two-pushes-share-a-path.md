@@ -28,3 +28,9 @@ The tests are in `test_shared_paths.py` and `SharedPathTest`.
 **Open, caused by the fix of backups.** The `retention` tester, a model, showed that a backup keeps a partial file that was at the path of a restated deletion during a copy, and that a restore
 writes it below `objects/`. `archive copy` cannot tell it from the file of a push whose commit the store lacks, and keeps the data. `obt rm ID` removes it.
 `test_backup_drops_the_partial_file_of_a_restated_deletion` is expected to fail.
+
+**Before the rollback is noticed.** The `deletions` tester, a model, showed that `rm ID` on a gateway that had just started still deleted the other push's file, because it waited for its catalog only after an `accept`.
+It now waits in every epoch (`test_rm_on_a_gateway_that_has_just_started_keeps_the_file_of_another_push`). A gateway that was only paused has nothing to wait for, and showed it in 1 of 4 runs: that restore is still unnoticed.
+
+**Open.** In a full store, `rm` of both equal pushes fails, because the first deletion frees nothing for its record. Before the fix it removed the file at once, which was the worse bug.
+No fix was tried. `test_rm_of_both_equal_pushes_frees_a_full_store` is expected to fail.

@@ -195,9 +195,7 @@ HttpResponse list_files_with_retries(const ApiCall& call, int attempt_count) {
 
 // After a restore, a catalog that has not caught up can lack another push at a file's path.
 void wait_for_shared_paths(const ApiCall& call) {
-  if (call.node.get_self().role != Role::kArchive || !call.get_snapshot().is_catching_up ||
-      read_epoch_number(*call.node.open_file_store()) == 0)
-    return;
+  if (call.node.get_self().role != Role::kArchive || !call.get_snapshot().is_catching_up) return;
   try {
     call.wait_until_caught_up();
   } catch (const Error&) {

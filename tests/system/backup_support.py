@@ -40,8 +40,8 @@ def restore_on_empty_gateway(cluster, backup, *arguments):
     cluster.start_nodes("archive-1")
 
 
-def reuse_path_after_rollback(cluster, content):
-    """Returns a lost push of "b" that only archive-2 knows, and the push of `content` at its path."""
+def create_shared_path(cluster, content):
+    """Returns a lost push of "b" that only the stopped archive-2 knows, and the push at its path."""
     cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "archive-1": 21, "archive-2": 22})
     site = ("sat-01", "gs-01", "archive-1")
     paths = [cluster.store, *map(cluster.get_data_directory, site)]
@@ -62,6 +62,12 @@ def reuse_path_after_rollback(cluster, content):
     (cluster.directory / "b").write_text(content)
     current = cluster.wait_for_file(push_path(cluster, cluster.directory / "b", stream="s"))
     assert current["path"] == lost["path"]
+    return lost, current
+
+
+def reuse_path_after_rollback(cluster, content):
+    """The same, once archive-2 has noticed the rollback."""
+    lost, current = create_shared_path(cluster, content)
     cluster.start_nodes("archive-2")
     wait_until(lambda: "store_rolled_back" in cluster.list_problem_kinds("archive-2"))
     return lost, current
