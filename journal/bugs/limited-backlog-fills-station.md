@@ -8,8 +8,8 @@ Found by the `recoveries` tester, a model. It was a regression of the [limit on 
 **Cause.** The limit had no timeout for a backlog that exceeds the free space, on the assumption that it would fill the gateway's disk before a station. That
 is false if the station is small, or the backlog is still in orbit.
 
-**Fix.** The timeout of 10 s applies to that backlog too while a station in contact reports that it cannot evict over half of its storage, and its own
-backlog fits the free space. Removing the limit was rejected: with large stations it keeps the space that `prune` frees.
+**Fix.** The timeout of 10 s applies to that backlog too while a station in contact reports that it cannot evict over half of its storage, and has a
+backlog that fits the free space. The `staging` tester, a model, showed that the first version accepted an empty backlog, so an idle station with second copies ended the limit. Removing the limit was rejected: with large stations it keeps the space that `prune` frees.
 
 **Cost.** Behind such a station, the backlog of a stream that waits for space can fill the shared disk over several passes, as in release 0.3.0.
 
@@ -17,4 +17,4 @@ backlog fits the free space. Removing the limit was rejected: with large station
 satellite bypasses the station and sends acknowledged ranges again, which breaks promise 3. And the rejected retries can saturate a thin backhaul, so that
 other streams wait. No fix was tried, and the two tests of `test_limited_backlog.py` are expected to fail. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
 
-**Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station`.
+**Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station` and `test_station_that_holds_only_second_copies_does_not_end_the_backlog_limit`.

@@ -71,7 +71,7 @@ bool BacklogLimiter::can_relieve_station() const {
     const NodeSummary* summary =
         context_.is_orbital(peer) || context_.is_gateway(peer) ? nullptr : sources_.find_summary(peer);
     return summary != nullptr && summary->get_pinned_bytes() > summary->capacity_bytes / 2 &&
-           summary->push_backlog_bytes <= get_available_bytes();
+           summary->push_backlog_bytes > 0 && summary->push_backlog_bytes <= get_available_bytes();
   });
 }
 
