@@ -143,11 +143,14 @@ void ArchiveMonitor::verify_receipts(Probe& probe) {
 void ArchiveMonitor::handle_probe_timeout() {
   if (std::exchange(success_count_, store_.get_success_count()) != store_.get_success_count())
     return timeout_timer_.arm_after(kProbeInterval);
-  if (!obstacle_) report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
+  if (obstacle_) return;
+  is_store_readable_ = false;
+  report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
 }
 
 // A full store fails only the probe's write, which is its last step.
 void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error) {
+  is_store_readable_ = !error || probe.epoch;
   if (!error || (error->get_code() == ErrorCode::kStorageExhausted && probe.epoch && !is_store_identified_))
     handle_probe_result(std::move(probe));
   if (error)

@@ -23,6 +23,8 @@ class ArchiveMonitor {
 
   const std::optional<ArchiveObstacle>& get_obstacle() const { return obstacle_; }
   bool is_store_identified() const { return is_store_identified_; }
+  // Also false while the last probe could not read the store, which may have been restored meanwhile.
+  bool has_current_store() const { return is_store_identified_ && is_store_readable_; }
   // Not empty while the store is rolled back. The gateway then neither writes nor releases.
   const std::vector<Receipt>& get_failed_receipts() const { return memory_.failed_receipts; }
   std::uint64_t get_epoch() const { return registry_.get_epoch()->number; }
@@ -90,6 +92,7 @@ class ArchiveMonitor {
   std::uint64_t success_count_ = 0;  // The store's, when the last probe or its timeout started.
   std::optional<std::uint64_t> checked_failure_count_;  // For run_probe().
   bool is_store_identified_ = false;
+  bool is_store_readable_ = false;
   bool is_probing_ = false;
   Timer probe_timer_{context_.loop, [this] { start_probe(); }};
   Timer timeout_timer_{context_.loop, [this] { handle_probe_timeout(); }};

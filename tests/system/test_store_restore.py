@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import threading
+import time
 
 import pytest
 from archive_cluster import archive_cluster as cluster  # noqa: F401
@@ -441,8 +442,7 @@ def test_gateway_that_starts_in_a_contact_releases_no_copy_of_a_lost_file(cluste
     if is_store_mounted:
         (cluster.directory / "backup/store").rename(cluster.store)
     cluster.start_nodes("sat-01", "archive-1")
-    successor = cluster.submit_file("c")
-    wait_until(lambda: cluster.get_status(successor).get("custody_bytes") == 1)
+    successor = exchange_custody_signals(cluster)
     if not is_store_mounted:
         remove_path(cluster.store)
         (cluster.directory / "backup/store").rename(cluster.store)
@@ -450,6 +450,36 @@ def test_gateway_that_starts_in_a_contact_releases_no_copy_of_a_lost_file(cluste
     wait_for_state(cluster, successor, "visible")
     wait_until(lambda: cluster.list_files() == {1: "a", 2: "b", 3: "c"})
     wait_for_state(cluster, transfer, "visible")
+
+
+def exchange_custody_signals(cluster):
+    """Returns a new push, once the gateway holds it."""
+    successor = cluster.submit_file("c")
+    wait_until(lambda: cluster.get_status(successor).get("custody_bytes") == 1)
+    return successor
+
+
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+def test_gateway_releases_no_copy_while_its_store_is_unreachable(cluster):
+    transfer = publish_without_telling_the_node(cluster, "b")
+    cluster.minio.kill_process()
+    wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+    cluster.start_nodes("sat-01")
+    exchange_custody_signals(cluster)
+    time.sleep(3)  # The node audits its oldest push more often than that.
+    assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
+    cluster.minio.start_process()
+    wait_for_state(cluster, transfer, "visible")
+
+
+@pytest.mark.xfail(strict=True, reason="the log is intact, and nothing checks the file before its release")
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_gateway_releases_no_copy_of_a_file_that_only_objects_has_lost(cluster):
+    transfer = publish_without_telling_the_node(cluster, "b")
+    remove_path(cluster.store / "objects/sat-01/s/00000001")
+    cluster.start_nodes("sat-01")
+    cluster.publish_file("c")
+    assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
 
 
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)

@@ -57,7 +57,7 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
 bool PublicationDriver::may_release_transfer(Direction direction, NodeId orbital_node) const {
   return monitor_.get_failed_receipts().empty() && monitor_.has_recovered_stored_epoch() &&
          (direction == Direction::kPull ||
-          (monitor_.is_store_identified() && publisher_->has_read_log(orbital_node)));
+          (monitor_.has_current_store() && publisher_->has_read_log(orbital_node)));
 }
 
 void PublicationDriver::refresh_logs() {
