@@ -15,7 +15,7 @@ struct StreamBlockage {
   bool operator==(const StreamBlockage&) const = default;
   OBT_FIELDS(id, lacks_manifests, sha256)
 };
-// For each stream, its oldest blockage. If it has others, the newest follows.
+// Each stream's oldest blockages, in order.
 using StreamBlockages = std::map<std::string, std::vector<StreamBlockage>>;
 
 // From an orbital node to its gateway, throughout each contact.

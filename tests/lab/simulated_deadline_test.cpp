@@ -237,6 +237,31 @@ TEST_P(SimulatedDeadlineTest, RepetitionIsRefusedBehindASecondLostPush) {
   EXPECT_EQ(run_fleet().rows[2].state, RowState::kRefused);
 }
 
+// Between two contacts, every lost push is repeated but the second or the last.
+TEST_P(SimulatedDeadlineTest, NoDeadlineIsAdmittedWhileOneOfManyLostPushesIsNotRepeated) {
+  const TemporaryDirectory directory;
+  constexpr std::uint64_t kSizeBytes = 3 * kBytesPerSecond;
+  constexpr std::size_t kLostCount = 6;
+  const auto add_file = [&](std::size_t index, Duration time) {
+    add_transfer(Direction::kPush, "blocked", kSizeBytes + index, time + index * 10ms);
+    scenario.transfers.back().file = directory.get_path() / std::to_string(index);
+  };
+  for (std::size_t index = 0; index < kLostCount; ++index)
+    write_random_file(directory.get_path() / std::to_string(index), kSizeBytes + index, /*value_count=*/256);
+  add_pass(kStation, 1s, 14s);
+  add_pass(kStation, 20s, 90s);
+  scenario.events = {{2500ms, EventAction::kWipe, kSatellite, 1s}, {60s, EventAction::kAbandon, kArchive}};
+  for (const std::size_t omitted_index : {std::size_t{1}, kLostCount - 1}) {
+    scenario.transfers.clear();
+    for (std::size_t index = 0; index < kLostCount; ++index) add_file(index, 0s);
+    for (std::size_t index = 0; index < kLostCount; ++index) {
+      if (index != omitted_index) add_file(index, 16s);
+    }
+    add_transfer(Direction::kPush, "blocked", 1000, 17s, 85s, kRefuse);
+    EXPECT_EQ(run_fleet().rows.back().state, RowState::kRefused) << omitted_index;
+  }
+}
+
 // Rows 3 and 5 repair rows 1 and 2. Row 4 comes between them.
 TEST_P(SimulatedDeadlineTest, DeadlinesAreAdmittedOnceBothLostPushesAreRepeated) {
   const TemporaryDirectory directory;

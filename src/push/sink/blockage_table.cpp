@@ -1,10 +1,13 @@
 #include "push/sink/blockage_table.h"
 
+#include <ranges>
+
 namespace obt {
 namespace {
 
 constexpr ProblemKind kStreamAwaitsManifests{"stream_awaits_manifests", Severity::kCritical};
 constexpr std::size_t kMaximumListedStreams = 64;
+constexpr std::size_t kMaximumListedBlockages = 5;  // Of one stream.
 
 }  // namespace
 
@@ -26,11 +29,12 @@ StreamBlockages BlockageTable::list_blockages(NodeId orbital_node, const Publish
       return item.second.lacks_manifests || publisher.find_stream_head(item.first) ||
              publisher.find_missing_push(item.first);
     };
-    const auto oldest = std::ranges::find_if(stream->second, is_blocking);
-    if (oldest == stream->second.end()) continue;
-    std::vector<StreamBlockage>& listed = result[stream->first.second] = {oldest->second};
-    const auto newest = std::find_if(stream->second.rbegin(), stream->second.rend(), is_blocking);
-    if (newest->first != oldest->first) listed.push_back(newest->second);
+    for (const auto& [id, blockage] : stream->second | std::views::filter(is_blocking)) {
+      std::vector<StreamBlockage>& listed = result[stream->first.second];
+      if (listed.emplace_back(blockage); listed.size() < kMaximumListedBlockages) continue;
+      listed.back().sha256.reset();  // It stands for the later ones too, so no repair may end it.
+      break;
+    }
   }
   return result;
 }
