@@ -79,8 +79,8 @@ MUTATIONS = [
         "evict_on_lapsed_claim",
         "custody",
         "src/custody/custody_entry.cpp",
-        "if (own.is_claim_outdated || own.claim.replicated.empty()) return {};",
-        "if (!own.is_claim_outdated) return own.claim.replicated;",
+        "own.claim.replicated.empty()) return {};",
+        "own.claim.replicated.empty()) return {}; return own.claim.replicated;",
         "tests/lab/histories/eviction_after_reported_loss.history",
     ),
 ]

@@ -11,3 +11,6 @@ Found by the `operator` tester, a model, with no fault. Release 0.3.0 has it too
 **Cost.** One more listing of `records/` before a node's first push under a name.
 
 **Test.** `test_name_in_another_letter_case_continues_the_sequence_numbers`.
+
+**Open.** The `releases` tester, a model, showed that a replacement which has already pushed under 0.3.0 keeps its low numbers after the upgrade. No fix was tried: its earlier files would still share numbers
+with the other node's. `test_name_in_another_letter_case_continues_the_sequence_numbers_after_an_upgrade` is expected to fail.

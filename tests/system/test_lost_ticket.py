@@ -40,12 +40,14 @@ def deliver_ground_request(fleet):
     wait_until_visible(fleet, submit_pull(fleet, "archive-1", "d", "other"))
 
 
-def lose_second_ticket(fleet, third_pull_node="sat-01", should_restart_gateway=False):
+def lose_second_ticket(fleet, third_pull_node="sat-01", should_restart_gateway=False, has_fourth_pull=False):
     """Returns three pulls of one stream. Only the stopped gs-01 knows the second. sat-01 has a new disk."""
     fleet.start_nodes("archive-1", "gs-01", "sat-01")
     # They stay pending, because their shards do not exist yet.
     (first, _), (second, record) = (request_pull(fleet, name) for name in "ab")
     third, _ = request_pull(fleet, "c", third_pull_node)
+    if has_fourth_pull:
+        request_pull(fleet, "a")
     put_shard(fleet, "d")
     for _ in range(2):
         deliver_ground_request(fleet)
@@ -82,6 +84,14 @@ def test_pull_whose_request_is_at_a_silent_station_precedes_its_successor(
     transfers = lose_second_ticket(fleet, third_pull_node, should_restart_gateway)
     fleet.start_nodes("gs-01")
     assert [wait_until_visible(fleet, transfer) for transfer in transfers] == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, reason="after a restart, only the lost ticket's direct successor waits")
+def test_request_at_a_silent_station_precedes_two_successors_after_a_restart(fleet):
+    _, second, _ = lose_second_ticket(fleet, should_restart_gateway=True, has_fourth_pull=True)
+    fleet.start_nodes("gs-01")
+    wait_until(lambda: fleet.get_status(second).get("state") in ("visible", "refused"))
+    assert fleet.get_status(second)["state"] == "visible"
 
 
 def test_abandoning_the_predecessors_ends_the_wait_for_a_silent_station(fleet):

@@ -430,6 +430,24 @@ def test_name_in_another_letter_case_continues_the_sequence_numbers(cluster, nod
     assert cluster.run_command("archive-1", "get", "sat-A/s/latest", "-").stdout == "new"
 
 
+@pytest.mark.xfail(strict=True, reason="a log takes the other name's numbers only before its first push")
+@requires_old_release
+@on_directory_store
+def test_name_in_another_letter_case_continues_the_sequence_numbers_after_an_upgrade(cluster):
+    for node in list(cluster.nodes):
+        cluster.wipe_node(node)
+    remove_path(cluster.store / "records")
+    for name, node_id, push_count in (("sat-a", 2, 3), ("sat-A", 3, 1)):
+        cluster.configure_nodes({name: node_id} | GROUND_IDS)
+        for node in cluster.nodes:
+            start_old_release(cluster, node)
+        for _ in range(push_count):
+            publish_file(cluster, name, "old")
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.start_nodes(*cluster.nodes)
+    assert publish_file(cluster, "sat-A", "new") == 4
+
+
 @on_directory_store
 def test_both_gateways_list_a_lost_file_of_a_former_name(cluster):
     gateways = ("archive-1", "archive-2")
