@@ -28,6 +28,10 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | a1085f0 | `--fault-pairs`, 4 seeds from 75,000,000 | 3,120 | 0 |
 | 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
 | 4751058 | From 76,000,000 and 1,076,000,000 | 21,000 | 3 |
+| e49bc30c | From 78,000,000 and 1,078,000,000 | 18,500 | 1 |
+| e09912d3 | From 79,000,000 and 1,079,000,000 | 5,000 | 1 |
+| Near 6c9d09ca | `--faults` with deletions and lost records, from 85,001,000 and 1,085,000,000 | 1,800 | 0 |
+| 6c9d09ca | From 1,086,000,000, with checkpoints | 2,000 | 0 |
 
 Most failures since fc468c4 were of a new kind, and about half were faults of the product. So expect one failure in 7,000 to 30,000 fresh seeds, of a kind
 that is not listed here.
