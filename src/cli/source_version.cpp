@@ -27,11 +27,9 @@ std::uint32_t read_file_system_type(int descriptor) {
 
 class RereadingSource {
  public:
-  RereadingSource(ByteSource source, ByteSource second_source, std::function<bool()> needs_second_read,
-                  std::uint64_t size_bytes, std::string name)
+  RereadingSource(ByteSource source, ByteSource second_source, std::uint64_t size_bytes, std::string name)
       : source_(std::move(source)),
         second_source_(std::move(second_source)),
-        needs_second_read_(std::move(needs_second_read)),
         name_(std::move(name)),
         tail_(std::min(size_bytes, kTailBytes)),
         head_bytes_(size_bytes - tail_.size()) {}
@@ -44,7 +42,6 @@ class RereadingSource {
       return size;
     }
     while (tail_end_ < tail_.size()) tail_end_ += read_first(MutableByteView(tail_).subspan(tail_end_));
-    is_verified_ = is_verified_ || !needs_second_read_();
     const MonotonicTime deadline = std::chrono::steady_clock::now() + kTailByteInterval;
     while (!is_verified_ && (std::chrono::steady_clock::now() < deadline || tail_begin_ + 1 == tail_end_))
       read_second(buffer);
@@ -72,7 +69,6 @@ class RereadingSource {
 
   ByteSource source_;
   ByteSource second_source_;
-  std::function<bool()> needs_second_read_;
   std::string name_;
   Bytes tail_;
   std::uint64_t head_bytes_;  // Not yet delivered.
@@ -113,13 +109,11 @@ std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc) {
   return crc64_ecma_refl(previous_crc, bytes.data(), bytes.size());
 }
 
-ByteSource create_rereading_source(ByteSource source, ByteSource second_source,
-                                   std::function<bool()> needs_second_read, std::uint64_t size_bytes,
+ByteSource create_rereading_source(ByteSource source, ByteSource second_source, std::uint64_t size_bytes,
                                    std::string name) {
-  return std::bind_front(
-      &RereadingSource::read_bytes,
-      std::make_shared<RereadingSource>(std::move(source), std::move(second_source),
-                                        std::move(needs_second_read), size_bytes, std::move(name)));
+  return std::bind_front(&RereadingSource::read_bytes,
+                         std::make_shared<RereadingSource>(std::move(source), std::move(second_source),
+                                                           size_bytes, std::move(name)));
 }
 
 void throw_source_changed(const std::string& name) {

@@ -22,10 +22,8 @@ std::uint64_t compute_crc64(ByteView bytes, std::uint64_t previous_crc);
 
 // Delivers the size_bytes of `source`, but the last only once `second_source` has given the same checksum.
 // Otherwise it throws kInvalidArgument. Every first read precedes every second one, so the source had this
-// content at the moment between them. `second_source` is skipped if needs_second_read() is false after the
-// last first read.
-ByteSource create_rereading_source(ByteSource source, ByteSource second_source,
-                                   std::function<bool()> needs_second_read, std::uint64_t size_bytes,
+// content at the moment between them.
+ByteSource create_rereading_source(ByteSource source, ByteSource second_source, std::uint64_t size_bytes,
                                    std::string name);
 
 [[noreturn]] void throw_source_changed(const std::string& name);

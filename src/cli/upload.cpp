@@ -13,14 +13,7 @@ namespace obt {
 namespace {
 
 auto get_version(const struct stat& status) {
-  return std::tuple(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
-                    status.st_nlink > 0);
-}
-
-// A write whose mtime is set back changes only this, but so do link(), unlink() of another link, and chmod().
-// Only a second read distinguishes them.
-auto get_change_time(const struct stat& status) {
-  return std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  return std::tuple(status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 class FileReader {
@@ -30,7 +23,6 @@ class FileReader {
     // Files in /proc report size 0 whatever their content, so they are read like pipes.
     const off_t size = initial_status_.st_size - lseek(file_.get(), 0, SEEK_CUR);
     if (S_ISREG(initial_status_.st_mode) && size > 0) remaining_bytes_ = size;
-    needs_second_read_ = remaining_bytes_ && !are_writes_timestamped(file_.get());
   }
 
   std::optional<std::uint64_t> get_remaining_bytes() const { return remaining_bytes_; }
@@ -45,11 +37,11 @@ class FileReader {
     if (requested_size == 0) return 0;
     const std::size_t size = check_system_call(read(file_.get(), buffer.data(), requested_size), operation_);
     if (remaining_bytes_) *remaining_bytes_ -= size;
-    if (size == 0 || remaining_bytes_ == 0) check_version();
+    if ((size == 0 || remaining_bytes_ == 0) && has_changed()) throw_source_changed(name_);
     return size;
   }
 
-  bool needs_second_read() const { return needs_second_read_; }
+  bool needs_second_read() const { return remaining_bytes_ && !are_writes_timestamped(file_.get()); }
 
   // Reads the remaining bytes without moving the file's offset. This reader must outlive the result.
   ByteSource create_second_source() const {
@@ -68,14 +60,9 @@ class FileReader {
     return status;
   }
 
-  void check_version() {
-    if (!S_ISREG(initial_status_.st_mode)) return;
-    const struct stat status = get_status();
-    if (remaining_bytes_ > 0 || get_version(status) != get_version(initial_status_))
-      throw_source_changed(name_);
-    if (get_change_time(status) == get_change_time(initial_status_)) return;
-    if (!remaining_bytes_) throw_source_changed(name_);  // A source without a size is read only once.
-    needs_second_read_ = true;
+  bool has_changed() const {
+    return remaining_bytes_ > 0 ||
+           (S_ISREG(initial_status_.st_mode) && get_version(get_status()) != get_version(initial_status_));
   }
 
   FileDescriptor file_;
@@ -84,7 +71,6 @@ class FileReader {
   struct stat initial_status_;
   std::optional<std::uint64_t> remaining_bytes_;
   bool is_first_read_ = true;
-  bool needs_second_read_ = false;
 };
 
 class DirectoryReader {
@@ -114,12 +100,11 @@ class DirectoryReader {
     const std::size_t size = source_(buffer);
     remaining_bytes_ -= size;
     if (size == 0 || remaining_bytes_ > 0) return size;
-    // The packer compares only sizes and modification times, which a writer can set back.
+    // The packer compares modification times, which a writer can set back.
     for (const auto& [path, initial_status] : initial_statuses_) {
       struct stat status {};
       if (stat(path.c_str(), &status) != 0 || get_version(status) != get_version(initial_status))
         throw_source_changed(path);
-      needs_second_read_ = needs_second_read_ || get_change_time(status) != get_change_time(initial_status);
     }
     return size;
   }
@@ -136,10 +121,9 @@ class DirectoryReader {
 template <typename Reader>
 ByteSource create_checked_source(const std::shared_ptr<Reader>& reader, const Path& path) {
   ByteSource source = std::bind_front(&Reader::read_bytes, reader);
-  if (!reader->get_remaining_bytes()) return source;
-  return create_rereading_source(source, reader->create_second_source(),
-                                 std::bind_front(&Reader::needs_second_read, reader),
-                                 *reader->get_remaining_bytes(), path);
+  if (!reader->needs_second_read()) return source;
+  return create_rereading_source(source, reader->create_second_source(), *reader->get_remaining_bytes(),
+                                 path);
 }
 
 Upload open_file_upload(FileDescriptor file, const Path& path) {
