@@ -39,9 +39,9 @@ std::string take_response_body(HttpResult result, std::string_view path) {
   if (result.status / 100 == 2 || result.status == kRefusedHttpStatus) return std::move(result.body);
   const Json document = Json::parse(result.body, nullptr, false);
   if (!document.contains("error")) {
-    throw Error(
-        to_error_code(result.status) == ErrorCode::kUnavailable ? ErrorCode::kUnavailable : ErrorCode::kIo,
-        "unexpected HTTP status {} for {}", result.status, path);
+    const std::string message = fmt::format("unexpected HTTP status {} for {}", result.status, path);
+    if (to_error_code(result.status) == ErrorCode::kUnavailable) throw ProxyUnavailableError(message);
+    throw Error(ErrorCode::kIo, "{}", message);
   }
   throw Error(to_error_code(result.status), "{}", document["error"].get<std::string>());
 }

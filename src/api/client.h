@@ -21,6 +21,12 @@ struct ShardReplacedError : Error {
   bool is_partial;
 };
 
+// A reverse proxy's 502, 503 or 504: the response has no error document of the node.
+struct ProxyUnavailableError : Error {
+  explicit ProxyUnavailableError(const std::string& message)
+      : Error(ErrorCode::kUnavailable, "{}", message) {}
+};
+
 // Keeps one connection alive and reconnects as needed. Not thread-safe: use one client for each thread.
 // Methods block, return the response document, and throw the node's Error, or kUnavailable if the node is
 // unreachable or the connection breaks. A refusal is not an error: it is a transfer in state "refused".

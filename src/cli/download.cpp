@@ -75,6 +75,7 @@ class Download {
 
   void fetch_remainder(const ByteSink& sink, const std::function<bool()>& is_cancelled) {
     std::optional<MonotonicTime> deadline;
+    std::uint64_t retry_offset = 0;
     while (offset_ == 0 || offset_ < transfer_["size_bytes"]) {
       try {
         return client_.download_content(transfer_, offset_, [&](ByteView bytes) {
@@ -82,11 +83,14 @@ class Download {
           skip_bytes(bytes);
           deadline = std::chrono::steady_clock::now() + kReconnectTimeout;
         });
+      } catch (const ProxyUnavailableError&) {
+        // The proxy may answer /health itself, so the request is repeated until the deadline.
+        if (!deadline || !wait_for_node(*deadline, is_cancelled)) throw;
       } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kUnavailable || !deadline ||
+        if (error.get_code() != ErrorCode::kUnavailable || !deadline || offset_ == retry_offset ||
             !wait_for_node(*deadline, is_cancelled))
           throw;
-        deadline.reset();
+        retry_offset = offset_;
       }
     }
   }

@@ -44,7 +44,7 @@ def start_faulty_proxy(cluster, node, select_fault):
     """Yields a function that runs a command through a proxy that ignores Range.
 
     select_fault(path) returns "forbid", "disconnect" (after the node's response), "truncate", "text" (a
-    body that is not JSON) or None.
+    body that is not JSON), "bad_gateway" (status 502) or None.
     """
     headers = get_token_header(cluster, node)
 
@@ -63,6 +63,8 @@ def start_faulty_proxy(cluster, node, select_fault):
                 )
             if fault == "text":
                 body = b"ok\n"
+            if fault == "bad_gateway":
+                status, body = 502, b"Bad Gateway"
             self.close_connection = fault is not None
             if fault != "disconnect":
                 self.send_response(status)
@@ -206,6 +208,19 @@ def test_download_resumes_behind_a_proxy_whose_health_page_is_not_json(cluster, 
     source = write_random_file(tmp_path / "file")
     transfer = push_path(cluster, source, "--wait")
     content_faults = iter(["truncate", None])
+
+    def select_fault(path):
+        return next(content_faults) if "/content" in path else "text" if path == "/health" else None
+
+    with start_faulty_proxy(cluster, "archive-1", select_fault) as run:
+        run("get", transfer["id"], tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == source.read_bytes()
+
+
+def test_download_resumes_after_502_from_a_proxy_that_answers_health_itself(cluster, tmp_path):
+    source = write_random_file(tmp_path / "file")
+    transfer = push_path(cluster, source, "--wait")
+    content_faults = iter(["truncate", "bad_gateway", "bad_gateway", None])
 
     def select_fault(path):
         return next(content_faults) if "/content" in path else "text" if path == "/health" else None
