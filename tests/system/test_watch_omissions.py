@@ -51,6 +51,90 @@ def test_sharded_export_is_pushed_only_with_its_index(training):
     assert len(list_latest_files(training)) == len(FINAL_MODEL) + 4
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["ggml-model-f16-00001-of-00002.gguf", "ggml-model-f16-00002-of-00002.gguf"],
+        ["model.ckpt.index", "model.ckpt.data-00000-of-00001"],
+        ["model.safetensors", "model_outputs-00000-of-00001.parquet"],
+        ["model-00001-of-00001.safetensors"],
+        [
+            "model-1-of-2.fp16.safetensors",
+            "model-2-of-2.fp16.safetensors",
+            "model.safetensors.index.fp16.json",
+        ],
+    ],
+    ids=["gguf", "tensorflow", "data", "single_shard", "variant"],
+)
+def test_final_model_has_a_whole_sharded_export(training, names):
+    files = {name: SAFETENSORS_BYTES if name.endswith(".safetensors") else b"{}" for name in names}
+    training.write_files("export", {"config.json": b"{}"} | files)
+    training.write_files("", FINAL_MODEL)
+    assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+    assert list_latest_files(training) == {
+        *FINAL_MODEL,
+        *(f"export/{name}" for name in ["config.json", *names]),
+    }
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["ggml-model-f16-00001-of-00002.gguf"],
+        ["diffusion_pytorch_model-00001-of-00002.safetensors"],
+        ["model-1-of-2.safetensors", "model-2-of-2.safetensors"],
+        pytest.param(
+            ["llama-00001-of-00002.gguf"],
+            marks=pytest.mark.xfail(
+                strict=True, reason="only shards with `model` in their names are counted"
+            ),
+        ),
+    ],
+    ids=["gguf", "diffusers", "no_index", "other_name"],
+)
+def test_incomplete_sharded_export_gives_status_5(training, names):
+    training.write_files("export", {"config.json": b"{}"} | dict.fromkeys(names, SAFETENSORS_BYTES))
+    training.write_files("", FINAL_MODEL)
+    assert training.watch_once(*HUGGING_FACE, expected_status=5) == ["final-model"]
+    assert list_latest_files(training) == set(FINAL_MODEL)
+
+
+@pytest.mark.xfail(strict=True, reason="its files equal those of a whole model beside a crashed export")
+def test_final_model_waits_for_a_subdirectory_that_follows_its_marker(training):
+    training.write_files("", FINAL_MODEL)
+    training.write_files("encoder", {"config.json": b"{}", "model-1-of-2.safetensors": SAFETENSORS_BYTES})
+    assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
+
+
+def test_index_does_not_apply_to_shards_of_another_directory(training):
+    shard = {"config.json": b"{}", "model-1-of-2.safetensors": SAFETENSORS_BYTES}
+    index = b'{"weight_map": {"a": "model-1-of-2.safetensors", "b": "model-2-of-2.safetensors"}}'
+    training.write_files("exports/fp16", shard | {"model-2-of-2.safetensors": SAFETENSORS_BYTES})
+    training.write_files("exports/fp16", {"model.safetensors.index.json": index})
+    training.write_files("", FINAL_MODEL)
+    assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+    training.write_files("exports/int8", shard)
+    assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "train.o12345.pbsserver",
+        "train.e12345.pbsserver",
+        pytest.param(
+            "train.e123.pbsserver",
+            marks=pytest.mark.xfail(strict=True, reason="its name resembles that of a file of epoch 123"),
+        ),
+    ],
+)
+def test_final_model_omits_job_output_with_a_server_name(training, name):
+    files = {"ema.e10000.onnx": b"a", "ema.e10000.json": b"{}"} | FINAL_MODEL
+    training.write_files("", {name: b"a"} | files)
+    assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+    assert list_latest_files(training) == set(files)
+
+
 def test_export_below_an_older_final_model_gives_status_5(training):
     training.write_files("", FINAL_MODEL)
     save_hugging_face(training, "checkpoint-2", 2, "resumed")

@@ -196,9 +196,10 @@ class Scanner {
                        [this](const Path& child) { return scan_.inspect_path(child).is_checkpoint; });
   }
 
-  bool is_member_of_final_model(const Path& path) const {
+  // Whether `path` is at or below a child of a final model that is listed in `names`.
+  bool is_listed_by_final_model(const Path& path, std::vector<std::string> Inspection::*names) const {
     return std::ranges::any_of(result_.checkpoints, [&](const Checkpoint& checkpoint) {
-      return std::ranges::any_of(checkpoint.inspection.member_names, [&](const std::string& name) {
+      return std::ranges::any_of(checkpoint.inspection.*names, [&](const std::string& name) {
         return (path / "").native().starts_with((checkpoint.get_path() / name / "").native());
       });
     });
@@ -206,10 +207,11 @@ class Scanner {
 
   // A download cache links to its weights.
   void note_unmatched_file(const Entry& entry) {
-    if (is_member_of_final_model(entry.path)) return;
+    if (is_listed_by_final_model(entry.path, &Inspection::member_names)) return;
     result_.unmatched_tensor_file = entry.path;
     if (std::filesystem::is_symlink(entry.path)) return;
-    if (!may_hold_saved_weights(entry)) {
+    if (!may_hold_saved_weights(entry) &&
+        !is_listed_by_final_model(entry.path, &Inspection::incomplete_names)) {
       // note_unmatched_directory() names only subdirectories.
       if (entry.name_prefix.empty() && !is_framework_file(entry.path) &&
           !std::exchange(has_named_root_file_, true))
@@ -223,7 +225,7 @@ class Scanner {
   }
 
   void note_unmatched_directory(const Entry& entry) {
-    if (is_member_of_final_model(entry.path)) return;
+    if (is_listed_by_final_model(entry.path, &Inspection::member_names)) return;
     for (const auto& child : std::filesystem::directory_iterator(entry.path)) {
       if (!has_tensor_extension(child)) continue;
       result_.unmatched_tensor_file = child;

@@ -1,5 +1,6 @@
 #include "cli/watch/completion_rules.h"
 
+#include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <set>
@@ -223,6 +224,34 @@ bool has_marked_weights(const Path& directory, const Path& marker) {
   return weights_time != FileTime::min() && weights_time <= read_metadata(directory / marker).write_time;
 }
 
+// Whether a directory without an index has fewer shards than their names declare, or several shards of
+// save_pretrained(), which writes the index last. check_file_contents() compares shards with their index.
+bool has_incomplete_shard_set(const CheckpointTree& tree) {
+  constexpr std::array kShardPatterns = {"*model*-of-*.safetensors", "*model*-of-*.bin", "*model*-of-*.gguf"};
+  constexpr std::array kIndexedShardPatterns = {"*model-[0-9]*.safetensors", "*model-[0-9]*.bin"};
+  constexpr std::string_view kSeparator = "-of-";
+  const auto mask_shard_number = [](const Path& file) {
+    return file.parent_path() / mask_numbers(file.filename().native());
+  };
+  std::set<Path> indexed_directories;
+  std::map<Path, std::size_t> file_counts;
+  for (const auto& entry : tree.files) {
+    if (matches_pattern(entry.first, "*model*.index*.json"))
+      indexed_directories.insert(entry.first.parent_path());
+    ++file_counts[mask_shard_number(entry.first)];
+  }
+  const auto is_in_incomplete_set = [&](const Path& file, const FileMetadata&) {
+    if (!matches_any_pattern(file, kShardPatterns) || indexed_directories.contains(file.parent_path()))
+      return false;
+    const std::string name = file.filename();
+    const std::size_t shard_count =
+        std::strtoul(&name[name.rfind(kSeparator) + kSeparator.size()], nullptr, 10);
+    return file_counts.at(mask_shard_number(file)) < shard_count ||
+           (shard_count > 1 && matches_any_pattern(file, kIndexedShardPatterns));
+  };
+  return tree.find_state_file(is_in_incomplete_set).has_value();
+}
+
 // An export that has stopped, or a directory that no push can read. One with an open state file may yet end.
 bool is_incomplete_export(const Path& directory) {
   if (matches_pattern(directory, "*[0-9]_[A-Z]*")) return false;  // A module, such as 1_Pooling.
@@ -231,7 +260,7 @@ bool is_incomplete_export(const Path& directory) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     if (!entry.is_regular_file() && !entry.is_directory() && !is_scratch_file(entry)) return true;
   }
-  if (tree.count_files("*model*-of-*") > 0 && tree.count_files("*model*.index.json") == 0) return true;
+  if (has_incomplete_shard_set(tree)) return true;
   return check_file_contents(inspection).readiness == Readiness::kUnfinished &&
          !tree.find_state_file([&](const Path& file, const FileMetadata&) {
            return query_writer_state(tree.get_path(file)) == WriterState::kOpen;
@@ -269,6 +298,7 @@ Inspection inspect_final_model(const Path& path) {
   });
   std::vector<std::string> member_names;
   std::vector<std::string> omitted_names;
+  std::vector<std::string> incomplete_names;
   for (const Path& child : children) {
     if (has_temporary_name(child) || (is_log_file(child) && child.extension() != ".txt") || !exists(child))
       continue;
@@ -287,6 +317,7 @@ Inspection inspect_final_model(const Path& path) {
         if (is_member && is_run_directory && has_marked_weights(path, marker) &&
             is_incomplete_export(child)) {
           omitted_names.push_back(child.filename().string() + " (incomplete)");
+          incomplete_names.push_back(child.filename());
           continue;
         }
       } catch (const std::runtime_error&) {
@@ -306,6 +337,7 @@ Inspection inspect_final_model(const Path& path) {
   inspection.commit_time = std::max(inspection.commit_time, find_weights_save_time(inspection));
   inspection.settle_time = kModelSettleTime;
   inspection.omitted_names = std::move(omitted_names);
+  inspection.incomplete_names = std::move(incomplete_names);
   return inspection;
 }
 

@@ -26,6 +26,8 @@ struct Inspection {
   // If not empty, only these children belong to it, and the directory may also contain other checkpoints.
   std::vector<std::string> member_names;
   std::vector<std::string> omitted_names;  // The children that are neither members, logs nor checkpoints.
+  // The subdirectories that a final model omits because they are incomplete.
+  std::vector<std::string> incomplete_names;
 };
 
 using CompletionRule = std::function<Inspection(const Path&)>;  // Throws if the path cannot be read.
