@@ -4,6 +4,7 @@
 
 #include "archive/receipt_book.h"
 #include "object_store/store_check.h"
+#include "publication/log_state.h"
 #include "publication/publication_log.h"
 #include "store/node_records.h"
 
@@ -31,6 +32,12 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
       recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
+  // A renamed node's publisher does not read the log of its former name, which has its earlier outcomes.
+  for (const auto& [name, state] : load_log_states(context.store, context.cluster)) {
+    const NodeConfig* node = context.cluster.find_node(state.assignment.node);
+    if (state.position.next_index > 0 && (node == nullptr || node->name != name))
+      registry_.request_verification({format_log_key(Direction::kPush, name), state.position});
+  }
   Probe probe = create_probe();
   std::optional<Error> probe_error;
   try {

@@ -34,7 +34,11 @@ PublicationDriver::PublicationDriver(const PublisherEnvironment& environment, Ar
   for (const NodeId node : context_.cluster.list_nodes(Role::kOrbital))
     publisher_->get_node(node).refresh_outcomes([this] { release_scan_.start(); });
   monitor_.obstacle_observers.add_observer([this] { release_scan_.start(); });
-  recovery_.completion_observers.add_observer([this] { release_scan_.start(); });
+  recovery_.completion_observers.add_observer([this] {
+    release_scan_.start();
+    // handle_outcome() does not report a missing file of a former name, whose copy may be here already.
+    ownership_scan_.start();
+  });
   // A missing file can return without a decision, while this gateway collects a copy.
   indexer_.return_observers.add_observer([this] { release_scan_.start(); });
   using enum EntryEvent;
