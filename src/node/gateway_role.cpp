@@ -195,13 +195,14 @@ std::vector<NodeSummary> GatewayRole::list_summaries() const {
   return summaries;
 }
 
-// A full disk ends can_publish(). If the store shares that disk, removing obsolete bases frees it.
+// A full store or disk ends can_publish(). Removing obsolete bases frees the store, and a disk that it
+// shares.
 bool GatewayRole::may_collect_bases() const {
   if (is_catalog_current()) return true;
+  if (agent_.peers.has_failed_disk(agent_.context.self) || is_catching_up()) return false;
+  if (const auto& obstacle = archive_monitor_.get_obstacle()) return obstacle->is_store_full;
   const CustodyStore& store = agent_.context.store;
-  return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes &&
-         !archive_monitor_.get_obstacle() && !agent_.peers.has_failed_disk(agent_.context.self) &&
-         !is_catching_up();
+  return is_disk_shared(store) && store.get_available_disk_bytes() < kMaximumSegmentBytes;
 }
 
 // A gateway that is not the owner forwards, like any custodian.
