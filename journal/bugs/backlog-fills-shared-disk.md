@@ -48,6 +48,14 @@ The other fixes cost only on a shared disk whose free space is less than the sta
 delay other streams until the first file is published, or has stalled for 10 s. If that file lacks space and the backlog exceeds the free space, this lasts
 until space is freed, or [a station is half full](limited-backlog-fills-station.md).
 
+The `staging` tester, a model, measured the serial staging on ext4, in interleaved runs at a load average of 45 to 70. The times are seconds from the gateway's start
+to the last file. At the end, 26 to 141 bases were on disk before the change, and 2 to 5 after it.
+
+| Backlog of checkpoints | Before (4751058) | After (76d84e2) | Ratio of medians |
+|---|---|---|---|
+| 200 of 1.2 MB | 4.9, 2.7, 2.9 | 5.1, 8.4, 10.0 | 2.9 |
+| 40 of 8 MB | 1.8, 2.0, 2.4 | 6.3, 4.1, 4.2 | 2.1 |
+
 **What remains.** The disk must hold the kept files, their bases, the next payload of every stream and one staging: the six streams above stall on 320 MiB.
 If the first file waits for a silent station for 10 s, the backlog can still fill the disk, because a station cannot refuse one stream's data. So can a backlog
 that fitted after 10 s. If `prune` then frees less than the first file needs, the remedies are a larger disk or abandoning pushes.

@@ -1,4 +1,6 @@
 // The staging of compressed files of several parts, on each back end.
+#include <gtest/gtest-spi.h>
+
 #include "content/fixture_files.h"
 #include "content/floats/master_codec.h"
 #include "content/memory_codec.h"
@@ -234,6 +236,8 @@ class InterruptedStagingTest : public testing::Test {
   static constexpr std::uint64_t kFirstBytes = 64 * kMebibyte;
   static constexpr std::uint64_t kSecondBytes = 4 * kMebibyte;
 
+  explicit InterruptedStagingTest(bool is_disk_shared = true) : is_disk_shared_(is_disk_shared) {}
+
   void stage_until_disk_is_full(const std::function<void()>& handle_full_disk = [] {}) {
     first.manifest.content->can_be_base = true;
     for (const TestTransfer* transfer : {&first, &second}) gateway.write_payload(*transfer);
@@ -260,11 +264,11 @@ class InterruptedStagingTest : public testing::Test {
     EXPECT_THAT(gateway.list_visible_numbers(), testing::ElementsAre(1, 2));
   }
 
+  const bool is_disk_shared_;
   SimulatedMachine machine;
   InterceptedFileSystem file_system{machine.disk};
-  PublisherProcess gateway{machine.scheduler,      machine.cluster, kFirstGateway, file_system,
-                           machine.random,
-                           /*is_disk_shared=*/true};
+  PublisherProcess gateway{machine.scheduler, machine.cluster, kFirstGateway,
+                           file_system,       machine.random,  is_disk_shared_};
   TestTransfer first = make_encoded_transfer(1, encode_in_memory(Bytes(kFirstBytes, 1)));
   TestTransfer second = make_encoded_transfer(2, encode_in_memory(Bytes(kSecondBytes, 2)));
   std::uint64_t initial_bytes = 0;
@@ -282,6 +286,21 @@ TEST_F(InterruptedStagingTest, SuccessorRetainsNoBaseBeforeItsPredecessorIsStage
   second.manifest.content->can_be_base = true;
   stage_until_disk_is_full();
   expect_publication_in_minimal_space();
+}
+
+class DedicatedStoreStagingTest : public InterruptedStagingTest {
+ protected:
+  DedicatedStoreStagingTest() : InterruptedStagingTest(/*is_disk_shared=*/false) {}
+};
+
+// See journal/bugs/unpublished-bases-fill-store.md.
+TEST_F(DedicatedStoreStagingTest, KnownIssueSuccessorRetainsNoBaseBeforeItsPredecessorIsStaged) {
+  second.manifest.content->can_be_base = true;
+  stage_until_disk_is_full();
+  machine.disk.set_capacity(initial_bytes + 2 * kFirstBytes + kMebibyte);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gateway.wait_for_outcome(first)), "wait_for_outcome");
+  machine.disk.set_capacity(initial_bytes + 2 * (kFirstBytes + kSecondBytes) + kMebibyte);
+  EXPECT_TRUE(gateway.wait_for_outcome(first));
 }
 
 TEST_F(InterruptedStagingTest, SuccessorKeepsAnObjectWhosePayloadIsGone) {
