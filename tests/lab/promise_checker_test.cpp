@@ -378,14 +378,15 @@ struct OvertakenPullTest : PromiseCheckerTest {
   }
 };
 
-TEST_F(OvertakenPullTest, IsForgottenOnlyWithNodeHoldersAndPullLog) {
+TEST_F(OvertakenPullTest, IsForgottenOnlyWithNodeHoldersAndItsOwnTicket) {
   std::vector<ObservedFault> losses{{FaultType::kDiskLoss, kSatellite, 3s, 4s},
                                     {FaultType::kDiskLoss, kOtherStation, 3s, 4s},
                                     {FaultType::kDiskLoss, kObjectStore, 3s, 3s}};
-  losses[2].damaged_logs = {"records/sat"};
-  observation.faults = losses;
-  EXPECT_TRUE(has_order_violation());
   losses[2].damaged_logs = {"pulls/sat"};
+  losses[2].lost_ticket_ids = {observation.transfers[1].reply->id};
+  observation.faults = losses;
+  EXPECT_TRUE(has_order_violation()) << "with the loss of another pull's ticket";
+  losses[2].lost_ticket_ids = {observation.transfers[0].reply->id};
   for (std::size_t index = 0; index < losses.size(); ++index) {
     observation.faults = losses;
     observation.faults.erase(observation.faults.begin() + index);
@@ -393,16 +394,24 @@ TEST_F(OvertakenPullTest, IsForgottenOnlyWithNodeHoldersAndPullLog) {
   }
   observation.faults = losses;
   EXPECT_FALSE(has_order_violation());
+  observation.faults[2].start = observation.faults[2].end = observation.files[0].time + 1s;
+  EXPECT_TRUE(has_order_violation()) << "with a loss after the later file";
 }
 
-TEST_F(OvertakenPullTest, HolderMayReleaseOnlyARequestThatCanBeRefused) {
+TEST_F(OvertakenPullTest, HolderMayReleaseOnlyARequestThatItsNodeHasRefused) {
   observation.faults = {{FaultType::kDiskLoss, kSatellite, 1500ms, 1600ms}};
   scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
-  EXPECT_TRUE(has_order_violation());
   add_event(1400ms, kOtherStation, kReleased);
+  EXPECT_TRUE(has_order_violation()) << "without a refusal";
+  add_event(1450ms, kSatellite, kReleased);
+  EXPECT_TRUE(has_order_violation()) << "with a refusal after the station's release";
+  observation.trace.back().time = 1300ms;
   EXPECT_FALSE(has_order_violation());
   scenario.transfers[0].if_infeasible = InfeasiblePolicy::kQueue;
-  EXPECT_TRUE(has_order_violation());
+  EXPECT_TRUE(has_order_violation()) << "with if_infeasible=queue";
+  scenario.transfers[0].if_infeasible = InfeasiblePolicy::kRefuse;
+  observation.trace.erase(observation.trace.end() - 2);
+  EXPECT_TRUE(has_order_violation()) << "without the station's release";
 }
 
 TEST_F(OvertakenPullTest, ForgottenRefusalNeedsAnEventAndARefusableDeadline) {

@@ -76,6 +76,7 @@ struct ObservedFault {
   // lost a record of the order of chains.
   std::set<std::string> damaged_logs;
   std::set<std::string> logs_with_lost_order;
+  std::set<TransferId> lost_ticket_ids;  // The pulls whose last intact ticket in the store it removed.
 
   bool is_outage() const {  // Whether it makes the node silent.
     using enum FaultType;

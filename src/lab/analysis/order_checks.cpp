@@ -176,6 +176,17 @@ class OrderChecker {
             run_.scenario.transfers[row_index].if_infeasible == InfeasiblePolicy::kRefuse);
   }
 
+  // Whether the row may have ended by `time`, and its node had released it as final by then. The trace has
+  // every release, whereas has_refusal_event misses a refusal that a disk loss removes within a second.
+  bool has_ended_in_orbit(std::size_t row_index, Duration time) const {
+    const TransferId& id = run_.observation.transfers[row_index].reply->id;
+    return may_have_ended(row_index, time) &&
+           std::ranges::any_of(run_.observation.trace, [&](const ObservedTraceEvent& entry) {
+             return entry.event.type == TraceEventType::kReleased && entry.event.id == id &&
+                    entry.node == node_ && entry.time <= time;
+           });
+  }
+
   // The rollback that brought back the row, on a disk that was lost between first_loss and the later
   // submission. Its inbox lacks the later files. For a push it also takes a wrong clock, and the file must be
   // marked. Gateways order whole chains, so it suffices that the disk has the chain of that push.
@@ -249,8 +260,10 @@ class OrderChecker {
     if (direction_ != Direction::kPull || !run_.find_submission_loss(row_index, time) ||
         !list_manifest_holders(row_index, {time, time}).empty())
       return nullptr;
-    return run_.faults.find_record_loss(run_.get_log_key(row_index),
-                                        {run_.scenario.transfers[row_index].time, time}, time);
+    const TransferId& id = run_.observation.transfers[row_index].reply->id;
+    return run_.faults.find_fault([&](const ObservedFault& fault) {
+      return fault.lost_ticket_ids.contains(id) && fault.start <= time;
+    });
   }
 
   // The ground nodes that had the row's manifest throughout `period`.
@@ -262,7 +275,7 @@ class OrderChecker {
           !run_.is_orbital(node) && !run_.find_ledger_loss(node, time, period.end))
         holders.insert(node);
       if (event.type == TraceEventType::kReleased && event.id == id && time <= period.end &&
-          may_have_ended(row_index, time))
+          has_ended_in_orbit(row_index, time))
         holders.erase(node);
     }
     return holders;

@@ -6,6 +6,7 @@
 #include "lab/simulator/simulated_content.h"
 #include "publication/publication_log.h"
 #include "publication/spilled_payload.h"
+#include "pull/source/pull_log.h"
 
 namespace obt {
 namespace {
@@ -35,6 +36,21 @@ bool has_chain_update(const Path& key, const Bytes& record) {
   }
 }
 
+// The pulls that have a ticket in an intact record.
+std::set<TransferId> list_ticket_ids(const LogRecords& records) {
+  std::set<TransferId> ids;
+  for (const auto& [key, record] : records) {
+    if (*key.begin() != "pulls") continue;
+    try {
+      for (const IssuedTicket& ticket : decode_record<PullRecord>(key, record).tickets)
+        ids.insert(ticket.request.id);
+    } catch (const Error&) {
+      continue;  // A damaged record has no ticket.
+    }
+  }
+  return ids;
+}
+
 void describe_lost_records(const LogRecords& previous_records, const LogRecords& records,
                            ObservedFault& fault) {
   for (const auto& [key, record] : previous_records) {
@@ -42,6 +58,8 @@ void describe_lost_records(const LogRecords& previous_records, const LogRecords&
     fault.damaged_logs.insert(key.parent_path());
     if (has_chain_update(key, record)) fault.logs_with_lost_order.insert(key.parent_path());
   }
+  std::ranges::set_difference(list_ticket_ids(previous_records), list_ticket_ids(records),
+                              std::inserter(fault.lost_ticket_ids, fault.lost_ticket_ids.end()));
 }
 
 // The directories bases/NODE/STREAM/LABEL.
