@@ -2,14 +2,29 @@
 
 import pytest
 from archive_cluster import ArchiveCluster, remove_path
-from lab_support import wait_until
+from lab_support import OBT, wait_until
+from mixed_cluster import MixedCluster, requires_old_release
 from shard_support import put_shard
+
+NODE_IDS = {"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21}
 
 
 @pytest.fixture
 def fleet(tmp_path):
     cluster = ArchiveCluster(tmp_path, None)
-    cluster.configure_nodes({"sat-01": 1, "gs-01": 11, "gs-02": 12, "archive-1": 21})
+    cluster.configure_nodes(NODE_IDS)
+    yield cluster
+    cluster.kill_nodes(*cluster.processes)
+
+
+@pytest.fixture
+def mixed_fleet(tmp_path):
+    """Only sat-01 runs release 0.3.0. The additional station gs-03 is silent until a test starts it."""
+    node_ids = NODE_IDS | {"gs-03": 13}
+    cluster = MixedCluster(tmp_path)
+    cluster.tool_binary = OBT
+    cluster.upgraded_nodes = set(node_ids) - {"sat-01"}
+    cluster.configure_nodes(node_ids)
     yield cluster
     cluster.kill_nodes(*cluster.processes)
 
@@ -92,6 +107,38 @@ def test_request_at_a_silent_station_precedes_two_successors_after_a_restart(fle
     fleet.start_nodes("gs-01")
     wait_until(lambda: fleet.get_status(second).get("state") in ("visible", "refused"))
     assert fleet.get_status(second)["state"] == "visible"
+
+
+@requires_old_release
+@pytest.mark.parametrize(
+    "should_restart_gateway",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a request of 0.3.0 loses its predecessor's id",
+            ),
+        ),
+    ],
+)
+def test_request_of_an_old_release_at_a_silent_station_precedes_its_successor(
+    mixed_fleet, should_restart_gateway
+):
+    transfers = lose_second_ticket(mixed_fleet, should_restart_gateway=should_restart_gateway)
+    # gs-01 supplies the requests. The wait for gs-03 delays the second's ticket, so no offer races with it.
+    mixed_fleet.start_nodes("gs-01")
+    wait_until(lambda: mixed_fleet.get_status(transfers[1]).get("state"))
+    for _ in range(2):
+        deliver_ground_request(mixed_fleet)
+    mixed_fleet.start_nodes("gs-03")
+    sequences = [wait_until_visible(mixed_fleet, transfer) for transfer in transfers]
+    # Only this order is the expected failure. A failed setup raises AssertionError.
+    if sequences == [1, 3, 2]:
+        pytest.fail("the third pull has overtaken the second")
+    assert sequences == [1, 2, 3]
 
 
 def test_abandoning_the_predecessors_ends_the_wait_for_a_silent_station(fleet):
