@@ -120,9 +120,10 @@ std::string resolve_node_key(const ApiCall& call, const std::string& key, NodeId
     const std::optional<TransferStatus> holder = find_by_key(catalog, candidate);
     return holder && holder->orbital_node == destination;
   };
-  if (is_held_by_destination(key)) return key;
-  std::string log_key = fmt::format("{}{}{}", prefix, wait_for_pull_log_name(call, destination), suffix);
   std::string id_key = fmt::format("{}@{}{}", prefix, destination, suffix);
+  // A gateway with a new disk attributes the former id's pulls to the destination, so id_key has precedence.
+  if (is_held_by_destination(key)) return is_held_by_destination(id_key) ? id_key : key;
+  std::string log_key = fmt::format("{}{}{}", prefix, wait_for_pull_log_name(call, destination), suffix);
   if (is_held_by_destination(id_key)) return id_key;
   if (log_key != key && is_held_by_destination(key)) return key;  // The log may have been read only now.
   const std::optional<TransferStatus> holder = find_by_key(catalog, log_key);

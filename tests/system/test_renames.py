@@ -139,6 +139,54 @@ def test_repeated_keyed_pull_delivers_each_shard_once(cluster, new_names, orbita
     assert pull_data_set(cluster, "d") == dict.fromkeys(orbital_ids, "abcd")
 
 
+def request_keyed_shard(cluster):
+    arguments = ("--stream", "s", "--to", "sat-01", "--idempotency-key", "K")
+    [request] = cluster.run_json("archive-1", "pull", "shard", *arguments)["transfers"]
+    return request
+
+
+def deliver_keyed_shard(cluster):
+    request = request_keyed_shard(cluster)
+    wait_for_transfer(cluster, "archive-1", request)
+    return request
+
+
+@on_directory_store
+def test_new_gateway_disk_does_not_repeat_a_keyed_pull_of_a_replacement(cluster):
+    cluster.run_command("archive-1", "put", write_random_file(cluster.directory / "shard"), "shard")
+    former_request = deliver_keyed_shard(cluster)
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-01": 2})
+    cluster.start_nodes(*cluster.nodes)
+    request = deliver_keyed_shard(cluster)
+    rename_nodes(cluster, {}, {"sat-01": 2}, is_gateway_wiped=True)
+    cluster.start_nodes(*cluster.nodes)
+    wait_until(lambda: cluster.get_status(request).get("state") == "visible")
+    wait_until(lambda: cluster.get_status(former_request).get("reason_code") == "lost_with_disk")
+    assert deliver_keyed_shard(cluster)["id"] == request["id"]
+    assert cluster.list_files(node="sat-01") == {1: "shard"}
+
+
+@on_directory_store
+@pytest.mark.parametrize(
+    "is_gateway_wiped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="the former id's pull is attributed to the new id"),
+        ),
+    ],
+    ids=["same_disk", "new_disk"],
+)
+def test_keyed_pull_is_requested_for_a_replacement_before_its_first_contact(cluster, is_gateway_wiped):
+    cluster.run_command("archive-1", "put", write_random_file(cluster.directory / "shard"), "shard")
+    former_request = deliver_keyed_shard(cluster)
+    rename_nodes(cluster, {"sat-01": "sat-09"}, {"sat-01": 2}, is_gateway_wiped)
+    cluster.start_nodes(*GROUND_IDS)
+    wait_until(lambda: cluster.get_status(former_request).get("state") == "visible")
+    assert request_keyed_shard(cluster)["id"] != former_request["id"]
+
+
 @requires_old_release
 @on_directory_store
 def test_key_of_the_old_release_matches_after_a_rename(cluster):
