@@ -30,7 +30,10 @@ writes it below `objects/`. `archive copy` cannot tell it from the file of a pus
 `test_backup_drops_the_partial_file_of_a_restated_deletion` is expected to fail.
 
 **Before the rollback is noticed.** The `deletions` tester, a model, showed that `rm ID` on a gateway that had just started still deleted the other push's file, because it waited for its catalog only after an `accept`.
-It now waits in every epoch (`test_rm_on_a_gateway_that_has_just_started_keeps_the_file_of_another_push`). A gateway that was only paused has nothing to wait for, and showed it in 1 of 4 runs: that restore is still unnoticed.
+It now waits in every epoch (`test_rm_on_a_gateway_that_has_just_started_keeps_the_file_of_another_push`). The `outages` tester, a model, showed that a full store skips that wait.
+So a gateway now compares each log with its own disk before it serves, which costs one read for each orbital node (`test_gateway_notices_a_rollback_of_a_full_store_before_its_first_rm`).
+That needs a probe to adopt a new epoch even if the store is too full for its test write.
+A gateway that was only paused has nothing to wait for, and showed it in 1 of 4 runs: that restore is still unnoticed.
 
 **Open.** In a full store, `rm` of both equal pushes fails, because the first deletion frees nothing for its record. Before the fix it removed the file at once, which was the worse bug.
 No fix was tried. `test_rm_of_both_equal_pushes_frees_a_full_store` is expected to fail.

@@ -32,10 +32,10 @@ ArchiveMonitor::ArchiveMonitor(NodeContext& context, GuardedStore& store)
       memory_(read_node_record<Memory>(context.store, kMemoryRecord)),
       recovered_epochs_(read_node_record<std::map<NodeId, std::uint64_t>>(context.store, kRecoveriesRecord)) {
   for (const Receipt& receipt : memory_.failed_receipts) registry_.request_verification(receipt);
-  // A renamed node's publisher does not read the log of its former name, which has its earlier outcomes.
+  // A rollback must be noticed before the first request, also in the log of a former name, which no publisher
+  // reads.
   for (const auto& [name, state] : load_log_states(context.store, context.cluster)) {
-    const NodeConfig* node = context.cluster.find_node(state.assignment.node);
-    if (state.position.next_index > 0 && (node == nullptr || node->name != name))
+    if (state.position.next_index > 0)
       registry_.request_verification({format_log_key(Direction::kPush, name), state.position});
   }
   Probe probe = create_probe();
@@ -144,25 +144,30 @@ void ArchiveMonitor::verify_receipts(Probe& probe) {
   store.run_jobs(jobs);
   std::erase(receipts, Receipt());
   probe.failed_receipts = std::move(receipts);
+  probe.has_compared_receipts = true;
 }
 
 // A store that completes other requests is only busy.
 void ArchiveMonitor::handle_probe_timeout() {
   if (std::exchange(success_count_, store_.get_success_count()) != store_.get_success_count())
     return timeout_timer_.arm_after(kProbeInterval);
-  if (obstacle_) return;
   is_store_readable_ = false;
-  report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
+  if (!obstacle_) report_unavailability(fmt::format("no response for {} s", to_seconds(kProbeTimeout)));
 }
 
 // A full store fails only the probe's write, which is its last step.
 void ArchiveMonitor::finish_probe(Probe probe, const std::optional<Error>& error) {
-  is_store_readable_ = !error || probe.epoch;
-  if (!error || (error->get_code() == ErrorCode::kStorageExhausted && probe.epoch && !is_store_identified_))
+  const bool was_readable = std::exchange(is_store_readable_, !error || probe.has_compared_receipts);
+  const bool has_new_result =
+      probe.has_compared_receipts && (!is_store_identified_ || probe.epoch->number > get_epoch() ||
+                                      probe.failed_receipts != get_failed_receipts());
+  if (!error || (error->get_code() == ErrorCode::kStorageExhausted && has_new_result))
     handle_probe_result(std::move(probe));
   if (error)
     report_unavailability(error->what(),
                           error->get_code() == ErrorCode::kStorageExhausted && is_store_identified_);
+  // The obstacle of a full store may be unchanged.
+  if (obstacle_ && is_store_readable_ && !was_readable) obstacle_observers.notify_observers();
 }
 
 void ArchiveMonitor::handle_probe_result(Probe probe) {

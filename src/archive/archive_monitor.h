@@ -59,6 +59,7 @@ class ArchiveMonitor {
     ArchiveIds store_ids;
     std::shared_ptr<const Epoch> epoch;
     std::vector<Receipt> failed_receipts;
+    bool has_compared_receipts = false;
 
     bool has_expected_id() const {
       return std::ranges::find_first_of(store_ids, expected_ids) != store_ids.end();

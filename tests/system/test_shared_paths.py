@@ -1,5 +1,6 @@
 """`obt rm` of a push whose path another push has got during an unnoticed restore."""
 
+import shutil
 import threading
 
 import pytest
@@ -7,6 +8,7 @@ from archive_cluster import archive_cluster as cluster  # noqa: F401
 from backup_support import copy_archive, create_shared_path, list_names, reuse_path_after_rollback
 from lab_support import wait_until
 from s3_support import FaultyProxy
+from test_full_disks import fill_disk, mount_disk  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -73,6 +75,19 @@ def test_rm_keeps_the_file_of_a_push_that_the_gateway_has_yet_to_read(cluster):
 
 def test_rm_on_a_gateway_that_has_just_started_keeps_the_file_of_another_push(cluster):
     lost, _ = create_shared_path(cluster, "other content")
+    cluster.start_nodes("archive-2")
+    cluster.run_command("archive-2", "rm", lost["id"], expected_status=1)
+    assert (cluster.store / SHARED_KEY).exists()
+
+
+@pytest.mark.parametrize("cluster", ["directory"], indirect=True)
+def test_gateway_notices_a_rollback_of_a_full_store_before_its_first_rm(mount_disk, cluster):
+    lost, _ = create_shared_path(cluster, "other content")
+    cluster.kill_nodes("archive-1")
+    cluster.store.rename(cluster.directory / "moved")
+    mount_disk(cluster.store, 20)
+    shutil.copytree(cluster.directory / "moved", cluster.store, dirs_exist_ok=True)
+    fill_disk(cluster.store)
     cluster.start_nodes("archive-2")
     cluster.run_command("archive-2", "rm", lost["id"], expected_status=1)
     assert (cluster.store / SHARED_KEY).exists()

@@ -472,6 +472,45 @@ def test_gateway_releases_no_copy_while_its_store_is_unreachable(cluster):
     wait_for_state(cluster, transfer, "visible")
 
 
+@pytest.mark.parametrize("cluster", ["s3"], indirect=True)
+@pytest.mark.parametrize("fault", ["unreadable_record", "hang_of_full_store"])
+def test_gateway_releases_no_copy_while_its_probe_cannot_read_the_log(cluster, fault):
+    is_faulty, is_hanging, may_respond = threading.Event(), threading.Event(), threading.Event()
+
+    def inject_fault(request, body):
+        if is_hanging.is_set():
+            may_respond.wait()
+        if not is_faulty.is_set():
+            return None
+        if fault == "unreadable_record" and request.path.endswith(".commit"):
+            return request.create_response(500, "<Error><Code>InternalError</Code></Error>")
+        if fault == "hang_of_full_store" and request.command == "PUT":
+            return request.create_response(507, "<Error><Code>XMinioStorageFull</Code></Error>")
+        return None
+
+    with FaultyProxy(cluster.minio.port, [None]) as proxy:
+        proxy.intercept_request = inject_fault
+        text = cluster.cluster_file.read_text()
+        cluster.cluster_file.write_text(text.replace(f':{cluster.minio.port}"', f':{proxy.server_port}"'))
+        transfer = publish_without_telling_the_node(cluster, "b")
+        is_faulty.set()
+        try:
+            if fault == "hang_of_full_store":
+                cluster.run_command("archive-1", "put", cluster.directory / "b", "shard", expected_status=1)
+            wait_until(lambda: "store_unavailable" in cluster.list_problem_kinds())
+            if fault == "hang_of_full_store":
+                is_hanging.set()
+            time.sleep(5)  # It exceeds the probe's interval and its timeout.
+            cluster.start_nodes("sat-01")
+            exchange_custody_signals(cluster)
+            time.sleep(8)  # The node audits its oldest push more often than that.
+            assert cluster.get_status(transfer, "sat-01")["state"] != "visible"
+        finally:
+            is_faulty.clear()
+            may_respond.set()
+        wait_for_state(cluster, transfer, "visible")
+
+
 @pytest.mark.xfail(strict=True, reason="the log is intact, and nothing checks the file before its release")
 @pytest.mark.parametrize("cluster", ["directory"], indirect=True)
 def test_gateway_releases_no_copy_of_a_file_that_only_objects_has_lost(cluster):
