@@ -9,12 +9,13 @@ Found by the `recoveries` tester, a model. It was a regression of the [limit on 
 is false if the station is small, or the backlog is still in orbit.
 
 **Fix.** The timeout of 10 s applies to that backlog too while a station in contact reports that it cannot evict over half of its storage, and has a
-backlog that fits the free space. The `staging` tester, a model, showed that the first version accepted an empty backlog, so an idle station with second copies ended the limit. Removing the limit was rejected: with large stations it keeps the space that `prune` frees.
+backlog that fits the free space. The `staging` tester, a model, showed that the first version accepted an empty backlog, so an idle station with second copies ended the limit.
+The `outages` tester, a model, showed the same with a busy one, so the gateway now admits only that station's fragments. Removing the limit was rejected: with large stations it keeps the space that `prune` frees.
 
 **Cost.** Behind such a station, the backlog of a stream that waits for space can fill the shared disk over several passes, as in release 0.3.0.
 
 **What remains.** With large stations the limit lasts until space is freed, and the same tester showed two more effects, which 0.3.0 does not have. After 30 s the
 satellite bypasses the station and sends acknowledged ranges again, which breaks promise 3. And the rejected retries can saturate a thin backhaul, so that
-other streams wait. No fix was tried, and the two tests of `test_limited_backlog.py` are expected to fail. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
+other streams wait. No fix was tried, and two tests of `test_limited_backlog.py` are expected to fail. Without the limit, that backlog fills the disk, which stops every stream and which `prune` may not cure.
 
-**Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station` and `test_station_that_holds_only_second_copies_does_not_end_the_backlog_limit`.
+**Test.** `test_backlog_that_exceeds_a_shared_disk_does_not_fill_a_small_station` and `test_station_that_holds_second_copies_does_not_end_the_backlog_limit`.

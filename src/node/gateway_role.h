@@ -52,8 +52,8 @@ class GatewayRole final : public TransferEndpoint {
 
  private:
   bool admit_manifest(const Manifest&) override { return true; }
-  bool admit_fragment(NodeId, const PayloadDescriptor& descriptor, Range) override {
-    return backlog_limiter_.admit_fragment(descriptor.id);
+  bool admit_fragment(NodeId peer, const PayloadDescriptor& descriptor, Range) override {
+    return backlog_limiter_.admit_fragment(peer, descriptor.id);
   }
   bool is_released(const TransferId& id) const override {
     if (!can_release_copies(catalog_, id)) return false;

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import select
 import shutil
 import subprocess
@@ -326,29 +325,6 @@ def test_backlog_leaves_the_space_that_a_late_prune_frees(mount_disk, fleet, tmp
     time.sleep(15)  # It exceeds BacklogLimiter's kStallTimeout.
     fleet.run_command("archive-1", "prune", "--keep", 1)
     fleet.wait_for_file(blocked)
-
-
-def test_station_that_holds_only_second_copies_does_not_end_the_backlog_limit(mount_disk, fleet, tmp_path):
-    fleet.configure_nodes({"sat-01": 1, "sat-02": 2, "gs-01": 11, "gs-02": 12, "archive-1": 21})
-    mount_shared_disk(mount_disk, fleet, 120)
-    text = fleet.cluster_file.read_text()
-    fleet.cluster_file.write_text(text.replace("id = 12\n", 'id = 12\nstorage_bytes = "20MB"\n'))
-    with fleet.cluster_file.open("a") as file:  # sat-01 cannot reach gs-02.
-        for source, target in (("sat-01", "gs-02"), ("gs-02", "sat-01")):
-            file.write(
-                f'[[links]]\nfrom = "{source}"\nto = "{target}"\naddress = "127.0.0.1:{find_free_port()}"\n'
-            )
-    plan = fleet.directory / "plan.csv"  # A slow pass leaves most of its storage to second copies.
-    plan.write_text(re.sub("sat-02,gs-01(.*),400,", r"sat-02,gs-02\1,10,", plan.read_text()))
-    fleet.start_nodes("sat-01", "gs-01", "archive-1")
-    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "old", 40 * MEBIBYTE), stream="s"))
-    fleet.wait_for_file(push_path(fleet, write_random_file(tmp_path / "kept", MEBIBYTE), stream="s"))
-    fleet.start_nodes("gs-02")
-    blocked = push_blocked_backlog(fleet, tmp_path)
-    wait_until(lambda: fleet.run_json("gs-02", "status")["storage"]["used_bytes"] > 12 * 10**6)
-    time.sleep(15)  # It exceeds BacklogLimiter's kStallTimeout.
-    fleet.run_command("archive-1", "prune", "--keep", 1)
-    wait_until(lambda: fleet.get_status(blocked)["state"] == "visible")
 
 
 def test_gateway_removes_an_obsolete_base_from_a_full_shared_disk(mount_disk, fleet, tmp_path):

@@ -24,8 +24,8 @@ BacklogLimiter::BacklogLimiter(const NodeContext& context, const PeerTable& peer
   ledger.release_observers.add_observer(std::bind_front(&BacklogLimiter::remove_push, this));
 }
 
-bool BacklogLimiter::admit_fragment(const TransferId& id) {
-  const bool is_admitted = !is_disk_shared(context_.store) || can_admit(id);
+bool BacklogLimiter::admit_fragment(NodeId sender, const TransferId& id) {
+  const bool is_admitted = !is_disk_shared(context_.store) || can_admit(sender, id);
   has_rejected_ |= !is_admitted;
   return is_admitted;
 }
@@ -38,12 +38,12 @@ bool BacklogLimiter::is_rejecting_all_pushes() const {
     if (parts.empty()) return false;
     has_incomplete_push = true;
     const std::optional<StreamHead> head = publisher_.find_stream_head(parts.begin()->first);
-    return !head || head->needs_input || can_admit(parts.begin()->first);
+    return !head || head->needs_input || can_admit(kNoNode, parts.begin()->first);
   });
   return has_rejected_ = has_incomplete_push && !has_admissible_push;
 }
 
-bool BacklogLimiter::can_admit(const TransferId& id) const {
+bool BacklogLimiter::can_admit(NodeId sender, const TransferId& id) const {
   const CustodyEntry* entry = ledger_.find_entry(id);
   const std::optional<StreamHead> head = publisher_.find_stream_head(id);
   if (entry == nullptr || !entry->manifest || !head || head->id == id) return true;
@@ -61,13 +61,14 @@ bool BacklogLimiter::can_admit(const TransferId& id) const {
   if (context_.get_time() - stream.progress_time < kStallTimeout) return false;
   // Such a backlog would fill the disk, which stops the other streams too, and no deletion frees a payload.
   return head->needs_input || does_head_fit || stream.missing_payload_bytes.get_total() <= available_bytes ||
-         can_relieve_station();
+         can_relieve_station(sender);
 }
 
 // A full station stops the other streams at once, whereas a backlog in orbit may take many passes to fill the
 // disk.
-bool BacklogLimiter::can_relieve_station() const {
-  return std::ranges::any_of(peers_.get_open_peers(), [this](NodeId peer) {
+bool BacklogLimiter::can_relieve_station(NodeId sender) const {
+  return std::ranges::any_of(peers_.get_open_peers(), [&](NodeId peer) {
+    if (sender != kNoNode && peer != sender) return false;
     const NodeSummary* summary =
         context_.is_orbital(peer) || context_.is_gateway(peer) ? nullptr : sources_.find_summary(peer);
     return summary != nullptr && summary->get_pinned_bytes() > summary->capacity_bytes / 2 &&

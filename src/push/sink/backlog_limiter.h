@@ -16,7 +16,7 @@ class BacklogLimiter {
 
   // The first file of a stream is always admitted, and so is each file of a stalled stream, unless the first
   // file waits for space, the backlog would fill the disk, and the stations can keep it.
-  bool admit_fragment(const TransferId& id);
+  bool admit_fragment(NodeId sender, const TransferId& id);
   // Whether admit_fragment() would reject every range that is still missing.
   bool is_rejecting_all_pushes() const;
 
@@ -32,9 +32,9 @@ class BacklogLimiter {
     mutable MonotonicTime progress_time;
   };
 
-  bool can_admit(const TransferId& id) const;
+  bool can_admit(NodeId sender, const TransferId& id) const;  // kNoNode: from any sender.
   bool has_space(const Content& content, const StreamHead& head, const StreamBacklog& stream) const;
-  bool can_relieve_station() const;
+  bool can_relieve_station(NodeId sender) const;
   std::uint64_t get_available_bytes() const;
   void report_full_disk();
   void update_push(const CustodyEntry& entry);
