@@ -5,7 +5,7 @@ Found by the `deletions` tester, a model. Both were regressions of [that hash](p
 | How it showed | Cause | Fix |
 |---|---|---|
 | `rm` deleted the newest file while `prune --keep 1` hashed it, and `prune` then deleted all the others. | The read of an unlinked file succeeds, and only a failed read was followed by a check for a deletion. | Each hash is followed by that check. |
-| One corrupt object on MinIO stopped every `prune` before the later streams. | MinIO closes the connection, which reads as an outage. | `prune` leaves that stream, continues, and then fails with that error. |
+| One corrupt object on MinIO stopped every `prune` before the later streams. | MinIO closes the connection, which reads as an outage. | `prune` leaves that stream, continues, and then fails with that error. The `outages` tester, a model, showed that damaged metadata needs this too. |
 
 **Cost.** One more store request for each hash.
 

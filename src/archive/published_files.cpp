@@ -407,12 +407,11 @@ void PublishedFiles::visit_expired_files(const CatalogQuery& query, const Retent
   };
   std::optional<Error> first_error;
   for (const CatalogStream& stream : catalog_.list_streams(query)) {
-    if (!has_expired_file(stream, rule.kept_count, is_deletable)) continue;
     try {
-      visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
+      if (has_expired_file(stream, rule.kept_count, is_deletable))
+        visit_expired_stream_files(stream, rule.kept_count, is_deletable, visitor, callbacks);
     } catch (const Error& error) {
-      // A store can fail each read of one damaged object like an outage. In an outage, the next stream's
-      // has_expired_file() throws.
+      // A store can fail each request for one damaged object like an outage.
       if (error.get_code() != ErrorCode::kUnavailable) throw;
       callbacks.check_cancellation();
       if (!first_error) first_error = error;

@@ -411,17 +411,18 @@ def test_prune_does_not_count_a_damaged_file_as_kept(cluster):
 
 
 @pytest.mark.parametrize("cluster", ["s3"], indirect=True)
-def test_prune_continues_after_a_stream_whose_file_the_store_cannot_serve(cluster, tmp_path):
+@pytest.mark.parametrize("damaged_file", ["*/part.1", "xl.meta"])
+def test_prune_continues_after_a_stream_whose_file_the_store_cannot_serve(cluster, tmp_path, damaged_file):
     cluster.publish_file("old", stream="a")
     cluster.wait_for_file(push_path(cluster, write_random_file(tmp_path / "new", 4 << 20), stream="a"))
     for name in "xy":
         cluster.publish_file(name, stream="z")
-    (part,) = cluster.store.glob("objects/sat-01/a/00000002/new/*/part.1")
+    (part,) = cluster.store.glob(f"objects/sat-01/a/00000002/new/{damaged_file}")
     content = bytearray(part.read_bytes())
-    content[len(content) // 2] ^= 1  # MinIO detects it, and closes the connection.
+    content[len(content) // 2] ^= 1  # MinIO detects it, and closes the connection or answers 500.
     part.write_bytes(content)
     assert "sat-01/a" in cluster.run_command("archive-1", "prune", "--keep", 1, expected_status=1).stderr
-    assert cluster.list_files("sat-01/a") == {1: "old", 2: "new"}
+    assert (cluster.store / "objects/sat-01/a/00000001/old").exists()
     assert cluster.list_files("sat-01/z") == {2: "y"}
 
 
