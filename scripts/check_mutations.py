@@ -80,7 +80,7 @@ MUTATIONS = [
         "custody",
         "src/custody/custody_entry.cpp",
         "own.claim.replicated.empty()) return {};",
-        "own.claim.replicated.empty()) return {}; return own.claim.replicated;",
+        "own.claim.replicated.empty()) return {};\n  return own.claim.replicated;",
         "tests/lab/histories/eviction_after_reported_loss.history",
     ),
 ]

@@ -15,6 +15,6 @@ If the repair is abandoned, the node admits deadlines until the next notice.
 **Tests.** `SimulatedDeadlineTest.RepetitionOfALostPushIsAdmitted`, `VisiblePushBlocksNoDeadline` and `SupersededPushBlocksNoDeadline`. The failover needs a gateway of 0.3.0, and was checked only with the tester's script.
 
 **A second lost push.** A notice named only a stream's oldest lost push. The `repairs` tester, a model, showed that its repetition was admitted although a second lost push then blocked it,
-as in 0.3.0. A notice that also named the newest failed with three, as the `releases` tester, a model, showed. It now names the five oldest, in about 55 bytes each, and no repair ends the fifth.
-So after five or more lost pushes, deadlines are refused until the notice that follows their repair. The tests are `RepetitionIsRefusedBehindASecondLostPush`,
+as in 0.3.0. A notice that also named the newest failed with three, as the `releases` tester, a model, showed. It now names the five oldest, in about 55 bytes each, and no repair ends the fifth if there are more.
+So after six or more lost pushes, deadlines are refused until the notice that follows their repair. The tests are `RepetitionIsRefusedBehindASecondLostPush`,
 `DeadlinesAreAdmittedOnceBothLostPushesAreRepeated` and `NoDeadlineIsAdmittedWhileOneOfManyLostPushesIsNotRepeated`.

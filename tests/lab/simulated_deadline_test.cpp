@@ -260,6 +260,14 @@ TEST_P(SimulatedDeadlineTest, NoDeadlineIsAdmittedWhileOneOfManyLostPushesIsNotR
     add_transfer(Direction::kPush, "blocked", 1000, 17s, 85s, kRefuse);
     EXPECT_EQ(run_fleet().rows.back().state, RowState::kRefused) << omitted_index;
   }
+  // A notice names five lost pushes, so the node knows that it has repeated all of those.
+  scenario.transfers.clear();
+  scenario.events.pop_back();
+  for (const Duration time : {0s, 16s}) {
+    for (std::size_t index = 0; index < 5; ++index) add_file(index, time);
+  }
+  add_transfer(Direction::kPush, "blocked", 1000, 17s, 85s, kRefuse);
+  EXPECT_EQ(run_fleet().rows.back().state, RowState::kVisible);
 }
 
 // Rows 3 and 5 repair rows 1 and 2. Row 4 comes between them.

@@ -31,9 +31,11 @@ StreamBlockages BlockageTable::list_blockages(NodeId orbital_node, const Publish
     };
     for (const auto& [id, blockage] : stream->second | std::views::filter(is_blocking)) {
       std::vector<StreamBlockage>& listed = result[stream->first.second];
-      if (listed.emplace_back(blockage); listed.size() < kMaximumListedBlockages) continue;
-      listed.back().sha256.reset();  // It stands for the later ones too, so no repair may end it.
-      break;
+      if (listed.size() == kMaximumListedBlockages) {
+        listed.back().sha256.reset();  // It stands for the later ones too, so no repair may end it.
+        break;
+      }
+      listed.push_back(blockage);
     }
   }
   return result;
