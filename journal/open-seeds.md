@@ -28,6 +28,8 @@ The target for 0.4.0 is no failure in 300,000 fresh seeds, a fifth of them with 
 | a1085f0 | `--fault-pairs`, 4 seeds from 75,000,000 | 3,120 | 0 |
 | 58f803c | From 73,000,000 and 1,073,000,000 | 36,000 | 0 |
 | 4751058 | From 76,000,000 and 1,076,000,000 | 21,000 | 3 |
+| 4751058 | From 77,000,000 and 1,077,000,000 | 82,000 | 4 |
+| 76d84e2 | From 79,000,000 and 1,079,000,000 | 38,000 | 1 |
 | e49bc30c | From 78,000,000 and 1,078,000,000 | 18,500 | 1 |
 | e09912d3 | From 79,000,000 and 1,079,000,000 | 5,000 | 1 |
 | Near 6c9d09ca | `--faults` with deletions and lost records, from 85,001,000 and 1,085,000,000 | 1,800 | 0 |

@@ -13,8 +13,9 @@ or if there are several with the names of `save_pretrained()`, which writes an i
 **Cost.** One incomplete export in `exports/` leaves out all of `exports/`, with status 5.
 
 **Open.** Shards without `model` in their names, or of another format such as TensorFlow's, are not counted, so a partial export of them becomes part of the final model.
+The `models` tester, a model, showed that a whole variant in the same directory hides a partial one too, and that a whole export whose index is in the shards' parent directory is omitted, with status 5.
 A sharded subdirectory that is saved slowly after `training_args.bin` resembles a crashed export, so the model is pushed without it, and again with it.
 
 **Test.** In `tests/system/test_watch_omissions.py`: `test_final_model_has_a_whole_sharded_export`, `test_index_does_not_apply_to_shards_of_another_directory`
-and `test_incomplete_sharded_export_gives_status_5`, whose case `other_name` is expected to fail.
+and `test_incomplete_sharded_export_gives_status_5`, whose cases `other_name` and `two_variants` are expected to fail.
 So is `test_final_model_waits_for_a_subdirectory_that_follows_its_marker`.

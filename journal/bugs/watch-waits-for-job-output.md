@@ -6,10 +6,7 @@ Found by the `exports` tester, a model. The fix in watch-omits-files-named-like-
 
 **Cause.** A scheduler's output had to end with a digit, so this log was a member of the model.
 
-**Fix.** Any suffix may follow a job number of at least five digits, except a tensor extension, `.json` and `.onnx`.
+**Not fixed.** A rule that allowed any suffix after a job number of five digits was undone. The `models` tester, a model, showed that it silently omitted files such as `model.e10000.onnx_data`,
+which is worse. Such a log is a member of the final model, which waits while it grows.
 
-**Cost.** Another file with such a name, such as `ema.e10000.engine`, counts as a log, and a final model omits it without a message.
-
-**Open.** With a shorter job number, as in `train.e123.pbsserver`, the name resembles that of a file of epoch 123. The log is then a member, and the model waits while it grows.
-
-**Test.** `test_final_model_omits_job_output_with_a_server_name` in `tests/system/test_watch_omissions.py`. Its case with a short job number is expected to fail.
+**Tests.** `test_final_model_omits_job_output_with_a_server_name` is expected to fail. `test_final_model_keeps_files_with_a_long_epoch_number` guards the other case.

@@ -89,8 +89,12 @@ def test_final_model_has_a_whole_sharded_export(training, names):
                 strict=True, reason="only shards with `model` in their names are counted"
             ),
         ),
+        pytest.param(
+            [f"ggml-model-{name}.gguf" for name in ("Q4_0-1-of-2", "Q4_0-2-of-2", "Q8_0-1-of-3")],
+            marks=pytest.mark.xfail(strict=True, reason="names that differ only in digits count as one set"),
+        ),
     ],
-    ids=["gguf", "diffusers", "no_index", "other_name"],
+    ids=["gguf", "diffusers", "no_index", "other_name", "two_variants"],
 )
 def test_incomplete_sharded_export_gives_status_5(training, names):
     training.write_files("export", {"config.json": b"{}"} | dict.fromkeys(names, SAFETENSORS_BYTES))
@@ -117,17 +121,15 @@ def test_index_does_not_apply_to_shards_of_another_directory(training):
     assert training.watch_once(*HUGGING_FACE, expected_status=5) == []
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "train.o12345.pbsserver",
-        "train.e12345.pbsserver",
-        pytest.param(
-            "train.e123.pbsserver",
-            marks=pytest.mark.xfail(strict=True, reason="its name resembles that of a file of epoch 123"),
-        ),
-    ],
-)
+def test_final_model_keeps_files_with_a_long_epoch_number(training):
+    files = dict.fromkeys(("model.e10000.onnx_data", "tokenizer.e48213f9.model"), b"a") | FINAL_MODEL
+    training.write_files("", files)
+    assert training.watch_once(*HUGGING_FACE) == ["final-model"]
+    assert list_latest_files(training) == set(files)
+
+
+@pytest.mark.xfail(strict=True, reason="its name resembles that of a file with an epoch number")
+@pytest.mark.parametrize("name", ["train.o12345.pbsserver", "train.e12345.pbsserver", "train.e123.pbsserver"])
 def test_final_model_omits_job_output_with_a_server_name(training, name):
     files = {"ema.e10000.onnx": b"a", "ema.e10000.json": b"{}"} | FINAL_MODEL
     training.write_files("", {name: b"a"} | files)

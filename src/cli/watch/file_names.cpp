@@ -51,12 +51,9 @@ bool is_log_file(const Path& path) {
   constexpr std::array kPatterns = {"*.log",     "*.log.[0-9]*", "*.out",  "*.err",  "*tfevents*",
                                     "*log*.txt", "log",          "stdout", "stderr", "*.wandb"};
   // A batch scheduler's output ends with the number of the job or task, as in train.o123 or train.e123.4.
-  // A server's name may follow a job number of five digits, which is rarely the number of an epoch.
-  constexpr std::array kJobOutputPatterns = {"*.[oe][0-9][0-9]", "*.[oe][0-9][0-9]*[0-9]",
-                                             "*.[oe][0-9][0-9][0-9][0-9][0-9]*"};
+  constexpr std::array kJobOutputPatterns = {"*.[oe][0-9][0-9]", "*.[oe][0-9][0-9]*[0-9]"};
   return matches_any_pattern(path, kPatterns) ||
-         (matches_any_pattern(path, kJobOutputPatterns) && !has_tensor_extension(path) &&
-          !matches_any_pattern(path, std::array{"*.json", "*.onnx"}));
+         (matches_any_pattern(path, kJobOutputPatterns) && !has_tensor_extension(path));
 }
 
 bool is_database_file(const Path& path) {
